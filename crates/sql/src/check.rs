@@ -1,20 +1,21 @@
-//! Checks rows against their tables, and indexes against rows.
+//! Checks rows against their tables, indexes against rows, and foreign keys against their parents.
 //!
 //! Each table is read on a snapshot of its own, so the check runs beside traffic. An index is
 //! compared by a sum of hashes over the entries that it has and over those that the rows call for,
 //! which takes one pass over each tree and no memory. Sums can be made in parts, so each tree is
 //! read on several threads.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_transaction::{Cursor, Error, Transaction, TreeId};
+use conclave_transaction::{Cursor, Error, KEY_LENGTH_MAX, Transaction, TreeId};
 use conclave_value::{Context, Result, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Engine;
-use crate::catalog::Table;
+use crate::catalog::{Catalog, ForeignKey, Object, Oid, Table, encode_columns};
 use crate::change::check_row;
 use crate::stop::{Flow, Stop, fail};
 
@@ -47,6 +48,47 @@ impl Tally {
 /// Collects something from the entries of one part of a tree.
 trait Visitor: Clone + Send + 'static {
     fn visit(&mut self, key: &[u8], value: &[u8]);
+
+    fn references(&mut self) -> &mut [References] {
+        &mut []
+    }
+}
+
+/// The check of one foreign key.
+#[derive(Clone)]
+struct References {
+    key: ForeignKey,
+    parents: TreeId,
+    /// The keys that the latest rows refer to.
+    sought: Vec<Vec<u8>>,
+    orphans: u64,
+}
+
+impl References {
+    fn of(catalog: &Catalog, key: &ForeignKey) -> Result<Self> {
+        let parent = catalog.table(&key.parent)?;
+        let Some(path) = parent.unique_path_on(&key.parent_columns) else {
+            fail!(DATA_CORRUPTED, "foreign key {} refers to no key", key.name);
+        };
+        Ok(Self { key: key.clone(), parents: parent.tree_of(path), sought: Vec::new(), orphans: 0 })
+    }
+
+    fn add(&mut self, row: &[Value]) {
+        if !self.key.columns.iter().any(|&column| row[column].is_null()) {
+            let mut key = Vec::new();
+            encode_columns(&self.key.columns, row, &mut key);
+            self.sought.push(key);
+        }
+    }
+
+    async fn look_up(&mut self, reader: &mut Transaction) -> Result<(), Error> {
+        let sought = std::mem::take(&mut self.sought);
+        let keys = sought.iter().map(Vec::as_slice).filter(|key| key.len() <= KEY_LENGTH_MAX);
+        let keys = Vec::from_iter(BTreeSet::from_iter(keys));
+        let found = reader.look_up_all(self.parents, &keys).await?;
+        self.orphans += sought.iter().filter(|key| found.find(key).is_none()).count() as u64;
+        Ok(())
+    }
 }
 
 impl Visitor for Tally {
@@ -60,6 +102,7 @@ struct RowCheck {
     table: Arc<Table>,
     /// For each index, the entries that the rows call for.
     expected: Vec<Tally>,
+    references: Vec<References>,
     bad_rows: u64,
     first_problem: Option<String>,
     row: Vec<Value>,
@@ -67,12 +110,13 @@ struct RowCheck {
 }
 
 impl RowCheck {
-    fn new(table: &Arc<Table>) -> Self {
+    fn new(table: &Arc<Table>, references: Vec<References>) -> Self {
         let (expected, row) =
             (vec![Tally::default(); table.indexes.len()], vec![Value::Null; table.width()]);
         Self {
             table: table.clone(),
             expected,
+            references,
             bad_rows: 0,
             first_problem: None,
             row,
@@ -94,6 +138,11 @@ impl Visitor for RowCheck {
                 tally.add(buffer, value);
             }
         }
+        self.references.iter_mut().for_each(|it| it.add(row));
+    }
+
+    fn references(&mut self) -> &mut [References] {
+        &mut self.references
     }
 }
 
@@ -102,7 +151,7 @@ pub(crate) async fn check(engine: &Engine) -> Flow<Vec<String>> {
     for table in engine.current_catalog().await?.tables() {
         let (mut attempts, started) = (1..=ATTEMPTS_MAX, engine.runtime().now());
         problems.extend(loop {
-            match check_table(engine, &table.name).await {
+            match check_table(engine, table.oid).await {
                 Err(Stop::Conflict) if attempts.next().is_some() => {}
                 other => break other?,
             }
@@ -115,17 +164,30 @@ pub(crate) async fn check(engine: &Engine) -> Flow<Vec<String>> {
     Ok(problems)
 }
 
-async fn check_table(engine: &Engine, name: &str) -> Flow<Vec<String>> {
+/// It may have another name by now, or have been dropped.
+async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
     let mut transaction = engine.database().begin();
     transaction.use_snapshot().await?;
     let catalog = engine.read_catalog(&mut transaction).await?;
-    let Ok(table) = catalog.table(name) else { return Ok(Vec::new()) };
-    let table = &std::sync::Arc::new(table.as_proven());
+    let Some(Object::Table(table)) = catalog.owner_of(oid) else { return Ok(Vec::new()) };
+    let (name, table) = (&table.name, &Arc::new(table.as_proven()));
+    let keys = table.foreign_keys.iter().filter(|key| !key.is_unproven);
+    let references =
+        keys.clone().map(|key| References::of(&catalog, key)).collect::<Result<_>>()?;
 
-    let parts = visit_in_parts(engine, &mut transaction, table.tree, RowCheck::new(table)).await?;
+    let rows = RowCheck::new(table, references);
+    let parts = visit_in_parts(engine, &mut transaction, table.tree, rows).await?;
     let mut problems = Vec::from_iter(parts.iter().find_map(|part| part.first_problem.clone()));
     let bad_rows: u64 = parts.iter().map(|part| part.bad_rows).sum();
     problems.extend((bad_rows > 1).then(|| format!("table {name} has {bad_rows} bad rows")));
+    for (number, ForeignKey { name: key, parent, .. }) in keys.enumerate() {
+        if let orphans @ 1.. = parts.iter().map(|part| part.references[number].orphans).sum::<u64>()
+        {
+            problems.push(format!(
+                "table {name} has {orphans} rows whose foreign key {key} finds no row of {parent}"
+            ));
+        }
+    }
 
     for (number, index) in table.indexes.iter().enumerate() {
         let (mut expected, mut found) = (Tally::default(), Tally::default());
@@ -156,6 +218,12 @@ fn read_row(
     if buffer != key {
         fail!(DATA_CORRUPTED, "a row is kept under another row's key");
     }
+    for (column, formula) in &table.generated {
+        if !formula.evaluate(row, &Context::default())?.is_identical(&row[*column]) {
+            let name = &table.columns[*column].name;
+            fail!(DATA_CORRUPTED, "generated column \"{name}\" does not have its formula's value");
+        }
+    }
     // A condition on the time or the time zone may have held only when the row was written.
     check_row(table, row, &Context::default()).or_else(|error| {
         let is_timely = table.checks.iter().any(|check| {
@@ -182,6 +250,9 @@ async fn visit_in_parts<V: Visitor>(
                     return Ok(visitor);
                 }
                 rows.iter().for_each(|(key, value)| visitor.visit(key, value));
+                for references in visitor.references() {
+                    references.look_up(&mut reader).await?;
+                }
                 runtime.yield_now().await;
             }
         })

@@ -46,6 +46,8 @@
 //! 11. **A change of schema touches only what it means.** No oid is given twice, also through a draft,
 //!     and a table's parts are changed by their oids. `write_change` refuses to replace or remove any
 //!     object but the one with the given oid, or to give a name or an oid a second owner.
+//! 12. **A stored text means what it meant when it was made.** Every statement that changes the schema
+//!     binds again the texts that name what it changed (`define::meanings`).
 
 mod activity;
 mod answers;

@@ -70,6 +70,10 @@ impl Statement {
         Self::new(Template { text: parsed.text, types }, Some(parsed.tree))
     }
 
+    pub fn with_types(&self, types: Vec<Type>) -> Arc<Self> {
+        Self::new(Template { text: self.template.text.clone(), types }, self.tree.clone())
+    }
+
     fn new(template: Template, tree: Option<ast::Statement>) -> Arc<Self> {
         Arc::new(Self {
             fingerprint: template.fingerprint(),

@@ -62,15 +62,37 @@ pub enum Referent {
     Type,
     /// Without its qualifier.
     Column,
-    /// The string that is given to `nextval` or one of its relatives.
+    /// A string that names a relation: a `regclass`, or what is given to `nextval` or its relatives.
     Sequence,
     /// Any other string, whose type is left to where it stands.
     Literal,
     /// A string that has its type written before or after it.
     TypedLiteral,
+    /// `*` or `t.*` in a select list. Its name is `table` if it is that word, as in `TABLE t`.
+    Star,
+    /// Where a table in `FROM` has its alias, or would have it. Its position is the table's.
+    Alias,
 }
 
 /// The text of a query or an expression, with the names for which `replace` gives other text.
 pub fn rewrite(text: &str, replace: impl Fn(Referent, &str) -> Option<String>) -> Result<String> {
+    rewrite_at(text, |referent, name, _| replace(referent, name))
+}
+
+/// The same, but `replace` is also given the position that each has in the tree.
+pub fn rewrite_at(
+    text: &str,
+    replace: impl Fn(Referent, &str, u32) -> Option<String>,
+) -> Result<String> {
     Parser::whole(text, |parser| parser.rewrite(replace))
+}
+
+/// All that [`rewrite`] would offer to replace.
+pub fn references(text: &str) -> Result<Vec<(Referent, String)>> {
+    let all = std::cell::RefCell::new(Vec::new());
+    rewrite(text, |referent, name| {
+        all.borrow_mut().push((referent, name.to_owned()));
+        None
+    })?;
+    Ok(all.into_inner())
 }

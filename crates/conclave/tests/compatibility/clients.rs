@@ -309,3 +309,15 @@ fn dumps_go_in_and_out() {
     }
     cluster.succeed(["check"]);
 }
+
+#[test]
+fn a_dump_has_each_object_after_what_it_needs() {
+    let cluster = start_cluster(false);
+    let load = "psql -Xq --set=ON_ERROR_STOP=1";
+    let script = format!(
+        "set -eo pipefail; {load} --file={DRIVER_CHECKS}/dependencies.sql; dump=$(pg_dump --no-owner)
+        {load} -c 'drop schema public cascade' -c 'create schema public'; {load} <<<\"$dump\""
+    );
+    run(&cluster, 1, "bash", &["-c", &script]);
+    assert_eq!(psql(&cluster, 2, "select *, book() from balances, padded"), "Ada|7|7|8|1|1|1");
+}

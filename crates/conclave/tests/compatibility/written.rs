@@ -103,6 +103,11 @@ fn migrations() {
 }
 
 #[test]
+fn meanings() {
+    compare(include_str!("cases/meanings.sql"));
+}
+
+#[test]
 fn temporary() {
     compare(include_str!("cases/temporary.sql"));
 }

@@ -247,6 +247,10 @@ impl Binder<'_> {
     }
 
     fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
+        // Stored text has the schema of each of the user's functions that it meant written in.
+        if self.is_in_view && conclave_syntax::ast::schema_of(&call.name).is_none() {
+            return Ok(None);
+        }
         let named = self.catalog.visible_routines(&call.name).into_iter();
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
@@ -296,6 +300,7 @@ impl Binder<'_> {
         );
         let arguments = complete.collect::<Result<_>>()?;
         self.need(Object::Routine(routine.clone()), Privilege::Execute);
+        self.trace(|trace| trace.meaning.uses.push(super::Use::Routine(routine.oid)));
         self.uses.routines.push(routine.id);
         self.uses.has_calls = true;
         Ok(Call { routine: routine.id, arguments })
@@ -304,13 +309,14 @@ impl Binder<'_> {
     /// Binds a text from the catalog, which sees none of the statement's names.
     /// A literal is read as `base` at once, but fitted to a length or a scale only when it is used.
     pub fn stored_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
+        self.isolated(|binder| binder.default_expression(text, base))
+    }
+
+    pub(super) fn default_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
         let expr = conclave_syntax::parse_expression(text)?;
-        self.isolated(|binder| {
-            let value = binder.within(Scope::default(), "DEFAULT expressions", |binder| {
-                binder.expression(&expr)
-            })?;
-            if value.base() == Type::Unknown { binder.widen(value, base) } else { Ok(value) }
-        })
+        let value = self
+            .within(Scope::default(), "DEFAULT expressions", |binder| binder.expression(&expr))?;
+        if value.base() == Type::Unknown { self.widen(value, base) } else { Ok(value) }
     }
 
     fn routine_function(&mut self, candidate: Candidate, given: Vec<Expression>) -> Result<Called> {

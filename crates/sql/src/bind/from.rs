@@ -77,13 +77,13 @@ impl Binder<'_> {
     /// Runs `bind` on a text from the catalog, with all the statement's names out of sight.
     pub(super) fn isolated<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let hidden = (take(&mut self.scopes), take(&mut self.common_tables), self.variables.take());
-        let was_in_view = replace(&mut self.is_in_view, true);
+        let (was_in_view, trace) = (replace(&mut self.is_in_view, true), self.trace.take());
         let bound = self.descend(1, bind).map_err(|mut error| {
             error.position = None;
             error
         })?;
         (self.scopes, self.common_tables, self.variables) = hidden;
-        self.is_in_view = was_in_view;
+        (self.is_in_view, self.trace) = (was_in_view, trace);
         Ok(bound)
     }
 
@@ -158,7 +158,12 @@ impl Binder<'_> {
                 let own = alias.as_ref().map_or(name, |alias| &alias.name);
                 let locking = locking.filter(|l| l.tables.is_empty() || l.tables.contains(own));
                 let bound = self.named_relation(schema.as_deref(), name, locking);
-                let (node, relation) = bound.map_err(|error| error.at(*position))?;
+                let (node, mut relation) = bound.map_err(|error| error.at(*position))?;
+                let is_common =
+                    schema.is_none() && self.common_tables.iter().any(|it| it.name == *name);
+                if !is_common && alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()) {
+                    relation.fields = relation.columns.iter().map(|it| it.name.clone()).collect();
+                }
                 (node, relation, alias.as_ref())
             }
             FromItem::Subquery { query, alias, .. } => {
@@ -172,6 +177,7 @@ impl Binder<'_> {
                 (node, relation, alias.as_ref())
             }
         };
+        self.trace_item(item, &node, &relation, alias);
         if let Some(alias) = alias {
             relation.alias.clone_from(&alias.name);
             rename(&mut relation, &alias.columns)?;
@@ -251,13 +257,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn view(&mut self, view: &View) -> Result<(Node, Relation)> {
+        let outer = replace(&mut self.view_owner, view.grants.owner().map(str::to_owned));
+        let bound = self.isolated(|binder| binder.view_query(view))?;
+        self.view_owner = outer;
+        Ok(bound)
+    }
+
+    pub(super) fn view_query(&mut self, view: &View) -> Result<(Node, Relation)> {
         let parsed = conclave_syntax::parse(&view.text)?;
         let Some(Statement::Query(query)) = parsed.first().map(|statement| &statement.tree) else {
             fail!(DATA_CORRUPTED, "the text of view \"{}\" is not a query", view.name);
         };
-        let outer = replace(&mut self.view_owner, view.grants.owner().map(str::to_owned));
-        let (mut query, names) = self.isolated(|binder| binder.query(query))?;
-        self.view_owner = outer;
+        let (mut query, names) = self.query(query)?;
         let mut available = names.into_iter().zip(take(&mut query.outputs));
         for column in &view.columns {
             let Some((_, output)) = available.find(|(name, _)| *name == column.source) else {

@@ -105,6 +105,7 @@ impl Binder<'_> {
         for expression in after {
             restate(expression, names, &mut grouping)?;
         }
+        self.trace(|trace| trace.note_grouping(names, &grouping));
         Ok(Node::Aggregate(Box::new(grouping)))
     }
 

@@ -24,7 +24,7 @@ pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 pub(crate) use self::trace::*;
 use crate::Field;
-use crate::catalog::{Catalog, Column, Object, RoutineId, Table, View};
+use crate::catalog::{Catalog, Column, Object, Table, View};
 use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
@@ -113,22 +113,11 @@ pub(crate) fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Fie
     Ok(fields)
 }
 
-/// The types that a view's columns have in this catalog.
-pub(crate) fn bind_stored_view(
-    catalog: &Catalog,
-    view: &View,
-    context: &Context,
-) -> Result<Vec<DeclaredType>> {
-    let mut binder = Binder::new(catalog, Vec::new());
-    let (_, relation) = binder.view(view)?;
-    binder.require_lasting(context)?;
-    Ok(relation.columns.iter().map(|column| column.declared).collect())
-}
-
-pub(crate) fn routines_of_view(catalog: &Catalog, view: &View) -> Result<Vec<RoutineId>> {
+/// Fails unless the view can be kept as text.
+pub(crate) fn bind_stored_view(catalog: &Catalog, view: &View, context: &Context) -> Result<()> {
     let mut binder = Binder::new(catalog, Vec::new());
     binder.view(view)?;
-    Ok(binder.uses.routines)
+    binder.require_lasting(context)
 }
 
 /// Binds an expression over a frame that is just a row of these `columns`, which it may use by

@@ -166,7 +166,9 @@ impl Binder<'_> {
                     let name = alias.as_deref().unwrap_or_else(|| expr.column_name());
                     columns.push((self.expression(expr)?, name.to_owned()));
                 }
-                SelectItem::Wildcard { table } => columns.extend(self.wildcard(table.as_deref())?),
+                SelectItem::Wildcard { table, position } => {
+                    columns.extend(self.wildcard(table.as_deref(), *position)?)
+                }
             }
             if columns.len() > COLUMNS_MAX {
                 fail!(TOO_MANY_COLUMNS, "target lists can have at most {COLUMNS_MAX} entries");
@@ -175,7 +177,11 @@ impl Binder<'_> {
         Ok(columns.into_iter().unzip())
     }
 
-    fn wildcard(&mut self, table: Option<&str>) -> Result<Vec<(Expression, String)>> {
+    fn wildcard(
+        &mut self,
+        table: Option<&str>,
+        position: u32,
+    ) -> Result<Vec<(Expression, String)>> {
         let columns = match table {
             None if self.scope().names.relations.is_empty() => {
                 fail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
@@ -189,6 +195,7 @@ impl Binder<'_> {
                 _ => fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{alias}\""),
             },
         };
+        self.trace_star(position, &columns);
         Ok(columns
             .into_iter()
             .filter(Name::is_shown)

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use conclave_syntax::ast;
 use conclave_value::{DeclaredType, Result};
 
-use super::Binder;
 use super::spool::Sharing;
+use super::{Binder, Use};
 use crate::Field;
 use crate::catalog::{Column, Table};
 use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, Spooled, WindowCall};
@@ -28,6 +28,8 @@ pub(super) struct Relation {
     pub key: Vec<Slot>,
     /// A slot that is null only where an outer join has found no row.
     pub witness: Option<Slot>,
+    /// The names of a table's or a view's own columns, which its whole row keeps under any aliases.
+    pub fields: Vec<String>,
     /// It is on that side of an outer join.
     pub is_optional: bool,
 }
@@ -129,6 +131,7 @@ impl Names {
             columns: columns.collect(),
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
+            fields: Vec::new(),
             is_optional: false,
         })
     }
@@ -225,6 +228,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn read(&mut self, name: &Name) -> Expression {
+        self.trace_read(name);
         self.references.push(name.slot);
         name.expression()
     }
@@ -263,7 +267,14 @@ impl Binder<'_> {
 
     fn whole_row(&mut self, relation: &Relation) -> Result<Expression> {
         let columns = relation.columns.iter().filter(|it| it.is_shown());
-        let (values, names) = columns.map(|it| (self.read(it), it.name.as_str().into())).unzip();
+        // It has whatever columns its relation comes to have.
+        self.trace(|trace| trace.meaning.uses.push(Use::Row(relation.alias.clone())));
+        let trace = self.trace.take();
+        let field = |(at, it): (usize, &Name)| {
+            (self.read(it), relation.fields.get(at).unwrap_or(&it.name).as_str().into())
+        };
+        let (values, names) = columns.enumerate().map(field).unzip();
+        self.trace = trace;
         let row = super::parts::row(values, names);
         match relation.witness {
             _ if !relation.is_optional => Ok(row),

@@ -56,6 +56,8 @@ pub(crate) struct Catalog {
     pub path: SearchPath,
     /// Those that are not committed, the latest first, for the audit log.
     pub changes: rpds::ListSync<String>,
+    /// The name of the object of each change that is not committed, the latest first.
+    changed_names: rpds::ListSync<String>,
     contents: Contents,
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
@@ -74,7 +76,7 @@ struct Contents {
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
     holds: HashMap<TreeId, Hold>,
-    /// A name, and an object that has it among its prerequisites.
+    /// A name, and an object that has it among its [`Object::used_names`].
     dependents: Set<(String, ObjectKey)>,
     /// Whose each is.
     oids: HashMap<Oid, ObjectKey>,
@@ -134,8 +136,8 @@ impl Contents {
 
     /// The lists are kept sorted, so that all instances agree however they came by their catalogs.
     fn enter(&mut self, object: &Object) {
-        for used in object.prerequisites() {
-            self.dependents.insert_mut((used.to_owned(), object.key()));
+        for used in object.used_names() {
+            self.dependents.insert_mut((used, object.key()));
         }
         object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
         if let ObjectKey::Relation(name) = object.key() {
@@ -178,8 +180,8 @@ impl Contents {
 
     /// What a rename has already given to another object is left alone.
     fn withdraw(&mut self, object: &Object) {
-        for used in object.prerequisites() {
-            self.dependents.remove_mut(&(used.to_owned(), object.key()));
+        for used in object.used_names() {
+            self.dependents.remove_mut(&(used, object.key()));
         }
         for oid in object.oids() {
             if self.oids.get(&oid) == Some(&object.key()) {
@@ -253,6 +255,9 @@ impl Catalog {
             (old, None) => ("dropped", old),
             (_, new) => ("changed", new.as_ref()),
         };
+        if let (Some(subject), ObjectKey::Relation(_) | ObjectKey::Routine(_)) = (subject, &key) {
+            changed.changed_names.push_front_mut(subject.name().to_owned());
+        }
         if let Some(subject) = subject.filter(|it| !matches!(it, Object::Hold(_))) {
             changed
                 .changes
@@ -265,10 +270,17 @@ impl Catalog {
         changed
     }
 
+    /// Those of the relations, types and routines that were changed to make this catalog of `earlier`.
+    pub fn names_changed_since(&self, earlier: &Self) -> impl Iterator<Item = &str> + use<'_> {
+        let count = self.changed_names.len().saturating_sub(earlier.changed_names.len());
+        self.changed_names.iter().take(count).map(String::as_str)
+    }
+
     pub fn with_path(&self, path: SearchPath) -> Self {
         Self {
             path,
             changes: self.changes.clone(),
+            changed_names: self.changed_names.clone(),
             contents: self.whole().clone(),
             witness: None,
             lookups: self.lookups.clone(),
@@ -369,7 +381,7 @@ impl Catalog {
         self.whole().sequences.size()
     }
 
-    /// The objects that have this name among their prerequisites.
+    /// The objects that have this name among their [`Object::used_names`].
     pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
         self.note_dependents(name);
         let first = (name.to_owned(), ObjectKey::Relation(String::new()));

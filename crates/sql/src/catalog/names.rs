@@ -85,6 +85,28 @@ pub(crate) fn spell_fully(key: &str) -> String {
     format!("{}.{}", quote_identifier(schema_name(key)), quote_identifier(unqualified(key)))
 }
 
+/// The key that a name in a stored text stands for, if it may be an object's.
+pub(crate) fn stored_key(referent: Referent, name: &str) -> Option<String> {
+    let name = match referent {
+        Referent::Relation | Referent::Type | Referent::Function => name.into(),
+        Referent::Sequence => parse_name(name),
+        _ => return None,
+    };
+    Some(key_in(schema_name(&name), unqualified(&name)).into_owned())
+}
+
+/// The keys of all that a stored text may name.
+pub(crate) fn names_in(text: &str) -> Vec<String> {
+    // Each has its schema written before it.
+    let references = text.contains('.').then(|| conclave_syntax::references(text).ok()).flatten();
+    references.iter().flatten().filter_map(|(referent, name)| stored_key(*referent, name)).collect()
+}
+
+/// How a stored text names a relation in a string.
+pub(crate) fn regclass(spelt: &str) -> String {
+    format!("'{}'::regclass", spelt.replace('\'', "''"))
+}
+
 impl Catalog {
     /// The keys that a name could stand for, the likeliest first.
     fn candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
@@ -220,7 +242,13 @@ impl Catalog {
     /// Whether the bare name finds it.
     pub fn is_visible(&self, key: &str) -> bool {
         let name = unqualified(key);
-        self.resolve(name) == key || self.resolve_routine(name) == key
+        match self.overloads(key) {
+            [] => self.resolve(name) == key,
+            _ => {
+                self.resolve_routine(name) == key
+                    && (!self.is_name_taken(key) || self.resolve(name) == key)
+            }
+        }
     }
 
     /// As SQL would have it, with its schema if that is needed.
@@ -244,9 +272,7 @@ impl Catalog {
         };
         match referent {
             Referent::Relation | Referent::Type => relation(name),
-            Referent::Sequence => {
-                Some(format!("'{}'::regclass", relation(&parse_name(name))?.replace('\'', "''")))
-            }
+            Referent::Sequence => relation(&parse_name(name)).map(|it| regclass(&it)),
             Referent::Function => match self.resolve_routine(name) {
                 key if !self.overloads(&key).is_empty() => Some(spell(&key)),
                 // PostgreSQL has it only in an extension.
@@ -254,7 +280,7 @@ impl Catalog {
                     (unqualified(&key) == "uuid_generate_v4").then(|| "gen_random_uuid".to_owned())
                 }
             },
-            Referent::Column | Referent::Literal | Referent::TypedLiteral => None,
+            _ => None,
         }
     }
 }

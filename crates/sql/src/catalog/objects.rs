@@ -10,7 +10,7 @@ use conclave_types::{Member, number_type};
 use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
-use super::{Domain, Table};
+use super::{Column, Domain, Table, names_in};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Object {
@@ -109,6 +109,16 @@ impl Object {
         };
         let types = self.types().into_iter().filter_map(Type::user).map(|user| &*user.name);
         types.chain(others).collect()
+    }
+
+    /// Its prerequisites, and all that its texts and defaults name.
+    pub fn used_names(&self) -> Vec<String> {
+        let mut names = Vec::from_iter(self.prerequisites().into_iter().map(str::to_owned));
+        if let Self::Table(table) = self {
+            names.extend(table.columns.iter().filter_map(Column::sequence).map(str::to_owned));
+        }
+        names.extend(self.clone().texts_mut().into_iter().flat_map(|text| names_in(text)));
+        names
     }
 
     /// Those of its columns, fields or parameters.
@@ -348,7 +358,7 @@ pub(crate) struct View {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ViewColumn {
     pub name: String,
-    /// Its name in the query, which finds it again once a `*` there has come to mean more.
+    /// Its name in the query. In an old catalog, a `*` there may have come to mean more.
     pub source: String,
     pub declared: DeclaredType,
 }

@@ -100,6 +100,7 @@ impl Catalog {
             is_private: false,
             path: None,
             changes: Default::default(),
+            changed_names: Default::default(),
             contents,
             witness: None,
             lookups: None,

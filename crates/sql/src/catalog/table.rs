@@ -82,6 +82,16 @@ pub(crate) enum ColumnDefault {
 }
 
 impl Column {
+    /// That of a serial or identity column.
+    pub fn sequence(&self) -> Option<&str> {
+        match self.default.as_ref()? {
+            ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. } => {
+                Some(sequence)
+            }
+            _ => None,
+        }
+    }
+
     /// Fails unless the value has the column's type, and is in its range.
     #[inline]
     pub fn admit(&self, value: &Value) -> Result<()> {
@@ -365,6 +375,20 @@ impl Table {
         let formulas = self.checks.iter_mut().map(|it| &mut it.condition).chain(parts);
         let conditions = self.triggers.iter_mut().flat_map(|it| &mut it.condition);
         defaults.chain(formulas.map(|it| &mut it.text)).chain(conditions)
+    }
+
+    /// Has its serial and identity columns draw from a sequence by its new name, if any did.
+    pub fn follow_sequence(&mut self, from: &str, to: &str) -> bool {
+        let mut has_followed = false;
+        for default in self.columns.iter_mut().flat_map(|column| &mut column.default) {
+            if let ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. } =
+                default
+                && sequence == from
+            {
+                (*sequence, has_followed) = (to.to_owned(), true);
+            }
+        }
+        has_followed
     }
 
     /// The definition without what its old rows need not meet.

@@ -135,7 +135,12 @@ impl Changer<'_, '_> {
         if let Some((filler, frame)) = filler.as_ref().zip(frame) {
             frame.restore(0..old.columns.len(), row);
             for (column, value) in &filler.values {
-                row[*column] = self.executor.value(value, frame).await?;
+                // A routine in it must leave the schema as it is, and this table's rows too.
+                frame.reads_tables = true;
+                let outer = self.executor.in_use.rewritten.replace(old.oid);
+                let value = self.executor.value(value, frame).await;
+                self.executor.in_use.rewritten = outer;
+                row[*column] = value?;
             }
         }
         new.generate(row)?;

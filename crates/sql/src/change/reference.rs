@@ -97,10 +97,11 @@ impl Changer<'_, '_> {
                 Event::Leaves(old, new) => self.follow_parent(&referrer, &old, new).await?,
             }
         }
-        while let Some(duty) = self.pending.1.pop_front() {
-            Box::pin(self.discharge(duty, false)).await?;
+        if self.pending.1.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let duties = std::mem::take(&mut self.pending.1).into();
+        Box::pin(self.discharge_all(duties, false)).await
     }
 
     /// For a key whose check was put off: if it still has children, it must have a parent.

@@ -201,8 +201,24 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
+    pub(super) async fn discharge_all(
+        &mut self,
+        duties: Vec<Duty>,
+        is_last_chance: bool,
+    ) -> Flow<()> {
+        let (mark, mut outcome) = (self.executor.begin_firing(&duties), Ok(()));
+        for duty in duties {
+            outcome = self.discharge(duty, is_last_chance).await;
+            if outcome.is_err() {
+                break;
+            }
+        }
+        self.executor.in_use.end_firing(mark);
+        outcome
+    }
+
     /// Does it now, unless it is to be deferred and this is not the transaction's end.
-    pub(super) async fn discharge(&mut self, duty: Duty, is_last_chance: bool) -> Flow<()> {
+    async fn discharge(&mut self, duty: Duty, is_last_chance: bool) -> Flow<()> {
         self.executor.tick().await?;
         let Some(Object::Table(table)) = self.executor.catalog().owner_of(duty.oid).cloned() else {
             return Ok(());
@@ -239,9 +255,8 @@ impl Changer<'_, '_> {
             self.executor.work.deferred.take();
         }
         loop {
-            for duty in self.executor.work.deferred.take() {
-                self.discharge(duty, is_last_chance).await?;
-            }
+            let duties = self.executor.work.deferred.take();
+            self.discharge_all(duties, is_last_chance).await?;
             // A trigger may have deferred more.
             if !is_last_chance || self.executor.work.deferred.is_empty() {
                 return Ok(());
@@ -252,7 +267,9 @@ impl Changer<'_, '_> {
     /// Rows that are waiting for a trigger must keep their shape.
     pub(crate) fn refuse_if_pending(&mut self, table: &Table) -> Flow<()> {
         let mut duties = self.executor.work.deferred.clone().take().into_iter();
-        match duties.any(|duty| table.triggers.iter().any(|trigger| trigger.oid == duty.oid)) {
+        match self.executor.in_use.is_firing(table)
+            || duties.any(|duty| table.triggers.iter().any(|trigger| trigger.oid == duty.oid))
+        {
             true => {
                 Err(error!(OBJECT_IN_USE, "table \"{}\" has pending trigger events", table.name)
                     .into())

@@ -8,6 +8,7 @@ use conclave_value::Value;
 use super::Definer;
 use super::columns::no_constraint;
 use super::drop::depended_on;
+use super::meanings::Fate;
 use super::retype::Retype;
 use super::table::{append_constraint, bind_generated, validate_default};
 use crate::bind::Binder;
@@ -87,21 +88,38 @@ impl Definer<'_, '_> {
         let is_one_step =
             |a: &&AlterAction, b: &&AlterAction| Retype::of(a).is_some() && Retype::of(b).is_some();
         for action in Vec::from_iter(actions.chunk_by(is_one_step).map(|step| step[0])) {
-            let old = self.catalog().table(&alter.name)?.clone();
+            let before = self.executor.work.catalog.clone();
+            let old = before.table(&alter.name)?.clone();
             self.executor.await_access(&old).await?;
             self.changer().refuse_if_pending(&old)?;
             match action {
-                AlterAction::SetType { .. } => Box::pin(self.retype(&old, &retypes)).await?,
+                AlterAction::SetType { .. } => {
+                    Box::pin(self.begin_late_drops(alter)).await?;
+                    let old = self.catalog().table(&alter.name)?.clone();
+                    Box::pin(self.retype(&old, &retypes)).await?
+                }
                 _ => Box::pin(self.alter(&old, action)).await?,
             }
-            match action {
+            let what = &format!("a part of table {}", old.name);
+            let fate = match *action {
                 AlterAction::DropColumn { cascade, .. }
-                | AlterAction::DropConstraint { cascade, .. } => {
-                    let what = format!("a part of table {}", old.name);
-                    self.drop_broken_views(&old.name, &what, *cascade).await?;
-                    self.drop_users_of_sequences(&old, &what, *cascade).await?;
-                }
-                _ => self.require_sound_views(&old.name)?,
+                | AlterAction::DropConstraint { cascade, .. } => Fate::Drop { what, cascade },
+                AlterAction::DropIdentity { .. } => Fate::Drop { what, cascade: false },
+                _ => Fate::Refuse,
+            };
+            Box::pin(self.keep_meanings(&before, fate)).await?;
+        }
+        Ok(())
+    }
+
+    /// The columns that are to go and are still there lose their constraints and indexes.
+    async fn begin_late_drops(&mut self, alter: &ast::AlterTable) -> Flow<()> {
+        for action in &alter.actions {
+            let table = self.catalog().table(&alter.name)?.clone();
+            if let AlterAction::DropColumn { name, cascade, .. } = action
+                && let Some(position) = table.find_column(name)
+            {
+                self.drop_parts_reading(&table, position, *cascade).await?;
             }
         }
         Ok(())
@@ -155,7 +173,7 @@ impl Definer<'_, '_> {
             }
             AlterAction::RenameColumn { from, to } => {
                 old.refuse_taken(to)?;
-                super::triggers::refuse_if_in_condition(old, from)?;
+                super::triggers::rename_in_conditions(&mut new, from, to)?;
                 new.columns[old.column(from)?].name.clone_from(to);
                 self.put_table(new).await
             }
@@ -204,9 +222,12 @@ impl Definer<'_, '_> {
             let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
             (binder.default_of(column)?, binder.finish())
         };
+        // The definition is written back afterwards, so no routine may change the schema meanwhile.
+        let mut frame = Frame::new(&[], slot_count);
+        frame.reads_tables = true;
         let missing = match default.is_volatile() {
             true => None,
-            false => match self.executor.value(&default, &mut Frame::new(&[], slot_count)).await {
+            false => match self.executor.value(&default, &mut frame).await {
                 // A domain objects to its value only if there is a row.
                 Err(Stop::Error(_)) if column.declared.domain().is_some() => None,
                 value => Some(value?),
@@ -326,26 +347,17 @@ impl Definer<'_, '_> {
             let rest = self.catalog().table(&old.name)?.clone();
             return Box::pin(self.drop_column(&rest, position, cascade)).await;
         }
-        let keys = old
-            .foreign_keys
-            .iter()
-            .filter(|key| key.columns.contains(&position))
-            .map(|key| key.oid);
-        let checks = old.checks.iter().filter(|check| check.condition.reads(position));
-        let reads =
-            |path| old.index(path).map_or(old.key.contains(&position), |it| it.reads(position));
-        let paths = old.paths().filter(|&path| reads(path));
-        super::triggers::refuse_if_in_condition(old, &old.columns[position].name)?;
-        if old.triggers.iter().any(|trigger| trigger.columns.contains(&position)) {
-            crate::stop::unsupported!("dropping a column that a trigger names");
+        self.changer().refuse_if_pending(old)?;
+        let names_it = |trigger: &Trigger| trigger.columns.contains(&position);
+        match old.triggers.iter().find(|trigger| names_it(trigger)) {
+            Some(_) if cascade => self.drop_triggers(old, names_it).await?,
+            Some(trigger) => {
+                let what = format!("column {}", old.columns[position].name);
+                return Err(depended_on(&what, &format!("trigger {}", trigger.name)).into());
+            }
+            None => {}
         }
-        let parts: Vec<_> = keys
-            .chain(checks.map(|check| check.oid))
-            .chain(paths.map(|path| old.oid_of(path)))
-            .collect();
-        for part in parts {
-            self.drop_part(&old.name, part, cascade).await?;
-        }
+        self.drop_parts_reading(old, position, cascade).await?;
         for sequence in self.sequences_of(&old.name, |column| column == position) {
             self.remove(&Object::Sequence(sequence)).await?;
         }
@@ -356,11 +368,37 @@ impl Definer<'_, '_> {
         self.put_table(new).await
     }
 
+    async fn drop_parts_reading(
+        &mut self,
+        old: &Table,
+        position: usize,
+        cascade: bool,
+    ) -> Flow<()> {
+        let keys = old
+            .foreign_keys
+            .iter()
+            .filter(|key| key.columns.contains(&position))
+            .map(|key| key.oid);
+        let checks = old.checks.iter().filter(|check| check.condition.reads(position));
+        let reads =
+            |path| old.index(path).map_or(old.key.contains(&position), |it| it.reads(position));
+        let paths = old.paths().filter(|&path| reads(path));
+        let parts: Vec<_> = keys
+            .chain(checks.map(|check| check.oid))
+            .chain(paths.map(|path| old.oid_of(path)))
+            .collect();
+        for part in parts {
+            self.drop_part(&old.name, part, cascade).await?;
+        }
+        Ok(())
+    }
+
     async fn rename_table(&mut self, old: &Arc<Table>, name: &str) -> Flow<()> {
         self.claim_name(name, false)?;
-        if let Some(user) =
-            self.catalog().dependents(&old.name).find(|it| matches!(it, Object::Routine(_)))
-        {
+        let has_row_type = |it: &&Object| {
+            matches!(it, Object::Routine(_)) && it.prerequisites().contains(&&*old.name)
+        };
+        if let Some(user) = self.catalog().dependents(&old.name).find(has_row_type) {
             crate::stop::unsupported!("renaming a table whose row type {} uses", user.title());
         }
         let referrers = self.catalog().referrers(old).iter().map(|referrer| referrer.child.clone());
@@ -386,6 +424,6 @@ impl Definer<'_, '_> {
                 })))
                 .await?;
         }
-        Ok(())
+        self.follow_rename(&old.name, name).await
     }
 }

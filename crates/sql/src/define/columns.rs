@@ -178,6 +178,13 @@ impl Definer<'_, '_> {
         names.filter(|(oid, _)| *oid == part).for_each(|(_, name)| to.clone_into(name));
         new.checks.sort_by(|a, b| a.name.cmp(&b.name));
         self.executor.await_access(old).await?;
-        self.put_table(new).await
+        self.put_table(new).await?;
+        match old.path_of(part) {
+            Some(path) => {
+                self.follow_rename(&beside(&old.name, old.name_of(path)), &beside(&old.name, to))
+                    .await
+            }
+            None => Ok(()),
+        }
     }
 }

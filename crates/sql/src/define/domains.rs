@@ -122,7 +122,6 @@ impl Definer<'_, '_> {
                 Object::Table(table) => {
                     let found = table.live_columns().find(|(_, it)| is_it(it.declared));
                     self.drop_column(table, found.expect("it is a user").0, cascade).await?;
-                    self.drop_broken_views(&table.name, &user.title(), cascade).await?;
                 }
                 _ => {
                     self.remove(&user).await?;

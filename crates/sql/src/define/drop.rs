@@ -1,19 +1,12 @@
 //! `DROP`, and what depends on what.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use conclave_syntax::ast::{self, ObjectKind, ObjectName};
 use conclave_value::{Result, SqlError};
 
 use super::Definer;
-use super::callers::{diverted_caller, routines_of_default};
-use super::table::validate_default;
-use crate::bind::bind_stored_view;
-use crate::catalog::{
-    Catalog, Column, ColumnDefault, Object, PUBLIC, Parameter, Sequence, Table, View,
-};
-use crate::stop::{Flow, error, fail, unsupported};
+use super::meanings::Fate;
+use crate::catalog::{Catalog, Object, PUBLIC, Table};
+use crate::stop::{Flow, error, fail};
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
     error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {what} because other objects depend on it")
@@ -22,7 +15,7 @@ pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
 }
 
 /// For a dependent that `CASCADE` cannot take along.
-fn refuse_to_drop(what: &str, dependent: &str, cascade: bool) -> SqlError {
+pub(super) fn refuse_to_drop(what: &str, dependent: &str, cascade: bool) -> SqlError {
     match cascade {
         true => SqlError::unsupported(format!("dropping {dependent} along with {what}")),
         false => depended_on(what, dependent),
@@ -139,12 +132,10 @@ impl Definer<'_, '_> {
         // Only now, so that objects which depend on each other can go together.
         for object in &dropped {
             self.drop_dependents(object, cascade).await?;
-            if let Object::Routine(routine) = object
-                && let Some(caller) = diverted_caller(&before, self.catalog(), &routine.name)
-            {
-                return Err(refuse_to_drop(&object.title(), &caller, cascade).into());
-            }
         }
+        let names = Vec::from_iter(statement.objects.iter().map(|it| &*it.name));
+        let what = &format!("{} {}", format!("{kind:?}").to_lowercase(), names.join(", "));
+        Box::pin(self.keep_meanings(&before, Fate::Drop { what, cascade })).await?;
         Ok(super::tags(kind)[1])
     }
 
@@ -165,6 +156,7 @@ impl Definer<'_, '_> {
         match object {
             Object::Table(table) => {
                 self.executor.await_access(table).await?;
+                self.changer().refuse_if_pending(table)?;
                 table
                     .trees()
                     .try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
@@ -181,6 +173,7 @@ impl Definer<'_, '_> {
         self.executor.work.drop_comments(object).await
     }
 
+    /// Those that are not texts, which are left to [`Definer::keep_meanings`].
     pub(super) async fn drop_dependents(&mut self, object: &Object, cascade: bool) -> Flow<()> {
         let what = object.title();
         match object {
@@ -188,10 +181,6 @@ impl Definer<'_, '_> {
                 for referrer in self.catalog().referrers(table).to_vec() {
                     self.drop_referrer(&referrer, &what, cascade).await?;
                 }
-                self.drop_users_of_sequences(table, &what, cascade).await?;
-            }
-            Object::Sequence(sequence) => {
-                self.drop_serial_default(sequence, &what, cascade).await?
             }
             Object::Role(role) => {
                 let mut objects = self.catalog().objects();
@@ -207,141 +196,6 @@ impl Definer<'_, '_> {
             Object::Routine(routine) => self.drop_triggers_of(routine, cascade).await?,
             _ => {}
         }
-        self.drop_users_of_type(object, cascade).await?;
-        if matches!(
-            object,
-            Object::Sequence(_) | Object::Routine(_) | Object::Type(_) | Object::Domain(_)
-        ) {
-            self.drop_broken_defaults(&what, cascade).await?;
-        }
-        self.drop_broken_views(object.name(), &what, cascade).await
-    }
-
-    async fn drop_serial_default(
-        &mut self,
-        sequence: &Sequence,
-        what: &str,
-        cascade: bool,
-    ) -> Flow<()> {
-        let Some((table, position)) = &sequence.owner else { return Ok(()) };
-        let mut table = match self.catalog().table(table) {
-            Ok(table) => Table::clone(table),
-            Err(_) => return Ok(()),
-        };
-        let column = &mut table.columns[*position];
-        match column.default {
-            Some(ColumnDefault::Serial { .. }) if cascade => column.default = None,
-            None | Some(ColumnDefault::Text(_)) => return Ok(()),
-            _ => {
-                let column = format!("column {} of table {}", column.name, table.name);
-                return Err(depended_on(what, &column).into());
-            }
-        }
-        self.executor.await_access(&table).await?;
-        self.put_table(table).await
-    }
-
-    /// A view is kept as text, so it depends on whatever that text can no longer do without. Only
-    /// those that use the `changed` name, directly or through other views, are tried.
-    fn broken_views(&self, changed: &str) -> Vec<Arc<View>> {
-        let (mut users, mut unvisited) = (BTreeMap::new(), vec![changed]);
-        while let Some(name) = unvisited.pop() {
-            for dependent in self.catalog().dependents(name) {
-                if let Object::View(view) = dependent
-                    && users.insert(&view.name, view).is_none()
-                {
-                    unvisited.push(&view.name);
-                }
-            }
-        }
-        let is_sound = |view: &View| {
-            let types = view.columns.iter().map(|column| column.declared);
-            bind_stored_view(self.catalog(), view, &Default::default())
-                .is_ok_and(|found| types.eq(found))
-        };
-        users.into_values().filter(|view| !is_sound(view)).cloned().collect()
-    }
-
-    /// A default is kept as text too. It can depend on something only by calling a function.
-    fn broken_default(&self) -> Option<(Arc<Table>, usize)> {
-        let is_broken = |column: &Column| {
-            matches!(&column.default, Some(ColumnDefault::Text(text)) if text.contains('('))
-                && validate_default(self.catalog(), column, &Default::default()).is_err()
-        };
-        self.catalog().tables().find_map(|table| {
-            let (position, _) = table.live_columns().find(|(_, column)| is_broken(column))?;
-            Some((table.clone(), position))
-        })
-    }
-
-    /// Drops the defaults that needed `what`, which is gone.
-    async fn drop_broken_defaults(&mut self, what: &str, cascade: bool) -> Flow<()> {
-        for routine in self.catalog().routines() {
-            for Parameter { default, base, .. } in &routine.parameters {
-                let text = default.as_ref().filter(|text| text.contains('('));
-                if text
-                    .is_some_and(|text| routines_of_default(self.catalog(), text, *base).is_err())
-                {
-                    let dependent = format!("{} {}", routine.kind(), routine.name);
-                    return Err(refuse_to_drop(what, &dependent, cascade).into());
-                }
-            }
-        }
-        while let Some((table, position)) = self.broken_default() {
-            let mut table = Table::clone(&table);
-            if !cascade {
-                let (column, table) = (&table.columns[position].name, &table.name);
-                let default = format!("default value for column {column} of table {table}");
-                return Err(depended_on(what, &default).into());
-            }
-            table.columns[position].default = None;
-            self.executor.await_access(&table).await?;
-            self.put_table(table).await?;
-        }
-        Ok(())
-    }
-
-    /// Drops what used those of the sequences of `old` that went with it or with its columns.
-    pub(super) async fn drop_users_of_sequences(
-        &mut self,
-        old: &Table,
-        what: &str,
-        cascade: bool,
-    ) -> Flow<()> {
-        for column in &old.columns {
-            if let Some(
-                ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. },
-            ) = &column.default
-                && !self.catalog().is_name_taken(sequence)
-            {
-                self.drop_broken_defaults(what, cascade).await?;
-                self.drop_broken_views(sequence, what, cascade).await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn drop_broken_views(
-        &mut self,
-        changed: &str,
-        what: &str,
-        cascade: bool,
-    ) -> Flow<()> {
-        for view in self.broken_views(changed) {
-            let view = Object::View(view);
-            if !cascade {
-                return Err(depended_on(what, &view.title()).into());
-            }
-            self.remove(&view).await?;
-            self.drop_users_of_type(&view, cascade).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn require_sound_views(&self, changed: &str) -> Flow<()> {
-        match self.broken_views(changed).first() {
-            Some(view) => unsupported!("a change that view \"{}\" would not survive", view.name),
-            None => Ok(()),
-        }
+        self.drop_users_of_type(object, cascade).await
     }
 }

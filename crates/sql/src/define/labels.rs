@@ -127,16 +127,21 @@ impl Definer<'_, '_> {
             Ok(Object::Sequence(sequence)) => sequence,
             Ok(Object::Type(old)) => return self.rename_type(old, &beside(from, to)).await,
             Ok(Object::View(old))
-                if self.catalog().dependents(from).all(|it| matches!(it, Object::View(_))) =>
+                if self.catalog().dependents(from).all(|it| {
+                    matches!(it, Object::View(_)) || !it.prerequisites().contains(&from)
+                }) =>
             {
                 let name = beside(from, to).into_owned();
                 self.claim_name(&name, false)?;
                 self.executor.work.remove_object(&Object::View(old.clone())).await?;
                 self.executor
                     .work
-                    .put_object(Object::View(Arc::new(View { name, ..View::clone(&old) })))
+                    .put_object(Object::View(Arc::new(View {
+                        name: name.clone(),
+                        ..View::clone(&old)
+                    })))
                     .await?;
-                return self.require_sound_views(from);
+                return self.follow_rename(from, &name).await;
             }
             Ok(other) => crate::stop::unsupported!("renaming {}", other.title()),
             Err(error) => return self.excuse(error, if_exists),
@@ -151,30 +156,6 @@ impl Definer<'_, '_> {
                 ..Sequence::clone(&old)
             })))
             .await?;
-        for table in self.catalog().tables().cloned().collect::<Vec<_>>() {
-            let mut new = Table::clone(&table);
-            for default in new.columns.iter_mut().flat_map(|column| &mut column.default) {
-                match default {
-                    ColumnDefault::Serial { sequence }
-                    | ColumnDefault::Identity { sequence, .. }
-                        if sequence == from =>
-                    {
-                        name.clone_into(sequence)
-                    }
-                    // Stored texts spell names in full.
-                    ColumnDefault::Text(text) => {
-                        let [from, to] =
-                            [from, &name].map(|it| format!("'{}'::regclass", spell_fully(it)));
-                        *text = text.replace(&from, &to);
-                    }
-                    _ => {}
-                }
-            }
-            if new.columns.iter().zip(&table.columns).any(|(a, b)| a.default != b.default) {
-                self.executor.await_access(&table).await?;
-                self.put_table(new).await?;
-            }
-        }
-        self.require_sound_views(from)
+        self.follow_rename(from, &name).await
     }
 }

@@ -1,13 +1,13 @@
 //! Statements that change the catalog. Each is part of its transaction like any other write.
 
 mod alter;
-mod callers;
 mod columns;
 mod domains;
 mod drop;
 mod labels;
 mod likeness;
 mod literals;
+mod meanings;
 mod names;
 mod objects;
 mod retype;
@@ -16,10 +16,12 @@ mod table;
 mod temporary;
 mod triggers;
 mod types;
+mod views;
 
 use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement};
 use conclave_value::{SqlError, Value};
 
+use self::meanings::Fate;
 use crate::Severity;
 use crate::catalog::{Catalog, Object};
 use crate::change::Changer;
@@ -82,7 +84,9 @@ impl Definer<'_, '_> {
         if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
             return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
         }
-        self.change_schema(statement).await
+        let before = self.executor.work.catalog.clone();
+        let outcome = self.change_schema(statement).await?;
+        Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
     }
 
     /// Keeping writers out costs everybody a change of schema, so only an administrator may.

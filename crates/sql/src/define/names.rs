@@ -3,10 +3,12 @@
 //! Texts that are to be stored get the schemas of what they name written into them, so that they
 //! mean the same under any search path.
 
+use conclave_syntax::Referent;
 use conclave_syntax::ast::*;
 use conclave_value::Result;
 
 use crate::catalog::{Catalog, beside, is_temporary, schema_name, spell_fully};
+use crate::stop::unsupported;
 
 struct Resolver<'c>(&'c Catalog);
 
@@ -24,6 +26,17 @@ impl Resolver<'_> {
     }
 
     fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
+        // Only one schema can be written before a call.
+        for (referent, name) in conclave_syntax::references(&source.text)? {
+            if referent == Referent::Function
+                && let forms = self.0.visible_routines(&name)
+                && forms.iter().any(|it| it.name != forms[0].name)
+            {
+                unsupported!(
+                    "storing a call of {name}, which has forms in several schemas, without its schema"
+                );
+            }
+        }
         self.0.respell(&source.text, spell_fully).map(|text| source.text = text)
     }
 

@@ -7,8 +7,7 @@ use conclave_transaction::Allowance;
 use conclave_value::Type;
 
 use super::Definer;
-use super::callers::diverted_caller;
-use crate::bind::{Binder, bind_stored_view, bind_view};
+use crate::bind::{Binder, bind_view};
 use crate::catalog::*;
 use crate::routine::Source;
 use crate::stop::{Flow, error, fail, unsupported};
@@ -165,12 +164,9 @@ impl Definer<'_, '_> {
             Ok(_) if or_replace => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
             _ => drop(self.claim_name(name, false)?),
         }
-        let (text, uses, context) = (query.text.clone(), Vec::new(), &self.executor.work.context);
-        let mut view = View { oid, name: name.to_owned(), text, columns, uses, grants };
-        let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
-        view.uses = bound.map(|_| basis.names().cloned().collect())?;
-        self.executor.work.put_object(Object::View(Arc::new(view))).await?;
-        self.require_sound_views(name)
+        let (text, context) = (query.text.clone(), self.executor.work.context.clone());
+        let view = View { oid, name: name.to_owned(), text, columns, uses: Vec::new(), grants };
+        self.put_view(view, &context).await
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
@@ -204,6 +200,7 @@ impl Definer<'_, '_> {
             if shape(old) != shape(&routine) {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
             }
+            require_same_calls(old, &routine)?;
             (routine.oid, routine.id, routine.grants) = (old.oid, old.id, old.grants.clone());
         }
         for Parameter { default, base, .. } in &routine.parameters {
@@ -213,15 +210,26 @@ impl Definer<'_, '_> {
         }
         let routine = Arc::new(routine);
         Source::parse(routine.clone()).validate(self.catalog())?;
-        let before = self.executor.work.catalog.clone();
-        self.executor.work.put_object(Object::Routine(routine)).await?;
-        // Looking at every default is slow, and needless for the first function of its name.
-        let is_rival = self.catalog().overloads(name).len() > before.overloads(name).len().max(1);
-        match is_rival.then(|| diverted_caller(&before, self.catalog(), name)).flatten() {
-            Some(caller) => unsupported!("a function that would change the meaning of {caller}"),
-            None => Ok(()),
+        self.executor.work.put_object(Object::Routine(routine)).await
+    }
+}
+
+/// Those that call `old` by the names of its parameters, or without some of them, must mean the same.
+fn require_same_calls(old: &Routine, new: &Routine) -> Flow<()> {
+    if old.results().len() > 1 && old.results() != new.results() {
+        fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {}", new.kind());
+    }
+    for (was, is) in old.parameters.iter().zip(&new.parameters).filter(|it| it.0.is_input) {
+        if let Some(name) = was.name.as_ref().filter(|_| was.name != is.name) {
+            fail!(INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"{name}\"");
+        } else if was.default.is_some() && is.default.is_none() {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot remove parameter defaults from existing function"
+            );
         }
     }
+    Ok(())
 }
 
 fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {

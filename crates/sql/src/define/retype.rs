@@ -1,6 +1,5 @@
 //! `ALTER COLUMN … TYPE`. All those of one statement are made together, from the old row.
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use conclave_syntax::Referent;
@@ -30,14 +29,9 @@ impl<'s> Retype<'s> {
 
     /// Whether its `USING` names another column so.
     pub fn may_read(&self, column: &str) -> bool {
-        let is_named = Cell::new(false);
-        let note = |referent, name: &str| {
-            is_named.set(is_named.get() || (referent, name) == (Referent::Column, column));
-            None
-        };
-        let is_parsed =
-            self.using.is_some_and(|it| conclave_syntax::rewrite(&it.text, note).is_ok());
-        is_parsed && is_named.get() && column != self.column
+        let names =
+            self.using.iter().flat_map(|it| conclave_syntax::references(&it.text)).flatten();
+        column != self.column && { names }.any(|it| it.0 == Referent::Column && it.1 == column)
     }
 
     fn source(&self) -> ast::Expr {

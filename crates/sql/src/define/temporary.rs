@@ -8,6 +8,7 @@ use conclave_transaction::Allowance;
 use conclave_value::Result;
 
 use super::Definer;
+use super::meanings::Fate;
 use crate::Severity;
 use crate::bind::bind_view;
 use crate::catalog::*;
@@ -136,6 +137,7 @@ impl Definer<'_, '_> {
     }
 
     async fn drop_with_dependents(&mut self, objects: &[Object]) -> Flow<()> {
+        let before = self.executor.work.catalog.clone();
         for object in objects {
             self.executor.work.expect_writes();
             // A table takes its sequences along.
@@ -146,6 +148,7 @@ impl Definer<'_, '_> {
         for object in objects {
             self.drop_dependents(object, true).await?;
         }
-        Ok(())
+        let fate = Fate::Drop { what: "temporary objects", cascade: true };
+        Box::pin(self.keep_meanings(&before, fate)).await
     }
 }

@@ -1,10 +1,12 @@
 //! Triggers, and when constraints are checked.
 
-use conclave_syntax::ast;
-use conclave_value::{Result, Type};
+use conclave_syntax::{Referent, ast};
+use conclave_value::{Cast, Coercion, Context, Result, Type};
 
 use super::Definer;
 use super::drop::depended_on;
+use super::literals::pin;
+use crate::bind::{Literal, Use, trace_condition};
 use crate::catalog::*;
 use crate::stop::{Flow, error, fail, unsupported};
 
@@ -16,14 +18,45 @@ pub(super) fn find_trigger<'t>(table: &'t Table, name: &str) -> Result<&'t Trigg
 }
 
 /// A condition is kept as text, which names columns.
-pub(super) fn refuse_if_in_condition(table: &Table, column: &str) -> Result<()> {
-    let mentions = |text: &String| text.to_lowercase().contains(&column.to_lowercase());
-    match table.triggers.iter().find(|trigger| trigger.condition.iter().any(mentions)) {
-        Some(trigger) => {
-            unsupported!("changing a column that the condition of trigger {} uses", trigger.name)
+pub(super) fn rename_in_conditions(table: &mut Table, from: &str, to: &str) -> Result<()> {
+    let rename = |referent, name: &str| {
+        (referent == Referent::Column && name == from)
+            .then(|| conclave_syntax::quote_identifier(to))
+    };
+    for text in table.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition) {
+        if matches!(from, "new" | "old") {
+            unsupported!("renaming a column \"{from}\" of a table whose trigger has a condition");
         }
-        None => Ok(()),
+        *text = conclave_syntax::rewrite(text, rename)?;
     }
+    Ok(())
+}
+
+/// The text to keep, in which the times are fixed as they are in `context`.
+fn condition_of(
+    catalog: &Catalog,
+    table: &Table,
+    create: &ast::CreateTrigger,
+    context: &Context,
+) -> Result<Option<String>> {
+    let Some(condition) = &create.condition else { return Ok(None) };
+    let trace = trace_condition(catalog, table, &condition.text)?;
+    for (row, event) in [("old", "INSERT"), ("new", "DELETE")] {
+        let reads_it = |it: &Use| matches!(it, Use::Column { owner, name, .. } if owner.as_ref().map_or(name, |it| &it.1) == row);
+        if (!create.is_for_each_row || create.events.contains(&event))
+            && trace.meaning.uses.iter().any(reads_it)
+        {
+            fail!(
+                INVALID_OBJECT_DEFINITION,
+                "this trigger's WHEN condition cannot reference {} values",
+                row.to_uppercase()
+            );
+        }
+    }
+    let is_moment = |it: &Literal| {
+        Cast::find(Type::Unknown, it.base, Coercion::Explicit).is_some_and(|it| !it.is_immutable())
+    };
+    pin(&condition.text, &trace.literals, is_moment, context).map(Some)
 }
 
 impl Definer<'_, '_> {
@@ -54,7 +87,7 @@ impl Definer<'_, '_> {
             oid: NEW_OID,
             events: create.events.iter().map(|&event| event.to_owned()).collect(),
             columns: table.distinct_columns(&create.columns)?,
-            condition: create.condition.as_ref().map(|condition| condition.text.clone()),
+            condition: condition_of(self.catalog(), &table, create, &self.executor.work.context)?,
             arguments: create.arguments.clone(),
             is_constraint: create.deferral.is_some(),
             deferral: create.deferral.unwrap_or_default(),

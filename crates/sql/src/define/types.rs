@@ -6,7 +6,7 @@ use conclave_syntax::ast::{self, TypeDefinition};
 use conclave_value::{Labeled, Shape, Type, UserType};
 
 use super::Definer;
-use super::drop::depended_on;
+use super::drop::{depended_on, refuse_to_drop};
 use crate::catalog::*;
 use crate::stop::{Flow, error, fail, unsupported};
 
@@ -136,8 +136,6 @@ impl Definer<'_, '_> {
         for user in users.iter().filter(|user| user.types().into_iter().any(is_it)) {
             match user {
                 _ if !cascade => return Err(depended_on(&gone.title(), &user.title()).into()),
-                // They are found to be broken.
-                Object::View(_) => {}
                 Object::Table(table) => {
                     let has_it = |table: &&Arc<Table>| {
                         table.live_columns().any(|it| is_it(it.1.declared.base))
@@ -149,9 +147,9 @@ impl Definer<'_, '_> {
                         Box::pin(self.drop_column(&table, found.expect("it has one").0, cascade))
                             .await?;
                     }
-                    Box::pin(self.drop_broken_views(&table.name, &gone.title(), cascade)).await?;
                 }
                 _ if self.catalog().object(&user.key()).is_none() => {}
+                Object::Type(_) => self.drop_fields(user, gone).await?,
                 _ => {
                     self.remove(user).await?;
                     Box::pin(self.drop_dependents(user, cascade)).await?;
@@ -159,6 +157,31 @@ impl Definer<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// Takes the fields that have the type of `gone` out of a composite type, which keeps the others.
+    async fn drop_fields(&mut self, composite: &Object, gone: &Object) -> Flow<()> {
+        let Object::Type(old) = self.catalog().relation(composite.name())? else { return Ok(()) };
+        let mut fields = old.fields().unwrap_or_default().to_vec();
+        fields.retain(|(_, it)| it.base.user().is_none_or(|it| it.oid != gone.oid() + 1));
+        if let Some(table) = self.table_with_values_of(composite) {
+            let dependent = format!("a field of the values in {}", table.title());
+            return Err(refuse_to_drop(&gone.title(), &dependent, true).into());
+        }
+        let new = UserType::new(old.oid(), composite.name(), Shape::Row(fields)).intern();
+        self.executor.work.put_object(Object::Type(new)).await
+    }
+
+    /// One that has a column of this type, or of one that is made from it.
+    fn table_with_values_of<'c>(&'c self, kind: &'c Object) -> Option<&'c Object> {
+        let is_it = |base: Type| base.user().is_some_and(|it| it.oid == kind.oid() + 1);
+        let mut users =
+            self.catalog().dependents(kind.name()).filter(|it| it.types().into_iter().any(is_it));
+        users.find_map(|user| match user {
+            Object::Table(_) => Some(user),
+            Object::Type(_) => self.table_with_values_of(user),
+            _ => None,
+        })
     }
 
     pub(super) fn contents_of(&self, schema: &str) -> Vec<Object> {

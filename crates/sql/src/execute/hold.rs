@@ -136,6 +136,7 @@ impl Executor<'_> {
 
     /// Must precede any change of the table's rows or definition.
     pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
+        self.in_use.admit_writer(table)?;
         self.work.expect_writes();
         match self.catalog().hold_on(table.tree) {
             Some(hold) if !self.is_mine(hold) && hold.stops_writers() => {

@@ -11,6 +11,7 @@ mod builtin;
 mod deferred;
 mod draft;
 mod hold;
+mod in_use;
 mod oversight;
 mod pack;
 mod query;
@@ -99,6 +100,7 @@ pub(crate) struct Executor<'a> {
     pub depth: usize,
     /// How many statements around the running routine are in the middle of reading tables.
     pub open_statements: usize,
+    pub in_use: in_use::TablesInUse,
     /// How many triggers are running.
     pub trigger_depth: usize,
     /// Whether the client will see what is read for update, and go on from there.
@@ -210,6 +212,7 @@ impl<'a> Executor<'a> {
             authority: Authority::default(),
             depth: 0,
             open_statements: 0,
+            in_use: Default::default(),
             trigger_depth: 0,
             queues: false,
             as_of: None,
@@ -271,6 +274,7 @@ impl<'a> Executor<'a> {
         self.deadline =
             configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
+        self.in_use = Default::default();
         self.act_for_session()?;
         self.check_interrupts()
     }

@@ -544,7 +544,7 @@ fn elements_of(array: &Expr, is_spread: bool) -> Statement {
     });
     let (item, from) = match is_spread {
         true => (
-            ast::SelectItem::Wildcard { table: None },
+            ast::SelectItem::Wildcard { table: None, position: 0 },
             vec![ast::FromItem::Function { call, with_ordinality: false, alias: None }],
         ),
         false => (

@@ -37,6 +37,8 @@ pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     /// The plan whose parameters and columns the client has been told, and goes by.
     announced: OnceLock<Arc<Plan>>,
+    /// The same statement with the parameters that were announced, once it would infer others.
+    pinned: OnceLock<Arc<Self>>,
     /// A named statement keeps the columns that it had when it was prepared.
     is_named: bool,
 }
@@ -223,11 +225,21 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 
 impl Prepared {
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self { statement, announced: OnceLock::new(), is_named: false })
+        Arc::new(Self {
+            statement,
+            announced: OnceLock::new(),
+            pinned: OnceLock::new(),
+            is_named: false,
+        })
     }
 
     pub fn named(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self { statement, announced: OnceLock::new(), is_named: true })
+        Arc::new(Self {
+            statement,
+            announced: OnceLock::new(),
+            pinned: OnceLock::new(),
+            is_named: true,
+        })
     }
 
     /// Whether the statement can be prepared and described by this catalog.
@@ -235,8 +247,38 @@ impl Prepared {
         self.plan(catalog).is_ok()
     }
 
+    /// What stands for it in this catalog, if a change of schema would give its parameters other types
+    /// than its client goes by.
+    fn stand_in(&self, catalog: &Catalog) -> Option<&Arc<Self>> {
+        let (told, plan) = (self.announced.get()?, self.statement.plan(catalog).ok()?);
+        if Arc::ptr_eq(told, &plan) || told.parameters == plan.parameters {
+            return None;
+        }
+        // A user's type is inferred anew, since it may gain labels.
+        let lasting = |&it: &Type| if it.user().is_some() { Type::Unknown } else { it };
+        let types = Vec::from_iter(told.parameters.iter().map(lasting));
+        if types == self.statement.template.types {
+            return None;
+        }
+        Some(self.pinned.get_or_init(|| {
+            let statement = self.statement.with_types(types);
+            let announced = OnceLock::from(told.clone());
+            Arc::new(Self {
+                statement,
+                announced,
+                pinned: OnceLock::new(),
+                is_named: self.is_named,
+            })
+        }))
+    }
+
     fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
         let plan = self.statement.plan(catalog)?;
+        if self.announced.get().is_some_and(|told| !Arc::ptr_eq(told, &plan))
+            && let Some(pinned) = self.stand_in(catalog)
+        {
+            return pinned.plan(catalog);
+        }
         match self.announced.get() {
             Some(told)
                 if !Arc::ptr_eq(told, &plan)
@@ -267,6 +309,9 @@ impl Run {
         let may_keep = self.zone.name() == context.zone.name();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
+            if let Some(pinned) = self.prepared.stand_in(catalog) {
+                self.prepared = pinned.clone();
+            }
             self.bound = Some(match self.bind_afresh(catalog, context) {
                 Err(_) if matches!(self.arguments, Arguments::Lifted { .. }) => {
                     self.bind_unlifted(catalog, context)?

@@ -1,6 +1,5 @@
 //! The rows of the system tables. One walk of the catalog serves for any of them.
 
-use conclave_syntax::Referent;
 use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
 use conclave_value::{Context, DeclaredType, Result, Type, Value};
 
@@ -8,7 +7,7 @@ use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
     Catalog, ColumnDefault, Domain, Grants, Object, Oid, Path, Routine, Sequence, Table, Trigger,
-    is_temporary, schema_name,
+    View, is_temporary, names_in, schema_name,
 };
 
 pub(super) const SYSTEM_SCHEMAS: [(&str, Oid); 3] =
@@ -209,8 +208,32 @@ impl Describer<'_> {
 
     fn depend_on_name(&mut self, dependent: (Oid, Oid), name: &str) {
         let routines = self.catalog.overloads(name).iter().cloned().map(Object::Routine);
-        for used in routines.chain(self.catalog.relation(name).ok().cloned()) {
+        let all = routines.chain(self.catalog.relation(name).ok().cloned());
+        for used in all.filter(|used| address(used) != dependent) {
             self.depend(dependent, &used, 0, "n");
+        }
+    }
+
+    fn depend_on_text(&mut self, dependent: (Oid, Oid), text: &str) {
+        names_in(text).iter().for_each(|name| self.depend_on_name(dependent, name));
+    }
+
+    /// A dump makes a view that needs a primary key in two steps, if it has a rule that needs the key.
+    fn rule(&mut self, object: &Object, view: &View) {
+        let Ok(trace) = crate::bind::trace_view(self.catalog, view) else { return };
+        let items =
+            trace.meaning.items.iter().filter(|it| trace.grouped_by_key.contains(&it.alias));
+        let tables = items.filter_map(|it| self.catalog.table(&it.relation.as_ref()?.1).ok());
+        let keys = Vec::from_iter(tables.filter(|it| !it.key.is_empty()).map(|it| it.key_oid + 1));
+        if keys.is_empty() {
+            return;
+        }
+        let (class, oid) = (oid_of("pg_rewrite"), view.oid + 3);
+        put!(self, pg_rewrite, oid: oid, rulename: "_RETURN", ev_class: view.oid, ev_type: "1",
+            ev_enabled: "O", is_instead: true);
+        self.depend((class, oid), object, 0, "i");
+        for key in keys {
+            put!(self, pg_depend, classid: class, objid: oid, refclassid: oid_of("pg_constraint"), refobjid: key);
         }
     }
 
@@ -223,6 +246,11 @@ impl Describer<'_> {
                 self.depend_on_name(address(object), &domain.name);
             }
             let is_table = matches!(object, Object::Table(_));
+            if !is_table {
+                for text in object.clone().texts_mut() {
+                    self.depend_on_text(address(object), text);
+                }
+            }
             for name in object.prerequisites() {
                 // A trigger's function is needed by the trigger, not by its table.
                 if !is_table || self.catalog.is_name_taken(name) {
@@ -238,6 +266,9 @@ impl Describer<'_> {
         match object {
             Object::Table(table) => self.table(object, table)?,
             Object::View(view) => {
+                if matches!(self.rows.table.name, "pg_depend" | "pg_rewrite") {
+                    self.rule(object, view);
+                }
                 put!(self, pg_class, oid: oid, relname: unqualified(key), relpersistence: persistence(key),
             relkind: "v", reltype: oid + 1,
                     relnamespace: self.namespace(key), relnatts: view.columns.len(),
@@ -367,15 +398,8 @@ impl Describer<'_> {
             let Some(text) = deparse::default(table, column)? else { continue };
             put!(self, pg_attrdef, oid: column.oid, adrelid: table.oid, adnum: at + 1, adbin: &text);
             if self.rows.table.name == "pg_depend" {
-                let (own, used) =
-                    ((oid_of("pg_attrdef"), column.oid), std::cell::RefCell::new(Vec::new()));
-                conclave_syntax::rewrite(&text, |referent: Referent, name| {
-                    self.catalog.respelt(referent, name, |key| {
-                        used.borrow_mut().push(key.to_owned());
-                        String::new()
-                    })
-                })?;
-                used.take().iter().for_each(|name| self.depend_on_name(own, name));
+                let own = (oid_of("pg_attrdef"), column.oid);
+                self.depend_on_text(own, &text);
                 self.depend(own, object, at + 1, "a");
             }
         }
@@ -457,6 +481,9 @@ impl Describer<'_> {
         let events =
             deparse::EVENTS.iter().map(|event| trigger.events.iter().any(|it| it == event));
         let bits = [trigger.is_for_each_row, trigger.is_before].into_iter().chain(events);
+        if let (Some(text), "pg_depend") = (&trigger.condition, self.rows.table.name) {
+            self.depend_on_text((oid_of("pg_trigger"), trigger.oid), text);
+        }
         put!(self, pg_trigger, oid: trigger.oid, tgrelid: table.oid, tgname: &trigger.name,
             tgfoid: self.catalog.trigger_function(&trigger.function).map(|it| it.oid),
             tgtype: bits.rev().fold(0, |all, bit| 2 * all + i32::from(bit)),

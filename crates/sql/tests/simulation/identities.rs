@@ -61,6 +61,16 @@ fn a_draft_may_swap_the_names_of_tables_and_indexes() {
 }
 
 #[test]
+fn a_default_may_not_write_to_the_table_that_is_written_anew_for_it() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+        a.run("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (0) RETURNING 1'").await;
+        assert_eq!(a.refusal("ALTER TABLE t ADD n int DEFAULT f()").await, "55006");
+    });
+}
+
+#[test]
 fn a_rewritten_key_is_verified_against_children_that_come_meanwhile() {
     simulate(0..3, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
@@ -80,5 +90,26 @@ fn a_rewritten_key_is_verified_against_children_that_come_meanwhile() {
         assert!(inserted.is_ok() != committed.is_ok(), "{inserted:?} {committed:?}");
         assert_eq!(b.run("SELECT count(*) FROM c WHERE id NOT IN (SELECT id FROM t)").await, "0");
         assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_issue_a_stored_composite_cannot_lose_a_field() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE TYPE way AS ENUM ('up'); CREATE TYPE price AS (amount int, way way)").await;
+        a.run("CREATE TABLE t (price price); INSERT INTO t VALUES ('(5,up)')").await;
+        assert_eq!(a.query("DROP TYPE way CASCADE; TABLE t").await, Ok(vec!["(5)".to_owned()]));
+    });
+}
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_issue_prepare_takes_no_type_of_the_users() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE TYPE way AS ENUM ('up')").await;
+        assert_eq!(a.query("PREPARE p (way) AS SELECT $1").await, Ok(Vec::new()));
     });
 }

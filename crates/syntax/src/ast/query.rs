@@ -78,6 +78,7 @@ pub enum SelectItem {
     /// `*` or `table.*`.
     Wildcard {
         table: Option<String>,
+        position: u32,
     },
 }
 

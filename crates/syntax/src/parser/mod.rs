@@ -47,6 +47,7 @@ pub(crate) struct Parser<'a> {
 struct Reference {
     referent: Referent,
     name: String,
+    position: u32,
     end: usize,
 }
 
@@ -54,7 +55,7 @@ impl<'a> Parser<'a> {
     /// See [`crate::rewrite`].
     pub fn rewrite(
         &mut self,
-        replace: impl Fn(Referent, &str) -> Option<String>,
+        replace: impl Fn(Referent, &str, u32) -> Option<String>,
     ) -> Result<String> {
         self.references = Some(BTreeMap::new());
         match self.at_any("select with values table") || self.at("(") {
@@ -65,10 +66,10 @@ impl<'a> Parser<'a> {
             }
         }
         let mut text = self.source.to_owned();
-        for (start, Reference { referent, name, end }) in
+        for (start, Reference { referent, name, position, end }) in
             self.references.take().into_iter().flatten().rev()
         {
-            if let Some(new) = replace(referent, &name) {
+            if let Some(new) = replace(referent, &name, position) {
                 text.replace_range(start..end, &new);
             }
         }
@@ -77,12 +78,15 @@ impl<'a> Parser<'a> {
 
     /// Notes that the tokens from `first` up to here name something.
     fn note(&mut self, referent: Referent, first: usize, name: &str) {
+        let Token { start, position, .. } = self.tokens[first];
+        self.note_from(start, referent, name, position);
+    }
+
+    /// `start` is in bytes.
+    fn note_from(&mut self, start: u32, referent: Referent, name: &str, position: u32) {
         if let Some(references) = &mut self.references {
-            let (start, end) = (self.tokens[first].start, self.tokens[self.next - 1].end);
-            references.insert(
-                start as usize,
-                Reference { referent, name: name.to_owned(), end: end as usize },
-            );
+            let (name, end) = (name.to_owned(), self.tokens[self.next - 1].end as usize);
+            references.insert(start as usize, Reference { referent, name, position, end });
         }
     }
 

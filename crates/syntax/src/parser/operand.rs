@@ -57,8 +57,26 @@ impl Parser<'_> {
     fn string(&mut self) -> ExprKind {
         let (first, text) = (self.next, self.advance().text);
         let referent = if self.at("::") { Referent::TypedLiteral } else { Referent::Literal };
-        self.note(referent, first, &text);
-        ExprKind::Literal(Value::Text(text), Type::Unknown)
+        let literal = ExprKind::Literal(Value::Text(text.clone()), Type::Unknown);
+        let is_in_cast = first >= 2 && self.tokens[first - 2].text == *"cast" && self.at("as");
+        match self.regclass_length().filter(|_| is_in_cast || self.at("::")) {
+            // It is noted with its cast, which is then parsed as usual.
+            Some(length) => {
+                let skipped = if is_in_cast { 0 } else { length };
+                self.next += skipped;
+                self.note(Referent::Sequence, first, &text);
+                self.next -= skipped;
+            }
+            None => self.note(referent, first, &text),
+        }
+        literal
+    }
+
+    /// How many tokens there are to the end of the name, if the type after the next is `regclass`.
+    fn regclass_length(&self) -> Option<usize> {
+        let name =
+            if (self.symbol_at(1), self.symbol_at(2)) == ("pg_catalog", ".") { 3 } else { 1 };
+        (self.symbol_at(name) == "regclass" && self.symbol_at(name + 1) != "[").then_some(name + 1)
     }
 
     fn parameter(&mut self) -> Result<ExprKind> {
@@ -289,6 +307,7 @@ impl Parser<'_> {
         if !self.at_typed_literal() {
             return Ok(None);
         }
+        let first = self.next;
         let is_unlimited_char = self.at_any("char character") && self.ahead(1).kind == Kind::String;
         let mut declared = self.type_name()?;
         if is_unlimited_char {
@@ -307,6 +326,8 @@ impl Parser<'_> {
                 return Err(self.unsupported("restricting the fields of an interval"));
             }
             text = format!("{text} {}", self.advance().text);
+        } else if declared == TypeName::BuiltIn(Type::RegClass.into()) {
+            self.note(Referent::Sequence, first, &text);
         } else {
             self.note(Referent::TypedLiteral, self.next - 1, &text);
         }

@@ -202,6 +202,7 @@ impl Parser<'_> {
             return Ok(QueryBody::Values(rows).into());
         }
         if self.eat("table") {
+            self.note(Referent::Star, self.next - 1, "table");
             return self.table_query(|_| Ok(Vec::new()));
         }
         if self.at("(") {
@@ -216,8 +217,9 @@ impl Parser<'_> {
         &mut self,
         columns: impl FnOnce(&mut Self) -> Result<Vec<String>>,
     ) -> Result<Query> {
-        let position = self.peek().position;
+        let (star, position) = (self.tokens[self.next - 1].position, self.peek().position);
         let (schema, name) = self.read_relation()?;
+        self.note_from(self.tokens[self.next - 1].end, Referent::Alias, "", position);
         let item = |name| SelectItem::Expr {
             expr: Expr { kind: ExprKind::Column { table: None, name }, position },
             alias: None,
@@ -229,7 +231,7 @@ impl Parser<'_> {
         }
         let mut items: Vec<SelectItem> = columns.into_iter().map(item).collect();
         if items.is_empty() {
-            items.push(SelectItem::Wildcard { table: None });
+            items.push(SelectItem::Wildcard { table: None, position: star });
         }
         let from = vec![FromItem::Table { schema, name, alias: None, position }];
         Ok(QueryBody::Select(Box::new(Select { items, from, ..Select::default() })).into())
@@ -285,15 +287,19 @@ impl Parser<'_> {
     }
 
     pub(super) fn select_item(&mut self) -> Result<SelectItem> {
+        let (first, position) = (self.next, self.peek().position);
         if self.eat("*") {
-            return Ok(SelectItem::Wildcard { table: None });
+            self.note(Referent::Star, first, "");
+            return Ok(SelectItem::Wildcard { table: None, position });
         }
         if self.symbol_at(1) == "." && self.symbol_at(3) == "." && self.symbol_at(4) == "*" {
             self.next += 2;
         }
         if self.symbol_at(1) == "." && self.symbol_at(2) == "*" && self.symbol_at(3) != "::" {
             let table = Some(self.name()?);
-            return self.expect(". *").map(|()| SelectItem::Wildcard { table });
+            self.expect(". *")?;
+            self.note(Referent::Star, first, "");
+            return Ok(SelectItem::Wildcard { table, position });
         }
         let expr = self.expression()?;
         let is_bare_label = matches!(self.peek().kind, Kind::Word | Kind::QuotedName)
@@ -388,7 +394,9 @@ impl Parser<'_> {
         let (schema, name) = self.read_relation()?;
         // No table has descendants.
         self.eat("*");
-        Ok(FromItem::Table { schema, name, alias: self.alias()?, position })
+        let (end_of_name, alias) = (self.tokens[self.next - 1].end, self.alias()?);
+        self.note_from(end_of_name, Referent::Alias, "", position);
+        Ok(FromItem::Table { schema, name, alias, position })
     }
 
     fn read_relation(&mut self) -> Result<(Option<String>, String)> {

@@ -367,7 +367,7 @@ impl Parser<'_> {
     fn prepare(&mut self) -> Result<Statement> {
         let name = self.name()?;
         let parameters = if self.at("(") {
-            self.parenthesized(|parser| parser.list(Self::declared_type))?
+            self.parenthesized(|parser| parser.list(Self::parameter_type))?
         } else {
             Vec::new()
         };
@@ -377,6 +377,15 @@ impl Parser<'_> {
             parameters,
             statement: Box::new(self.sourced(Self::row_statement)?),
         })
+    }
+
+    fn parameter_type(&mut self) -> Result<conclave_value::DeclaredType> {
+        match self.type_name()? {
+            TypeName::BuiltIn(declared) => Ok(declared),
+            TypeName::Named { .. } => Err(self
+                .unsupported("a user's type in the parameters of PREPARE")
+                .with_hint("Cast the parameter in the statement.")),
+        }
     }
 
     fn execute(&mut self) -> Result<Statement> {

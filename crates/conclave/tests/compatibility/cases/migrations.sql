@@ -53,7 +53,7 @@ create table days (debit int, credit int, net int, check (net = credit - debit))
 alter table days alter debit type numeric(12,2) using debit / 100.0, alter credit type numeric(12,2) using credit / 100.0, alter net type numeric(12,2) using (credit - debit) / 100.0
 alter table days alter debit type int using credit, alter credit type int using debit, alter net type int using -net
 table days
-alter table days drop constraint days_check, drop credit, alter debit type text using credit
+alter table days drop credit, alter debit type text using credit
 alter table days alter net type bigint, alter net type int
 alter table days add constraint small check (net < 0), drop constraint if exists small
 insert into days values ('', 1)
@@ -80,3 +80,11 @@ create type state as enum ('open', 'done'); create table jobs (now text, was sta
 create type state as enum ('new', 'open', 'done'); alter table jobs alter now type state using now::state
 alter table jobs add check (now <> 'done'::state)
 insert into jobs values ('new') returning *
+
+-- A prepared statement keeps the types of its parameters.
+create table widened (n int); prepare widen as insert into widened values ($1)
+execute widen(1)
+alter table widened alter n type bigint
+execute widen(2)
+execute widen(5000000000)
+select sum(n) from widened

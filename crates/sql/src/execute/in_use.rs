@@ -1,0 +1,46 @@
+//! The tables that statements around a running routine are in the middle of, so that it may not alter them.
+
+use smallvec::SmallVec;
+
+use super::{Duty, Executor};
+use crate::catalog::{Object, Oid, Table};
+use crate::stop::{Flow, fail};
+
+#[derive(Default)]
+pub(crate) struct TablesInUse {
+    /// Rows of these wait for triggers, and so must keep their shape.
+    firing: SmallVec<[Oid; 4]>,
+    /// This one is being written anew from what it had, so whatever is written to it would be lost.
+    pub rewritten: Option<Oid>,
+}
+
+impl TablesInUse {
+    pub fn is_firing(&self, table: &Table) -> bool {
+        self.firing.contains(&table.oid)
+    }
+
+    pub fn end_firing(&mut self, mark: usize) {
+        self.firing.truncate(mark);
+    }
+
+    #[inline]
+    pub(super) fn admit_writer(&self, table: &Table) -> Flow<()> {
+        if self.rewritten == Some(table.oid) {
+            fail!(OBJECT_IN_USE, "table \"{}\" is being written anew by this session", table.name);
+        }
+        Ok(())
+    }
+}
+
+impl Executor<'_> {
+    /// Returns the mark for [`TablesInUse::end_firing`], which must follow whatever comes of the duties.
+    pub(crate) fn begin_firing<'d>(&mut self, duties: impl IntoIterator<Item = &'d Duty>) -> usize {
+        let (firing, mut last) = (&mut self.in_use.firing, None);
+        let mark = firing.len();
+        for duty in duties.into_iter().filter(|duty| last.replace(duty.oid) != Some(duty.oid)) {
+            let table = self.work.catalog.owner_of(duty.oid).map(Object::oid);
+            firing.extend(table.filter(|it| !firing.contains(it)));
+        }
+        mark
+    }
+}
