@@ -266,6 +266,14 @@ impl Configuration {
         self.shown.get(SEARCH_PATH) == other.shown.get(SEARCH_PATH)
     }
 
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 128;
+        let entries = self.shown.iter().map(|(name, value)| ENTRY_BYTES + name.len() + value.len());
+        let path = self.shown.get("search_path").map_or(0, |text| text.split(',').count());
+        size_of::<Self>() + entries.sum::<usize>() + path * ENTRY_BYTES
+    }
+
     pub fn application(&self) -> &str {
         self.shown.get("application_name").map_or("", String::as_str)
     }

@@ -132,6 +132,11 @@ impl Charge {
         }
     }
 
+    /// The same for what only a role is charged for.
+    pub(crate) fn resize_for_role(&mut self, bytes: usize, engine: &Engine) -> Result<()> {
+        if engine.role().is_some() { self.resize(bytes, engine) } else { Ok(()) }
+    }
+
     /// For an operator, which has a limit of its own too.
     #[inline]
     pub(crate) fn add(&mut self, bytes: usize, engine: &Engine) -> Result<()> {

@@ -13,7 +13,7 @@ use crate::Engine;
 use crate::answers::{Hash, Hasher};
 use crate::bind::bind;
 use crate::catalog::Catalog;
-use crate::memory::Reservation;
+use crate::memory::{GRAIN, Reservation};
 use crate::plan::Plan;
 use crate::stop::fail;
 
@@ -116,14 +116,20 @@ impl Statement {
         // A role that has used up its share must still be able to end a transaction, or to deallocate.
         if self.planned().is_some() || length > CONTROL_TEXT_MAX {
             let plan = self.planned().and_then(|_| self.plan(&engine.latest_catalog()).ok());
-            let tree = (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX);
+            let small_plan = plan.as_ref().map_or(0, |plan| plan.memory_bytes.min(GRAIN));
             let mut payment = Reservation::new(engine);
-            let outcome = payment.resize(tree + plan.map_or(0, |plan| plan.memory_bytes));
-            outcome.inspect_err(|_| *self.plan.write() = None)?;
+            payment.resize((TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX) + small_plan)?;
+            plan.map(|plan| self.pay_for(&plan, engine)).transpose()?;
             *self.payment.lock() = Some(payment);
         }
         self.is_paid.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// A statement may come to have many plans, as the search path or the schema changes.
+    #[inline]
+    pub fn pay_for(&self, plan: &Plan, engine: &Engine) -> Result<()> {
+        plan.pay(engine).inspect_err(|_| *self.plan.write() = None)
     }
 
     pub fn is_paid(&self) -> bool {

@@ -30,6 +30,16 @@ impl Array {
         Self { bytes: items.iter().map(weight).sum(), items, first, is_vector }
     }
 
+    /// Fails as soon as it is too large, since each item may be large itself.
+    pub(crate) fn collect(items: impl Iterator<Item = Result<Value>>) -> Result<Vec<Value>> {
+        let mut bytes = 0;
+        let admit = |item: Result<Value>| {
+            bytes = checked_size(bytes + item.as_ref().map_or(0, weight))?;
+            item
+        };
+        items.map(admit).collect()
+    }
+
     pub(crate) fn checked(self) -> Result<Value> {
         checked_size(self.bytes).map(|_| Value::Array(Arc::new(self)))
     }
@@ -177,9 +187,11 @@ fn take_item(rest: &mut &str) -> Option<Option<String>> {
 pub(crate) fn from_text(array: Type, text: &str, context: &Context) -> Result<Value> {
     let (element, mut items) = (array.element().expect("it is an array's type"), Vec::new());
     let is_vector = !matches!(array, Type::Array(_));
+    let mut bytes = 0;
     let mut add = |item| {
+        bytes = checked_size(bytes + weight(&item))?;
         items.push(item);
-        checked_size(size_of_val(&items[..])).map(drop)
+        Ok(())
     };
     if is_vector {
         let mut words = text.split_ascii_whitespace();
@@ -205,7 +217,7 @@ pub(crate) fn from_binary(array: Type, mut bytes: &[u8]) -> Result<Value> {
     };
     let count = usize::try_from(count).map_err(|_| invalid_binary())?;
     checked_size(count * size_of::<Value>())?;
-    let items = (0..count).map(|_| take_counted(element, input)).collect::<Result<Vec<_>>>()?;
+    let items = Array::collect((0..count).map(|_| take_counted(element, input)))?;
     match bytes {
         [] if first.checked_add(count as i32).is_some() => {
             Array::new(items, first, is_vector).checked()

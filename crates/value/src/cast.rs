@@ -105,6 +105,14 @@ impl Cast {
                 || to == Type::TimestampTz)
     }
 
+    /// The length to which it pads a text, or each text of an array.
+    pub fn padded_length(&self) -> usize {
+        match (self.to.base.element().unwrap_or(self.to.base), self.to.modifier) {
+            (Type::Char, Some(Modifier::Length(length))) => length as usize,
+            _ => 0,
+        }
+    }
+
     /// Null stays null.
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
@@ -139,7 +147,7 @@ impl Cast {
         let to = self.to.element().unwrap_or(self.to);
         let each = Self { from: self.from.element().unwrap_or(to.base), to, ..*self };
         let items = array.items.iter().map(|item| each.apply(item.clone(), context));
-        Array::new(items.collect::<Result<_>>()?, array.first, false).checked()
+        Array::new(Array::collect(items)?, array.first, false).checked()
     }
 
     fn fit(&self, value: Value, modifier: Modifier) -> Result<Value> {

@@ -89,6 +89,12 @@ impl SqlError {
         self
     }
 
+    /// Roughly.
+    pub fn memory_size(&self) -> usize {
+        let texts = [&self.detail, &self.hint, &self.context].into_iter().flatten();
+        size_of::<ErrorFields>() + self.message.len() + texts.map(String::len).sum::<usize>()
+    }
+
     pub(crate) fn division_by_zero() -> Self {
         Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")
     }

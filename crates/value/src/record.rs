@@ -99,7 +99,7 @@ fn assemble(target: Type, values: Vec<Value>) -> Result<Value> {
         let cast = Cast::find(declared.base, *declared, Coercion::Assignment);
         cast.expect("a type converts to itself").apply(value, &Context::default())
     };
-    let values = values.into_iter().zip(fields).map(fit).collect::<Result<_>>()?;
+    let values = crate::Array::collect(values.into_iter().zip(fields).map(fit))?;
     Value::record(fields.iter().map(|(name, _)| name.clone()).collect(), values)
 }
 

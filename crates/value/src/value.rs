@@ -123,7 +123,10 @@ impl Value {
                     text.len()
                 }
                 Self::Bytes(bytes) => bytes.len(),
-                Self::Numeric(number) => number.heap_size(),
+                // Zeros after the point take no room until they are shown, and then very much.
+                Self::Numeric(number) => {
+                    number.heap_size() + number.scale().saturating_sub(64) as usize
+                }
                 Self::Json(text) | Self::Jsonb(text) => text.len(),
                 Self::Labeled(labeled) => size_of::<Labeled>() + labeled.label.len(),
                 Self::Array(array) => array.bytes,

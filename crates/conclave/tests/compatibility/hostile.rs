@@ -7,6 +7,7 @@ use conclave_runtime::Bug;
 use conclave_testbed::{Options, Process, Testbed};
 
 use crate::peer::*;
+use crate::security::{log_in_as_bank, peak_mebibytes};
 use crate::start_cluster;
 
 #[test]
@@ -88,4 +89,60 @@ fn a_salt_tells_nothing_of_the_password_or_of_who_exists() {
     let has_noticed = || cluster.log(Process::Instance(1)).contains("took up new secrets");
     cluster.await_until("the password is taken up", || has_noticed().then_some(()));
     assert_eq!(salts(1), before);
+}
+
+/// Each of these once took over a gigabyte. A role's share is 192 MiB.
+#[test]
+fn no_small_request_takes_much_memory() {
+    let nest = |inner: String, _| format!("(CASE WHEN {inner} THEN NULL::t END) IS NULL");
+    let (records, list) =
+        (String::from_iter((0..1200).map(|n| format!("v{n} record;"))), |it, count| {
+            vec![it; count].join(",")
+        });
+    let large = (0..5).fold("true".to_owned(), nest);
+    let catch = "BEGIN RAISE USING DETAIL = repeat('x', 16000000), HINT = repeat('y', 16000000);
+        EXCEPTION WHEN OTHERS THEN";
+    let names = Vec::from_iter((0..120).map(|n| format!("v{n}")));
+    let padded = names.join(" char(10485760);") + " char(10485760);";
+    let setting = format!("SET a.b = '{}';", "x".repeat(60_000));
+    let cases = [
+        format!("ALTER ROLE bank PASSWORD 'secret'; {}", format!("SELECT {large};").repeat(400)),
+        format!("DO 'BEGIN {} END'", format!("PERFORM {large};").repeat(400)),
+        format!("DO $$ BEGIN {} NULL; {} END $$", [catch; 40].join(" "), "END;".repeat(40)),
+        format!(
+            "DO $$ DECLARE {padded} BEGIN SELECT {} INTO {}; END $$",
+            list("''", 120),
+            names.join(",")
+        ),
+        "SELECT array_agg(0e-16000)::text IS NULL FROM generate_series(1, 70000)".to_owned(),
+        "SELECT string_to_array(repeat('a,', 120), ',')::char(10485760)[] IS NULL".to_owned(),
+        format!("SELECT {}", list("''::char(10485760) IS NULL", 120)),
+        format!("SELECT {}", (0..9).fold("true".to_owned(), nest)),
+        format!(
+            "SELECT concat({}) FROM generate_series(1, 2) g GROUP BY {}",
+            list("g", 4000),
+            list("1", 5000)
+        ),
+        format!("SELECT concat({}) FROM (SELECT {}) x", list("x", 15_000), list("true", 1600)),
+        format!("DO 'DECLARE {records} BEGIN {} END'", "PERFORM 1;".repeat(1200)),
+        format!("{setting} BEGIN; {}", "SET a.c = 1; SAVEPOINT s;".repeat(10_000)),
+    ];
+    let options = Options { instances: 1, disks: 3, ..Options::default() };
+    let (cluster, instance) =
+        (Testbed::start(env!("CARGO_BIN_EXE_conclave"), options), Process::Instance(1));
+    let schema = "CREATE USER bank PASSWORD 'secret'; CREATE TABLE t (a int, b int, c int, d int, e int, f int)";
+    Peer::log_in(&cluster, 1).query(schema);
+    let mut greedy = Vec::new();
+    for text in &cases {
+        let mut bank = log_in_as_bank(&cluster, 1);
+        assert!(bank.query(text).has("ready I") || bank.query("ROLLBACK").has("ready I"));
+        let peak = peak_mebibytes(&cluster, instance);
+        eprintln!("{peak} MiB after {text:.40}");
+        if peak > 900 {
+            greedy.push(format!("{text:.40}"));
+            cluster.restart(instance);
+            cluster.await_all_serving();
+        }
+    }
+    assert_eq!(greedy, [""; 0]);
 }

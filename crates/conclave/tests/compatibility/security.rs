@@ -49,7 +49,7 @@ fn knock(credentials: &Credentials, (address, purpose): &(String, Purpose)) -> R
     Runtime::run(1, connect).unwrap()
 }
 
-fn log_in_as_bank(cluster: &Testbed, instance: u16) -> Peer {
+pub fn log_in_as_bank(cluster: &Testbed, instance: u16) -> Peer {
     let mut bank = connect(cluster, instance);
     assert!(bank.start("bank", &variable(cluster, "PGDATABASE"), "secret").has("ready I"));
     bank
@@ -290,7 +290,7 @@ fn a_flood_of_strangers_keeps_nobody_out_and_evicts_nobody() {
     assert_eq!(cluster.status().instances[0].incarnation, life);
 }
 
-fn peak_mebibytes(cluster: &Testbed, process: Process) -> u64 {
+pub fn peak_mebibytes(cluster: &Testbed, process: Process) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(process).unwrap()));
     let status = status.unwrap();
     let mut after = status.split_whitespace().skip_while(|word| *word != "VmHWM:");

@@ -433,7 +433,8 @@ impl Binder<'_> {
     }
 
     fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
-        let (relation_count, mut correlated) = (self.relation_count, Vec::new());
+        let (relation_count, part_count) = (self.relation_count, self.part_count);
+        let mut correlated = Vec::new();
         let mut side = |binder: &mut Self, node, names: &mut Names, start| -> Result<Node> {
             if join.kind != JoinKind::Full {
                 return Ok(node);
@@ -489,6 +490,7 @@ impl Binder<'_> {
             {
                 // Each side is read twice, and so counts twice.
                 (relation_count..self.relation_count).try_for_each(|_| self.count_relation())?;
+                self.count_parts(self.part_count - part_count)?;
                 let (node, names) = self.full_join(left, right, conditions, names, shared.len());
                 Ok((node.renewing(correlated.into_iter()), names))
             }

@@ -34,6 +34,8 @@ const DEPTH_MAX: usize = 256;
 /// Views and `WITH` tables are expanded at each use, so a short text can mean a huge plan.
 const RELATIONS_MAX: usize = 256;
 const PARTS_MAX: usize = 1 << 20;
+/// Lists grow by doubling, and a query may be kept as it was bound too.
+const PART_BYTES: usize = 4 * size_of::<Expression>();
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 pub(crate) struct Binder<'a> {
@@ -204,6 +206,7 @@ impl<'a> Binder<'a> {
             return self.plan(statement).and_then(analyzed);
         }
         let (body, mut fields) = self.body(statement)?;
+        let memory_bytes = self.memory_bytes();
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
@@ -222,8 +225,7 @@ impl<'a> Binder<'a> {
                 || !self.uses.routines.is_empty()
                 || modify.table.has_enabled_triggers()
         });
-        // Lists grow by doubling, and a query may be kept as it was bound too.
-        plan.memory_bytes = 4 * (self.part_count + self.slot_count) * size_of::<Expression>();
+        plan.memory_bytes = memory_bytes + (self.slot_count - self.parameters.len()) * PART_BYTES;
         plan.parameters = self.parameters;
         (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
         Ok(plan)
@@ -391,10 +393,8 @@ impl<'a> Binder<'a> {
 
     /// Runs `bind` one level deeper.
     fn descend<T>(&mut self, cost: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        (self.depth, self.part_count) = (self.depth + cost, self.part_count + 1);
-        if self.part_count > PARTS_MAX {
-            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
-        }
+        self.depth += cost;
+        self.count_parts(1)?;
         if self.depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
         }
@@ -402,6 +402,24 @@ impl<'a> Binder<'a> {
         let bound = bind(self)?;
         self.depth -= cost;
         Ok(bound)
+    }
+
+    /// Whatever makes more of a plan than its text spells out must call this, before it goes on.
+    fn count_parts(&mut self, count: usize) -> Result<()> {
+        self.part_count += count;
+        if self.part_count > PARTS_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
+        }
+        Ok(())
+    }
+
+    fn copy(&mut self, expression: &Expression) -> Result<Expression> {
+        self.count_parts(scalar::size_of(expression)).map(|()| expression.clone())
+    }
+
+    /// What has been bound so far, and what a plan keeps of the variables.
+    pub fn memory_bytes(&self) -> usize {
+        self.part_count * PART_BYTES + size_of_val(&self.parameters[..])
     }
 
     fn count_relation(&mut self) -> Result<()> {

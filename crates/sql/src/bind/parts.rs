@@ -8,7 +8,7 @@ use conclave_value::{
 
 use super::Binder;
 use super::call::Called;
-use super::scalar::{Bound, fold, subquery_task, types_of};
+use super::scalar::{Bound, size_of, subquery_task, types_of};
 use crate::plan::*;
 use crate::stop::{error, fail, unsupported};
 use crate::system;
@@ -111,7 +111,7 @@ impl Binder<'_> {
             None => self.unify(items, "ARRAY")?,
         };
         let array = Expression::new(Operation::Array, items, array_type(element)?);
-        fold(&array).unwrap_or(Ok(array))
+        self.fold(&array).unwrap_or(Ok(array))
     }
 
     /// Collects the rows in the order in which the query gives them.
@@ -227,11 +227,12 @@ impl Binder<'_> {
             test => test.negated(),
         };
         let operand = with_fields(self.expression(operand)?);
-        let values = match (&operand.operation, fields(&operand)) {
+        let values = match (&operand.operation, operand.base().fields()) {
             (Operation::Row(_), _) => operand.operands,
             _ if !operand.base().is_row() => return Ok(test(operand)),
-            (_, Some(fields)) if !operand.has_task() => {
-                fields.into_iter().map(|(_, it)| it).collect()
+            (_, Some(own)) if !operand.has_task() => {
+                self.count_parts(own.len() * (size_of(&operand) + 2))?;
+                fields(&operand).into_iter().flatten().map(|(_, it)| it).collect()
             }
             _ => unsupported!("IS NULL of this row"),
         };

@@ -190,12 +190,14 @@ impl Binder<'_> {
             Some(alias) => match (self.find_relation(alias), self.variables) {
                 (Some(relation), _) => relation.columns.clone(),
                 (None, Some(variables)) if let Some(fields) = variables.fields(alias) => {
+                    self.count_parts(fields.iter().map(|it| super::scalar::size_of(&it.0)).sum())?;
                     return Ok(fields);
                 }
                 _ => fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{alias}\""),
             },
         };
         self.trace_star(position, &columns);
+        self.count_parts(columns.len())?;
         Ok(columns
             .into_iter()
             .filter(Name::is_shown)
@@ -266,7 +268,7 @@ impl Binder<'_> {
                 Some(output) => {
                     selection.outputs[output] =
                         self.settle(take(&mut selection.outputs[output]))?;
-                    selection.outputs[output].clone()
+                    self.copy(&selection.outputs[output])?
                 }
                 None => self.row_by_row("GROUP BY", |binder| binder.expression(expr))?,
             };

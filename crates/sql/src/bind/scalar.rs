@@ -27,7 +27,11 @@ impl Binder<'_> {
         match kind {
             ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
             ExprKind::Parameter(position) => self.parameter(*position),
-            ExprKind::Column { table, name } => self.column(table.as_deref(), name),
+            ExprKind::Column { table, name } => {
+                // It may be a whole row.
+                let value = self.column(table.as_deref(), name)?;
+                self.count_parts(size_of(&value) - 1).map(|()| value)
+            }
             ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             ExprKind::Operator { symbol, left, right } => {
                 let left = left.as_ref().map(|left| self.expression(left)).transpose()?;
@@ -162,7 +166,7 @@ impl Binder<'_> {
         let is_literal = value.base() == Type::Unknown;
         let converted = Expression::new(Operation::Cast(cast), vec![value], target);
         // A bad literal is an error now, even if its value has to wait for the session's time zone.
-        Ok(Some(match fold(&converted) {
+        Ok(Some(match self.fold(&converted) {
             Some(Ok(folded)) if cast.is_immutable() => folded,
             Some(Ok(folded)) if is_literal && self.is_in_view => {
                 self.moments.push(converted);
@@ -256,8 +260,20 @@ impl Binder<'_> {
         let arguments = self.convert_all(arguments, &resolved.arguments)?;
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
-        let folded = resolved.function.is_immutable().then(|| fold(&call)).flatten();
+        let folded = resolved.function.is_immutable().then(|| self.fold(&call)).flatten();
         Ok(folded.and_then(Result::ok).unwrap_or(call))
+    }
+
+    /// Counts the constant that it makes, and makes none once the plan is too large.
+    pub(super) fn fold(&mut self, expression: &Expression) -> Option<Result<Expression>> {
+        let pads = matches!(&expression.operation, Operation::Cast(it) if it.padded_length() > PADDING_MAX);
+        if pads || self.count_parts(0).is_err() {
+            return None;
+        }
+        let folded = fold(expression)?;
+        let constant = folded.as_ref().ok().and_then(Expression::as_constant);
+        self.part_count += constant.map_or(0, Value::memory_size) / super::PART_BYTES;
+        Some(folded)
     }
 
     /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
@@ -285,6 +301,7 @@ impl Binder<'_> {
         let equality = self.equality(left, right)?;
         let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
         let declared = value.declared;
+        self.count_parts(size_of(&value))?;
         if size_of(&value) > COPIED_SIZE_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
         }
@@ -311,7 +328,9 @@ impl Binder<'_> {
             return Ok(Expression::condition(Operation::In, self.unify(values, "IN")?.0));
         }
         let sought = values.remove(0);
-        let tests = values.into_iter().map(|value| self.equality(sought.clone(), value));
+        let tests = values
+            .into_iter()
+            .map(|value| self.copy(&sought).and_then(|it| self.equality(it, value)));
         Ok(Expression::condition(Operation::Or, tests.collect::<Result<_>>()?))
     }
 
@@ -328,8 +347,8 @@ impl Binder<'_> {
         for (condition, result) in branches {
             conditions.push(match &operand {
                 Some(operand) => {
-                    let value = self.expression(condition)?;
-                    self.equality(operand.clone(), value)?
+                    let (operand, value) = (self.copy(operand)?, self.expression(condition)?);
+                    self.equality(operand, value)?
                 }
                 None => self.condition(condition, "CASE/WHEN")?,
             });
@@ -462,10 +481,13 @@ impl Binder<'_> {
     }
 }
 
+/// A cast that pads to more is left to the evaluation, which can be cancelled and is charged for.
+const PADDING_MAX: usize = 1024;
+
 /// In parts. Without a limit, copies within copies would grow exponentially.
 const COPIED_SIZE_MAX: usize = 256;
 
-fn size_of(expression: &Expression) -> usize {
+pub(super) fn size_of(expression: &Expression) -> usize {
     1 + expression.operands.iter().map(size_of).sum::<usize>()
 }
 
@@ -489,7 +511,7 @@ pub(super) fn subquery_task(
 }
 
 /// Computes an immutable operation now, if all its operands are constants.
-pub(super) fn fold(expression: &Expression) -> Option<Result<Expression>> {
+fn fold(expression: &Expression) -> Option<Result<Expression>> {
     if let Operation::Function(function) = expression.operation
         && effort::is_costly(
             function,

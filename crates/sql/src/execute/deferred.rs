@@ -5,6 +5,7 @@ use conclave_value::Value;
 use rpds::ListSync;
 
 use crate::catalog::Oid;
+use crate::memory::size_of_values;
 
 /// The lists are persistent, so that a savepoint costs the same however long they are.
 #[derive(Clone, Default)]
@@ -12,6 +13,7 @@ pub(crate) struct Deferred {
     /// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
     modes: ListSync<(Option<String>, bool)>,
     duties: ListSync<Duty>,
+    duty_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -34,15 +36,40 @@ impl Deferred {
     }
 
     pub fn set_mode(&mut self, name: Option<String>, is_deferred: bool) {
+        // What it overrules is dropped, so there is never more than one for each constraint.
+        let stays = |(own, _): &&(Option<String>, bool)| name.is_some() && *own != name;
+        self.modes = self.modes.iter().filter(stays).cloned().collect();
         self.modes.push_front_mut((name, is_deferred));
     }
 
     pub fn add(&mut self, duty: Duty) {
+        self.duty_bytes += 2 * size_of::<Duty>() + size_of_values(&duty.values);
         self.duties.push_front_mut(duty);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.duty_bytes
     }
 
     /// In the order in which they arose.
     pub fn take(&mut self) -> Vec<Duty> {
+        self.duty_bytes = 0;
         std::mem::take(&mut self.duties).reverse().iter().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_modes_that_count_are_kept() {
+        let mut deferred = Deferred::default();
+        for name in [Some("old"), None, Some("a"), Some("b"), Some("a"), Some("a")] {
+            deferred.set_mode(name.map(str::to_owned), name.is_none());
+        }
+        let deferral = Deferral { is_deferrable: true, is_initially_deferred: false };
+        let modes = ["old", "a", "b"].map(|name| deferred.defers(name, deferral));
+        assert_eq!((modes, deferred.modes.len()), ([true, false, false], 3));
     }
 }

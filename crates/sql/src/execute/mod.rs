@@ -175,6 +175,16 @@ impl Frame {
         Self { slots, ..Self::default() }
     }
 
+    /// For a value that did not come through [`Executor::value`], which sees to this itself.
+    pub fn store(&mut self, slot: Slot, value: Value, engine: &Engine) -> Flow<()> {
+        let is_large = value.memory_size() > GRAIN;
+        self.slots[slot] = value;
+        if is_large {
+            self.charge.resize_for_role(size_of_values(&self.slots), engine)?;
+        }
+        Ok(())
+    }
+
     fn shared(&mut self) -> Arc<Shared> {
         self.shared.get_or_insert_default().clone()
     }

@@ -26,6 +26,16 @@ pub(crate) struct Portal {
 }
 
 impl Executor<'_> {
+    /// A client may send any number of steps, and even those without rows have answers.
+    #[inline]
+    pub async fn make_room_for_step(&mut self) -> Flow<()> {
+        if self.work.statement == u32::MAX {
+            let error = error!(PROGRAM_LIMIT_EXCEEDED, "the transaction has too many statements");
+            return Err(Stop::Lost(error));
+        }
+        self.relieve(false).await
+    }
+
     /// Passes the answers on if they have grown too many to hold. `is_scanning` says that many
     /// more rows may yet be read.
     #[inline]

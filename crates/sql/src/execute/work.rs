@@ -98,6 +98,17 @@ pub(crate) struct Mark {
     deferred: Deferred,
 }
 
+impl Mark {
+    /// What it keeps alive that the mark before it does not.
+    pub fn memory_bytes(&self, before: Option<&Self>) -> usize {
+        let is_shared =
+            before.is_some_and(|it| Arc::ptr_eq(&it.configuration, &self.configuration));
+        let configurations =
+            self.lasting.iter().chain([&self.configuration]).filter(|_| !is_shared);
+        size_of::<Self>() + configurations.map(|it| it.memory_bytes()).sum::<usize>()
+    }
+}
+
 impl Work {
     pub fn new(
         transaction: Transaction,
@@ -157,7 +168,7 @@ impl Work {
     fn follow_path(&mut self) {
         if self.catalog.path != self.configuration.path {
             self.catalog = Arc::new(self.catalog.with_path(self.configuration.path.clone()));
-            self.catalog_changes += 1;
+            self.catalog_changes = self.catalog_changes.wrapping_add(1);
         }
     }
 
@@ -211,7 +222,8 @@ impl Work {
         let buffers = self.answers.memory_bytes() + self.value.capacity() + self.key.capacity();
         let kept = self.step_bytes + self.tape.memory_bytes() + self.transaction.memory_bytes();
         let watched = self.draft.as_ref().map_or(0, |draft| draft.watched_bytes());
-        let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept + watched;
+        let owed = watched + self.deferred.memory_bytes();
+        let bytes = operators.saturating_sub(2) * GRAIN + buffers + kept + owed;
         self.charge.resize(bytes, engine).map_err(Stop::Lost)
     }
 
@@ -350,7 +362,7 @@ impl Work {
     async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         self.catalog = Arc::new(write_change(&mut self.transaction, &self.catalog, edit).await?);
-        self.catalog_changes += 1;
+        self.catalog_changes = self.catalog_changes.wrapping_add(1);
         Ok(())
     }
 
@@ -387,7 +399,7 @@ impl Work {
         self.transaction.rollback_to(mark.savepoint);
         if !Arc::ptr_eq(&self.catalog, &mark.catalog) {
             self.catalog = mark.catalog.clone();
-            self.catalog_changes += 1;
+            self.catalog_changes = self.catalog_changes.wrapping_add(1);
         }
         self.configure(mark.configuration.clone(), mark.lasting.clone());
         self.deferred = mark.deferred.clone();

@@ -20,7 +20,7 @@ mod sample;
 mod trim;
 mod walk;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use conclave_syntax::ast;
@@ -36,9 +36,10 @@ pub(crate) use optimize::{optimize, plan_by_cost, prune};
 use prediction::Prediction;
 pub(crate) use sample::{Sample, Samples};
 
-use crate::Field;
 use crate::catalog::{Basis, Catalog, Need, Object, Path, RoutineId, Table};
+use crate::memory::{GRAIN, Reservation};
 use crate::routine::Source;
+use crate::{Engine, Field};
 
 /// A position in the frame.
 pub(crate) type Slot = usize;
@@ -75,6 +76,8 @@ pub(crate) struct Plan {
     pub uses: Uses,
     /// A guess.
     pub memory_bytes: usize,
+    /// The first role that uses a large plan pays for it, for as long as anyone keeps it.
+    payment: OnceLock<Reservation>,
     /// It depends on the routines that it calls, and so is worked out for each version.
     prediction: ArcSwapOption<Prediction>,
 }
@@ -214,12 +217,34 @@ impl Plan {
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,
+            payment: OnceLock::new(),
             prediction: ArcSwapOption::empty(),
         }
     }
 
     pub fn based_on(self, basis: Basis) -> Self {
         Self { basis, ..self }
+    }
+
+    /// Whether a role must pay for it before it may keep it.
+    #[inline]
+    pub fn is_unpaid(&self) -> bool {
+        match &self.body {
+            // A cursor outlives the statement that declares it.
+            Body::Declare { inner, .. } => inner.is_unpaid(),
+            _ => self.memory_bytes > GRAIN && self.payment.get().is_none(),
+        }
+    }
+
+    #[inline]
+    pub fn pay(&self, engine: &Engine) -> conclave_value::Result<()> {
+        if engine.role().is_some() && self.is_unpaid() {
+            let plan = if let Body::Declare { inner, .. } = &self.body { inner } else { self };
+            let mut payment = Reservation::new(engine);
+            payment.resize(plan.memory_bytes)?;
+            _ = plan.payment.set(payment);
+        }
+        Ok(())
     }
 
     /// Whether this catalog is known to give the same plan.

@@ -17,6 +17,9 @@ use conclave_value::Type;
 use super::access::Order;
 use super::*;
 
+/// Of the conditions that are copied into every branch of a union, of which there may be hundreds.
+const COPIED_PARTS_MAX: usize = 8192;
+
 /// Planning cannot be cancelled, so it takes on only so many subqueries, and by cost so many parts.
 const DECORRELATED_MAX: usize = 32;
 const COSTED_PARTS_MAX: usize = 8192;
@@ -134,7 +137,12 @@ impl Planner<'_> {
             Node::Distinct { input, keys } => (self.place_distinct(*input, keys), false),
             Node::Limit { input, limit } => (self.place_limit(*input, *limit), false),
             Node::Append(branches) => {
-                let below: Vec<_> = conditions.extract_if(.., |c| !c.has_task()).collect();
+                let mut size = 0;
+                let may_copy = |condition: &mut Expression| {
+                    condition.visit(&mut |_| size += 1);
+                    size <= COPIED_PARTS_MAX && !condition.has_task()
+                };
+                let below: Vec<_> = conditions.extract_if(.., may_copy).collect();
                 let place = |branch| self.plain(branch, below.clone());
                 (Node::Append(branches.into_iter().map(place).collect()), false)
             }

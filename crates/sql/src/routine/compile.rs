@@ -14,6 +14,9 @@ use crate::catalog::{Catalog, Routine};
 use crate::plan::{self, Expression, Operation, Plan, Uses};
 use crate::stop::{error, fail, unsupported};
 
+/// Each statement is bounded by the binder, but a routine may have any number of them.
+const PROGRAM_BYTES_MAX: usize = 256 << 20;
+
 pub(super) struct Compiler<'a> {
     pub catalog: &'a Catalog,
     pub routine: &'a Routine,
@@ -54,6 +57,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         uses: Vec::new(),
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
+        memory_bytes: 0,
         found: found.slot,
         writes: false,
         is_dynamic: false,
@@ -99,6 +103,7 @@ impl Compiler<'_> {
             program.callees.extend(&plan.uses.routines);
             program.tables.extend(plan.uses.tables.iter().map(|table| table.tree));
             program.writes |= plan.writes();
+            program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
         program.uses.push((!uses.is_empty()).then(|| Box::new(uses)));
@@ -123,10 +128,21 @@ impl Compiler<'_> {
         self.push_or_fail(Err(error));
     }
 
+    fn require_room(&self) -> Result<()> {
+        if self.program.memory_bytes > PROGRAM_BYTES_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the routine has too many statements and variables");
+        }
+        Ok(())
+    }
+
     /// Binds an expression of the next instruction. If that fails, so will its evaluation.
     pub fn bind(&mut self, bind: impl FnOnce(&mut Binder) -> Result<Expression>) -> Expression {
+        if let Err(error) = self.require_room() {
+            return Expression::failure(error, Type::Text);
+        }
         let mut binder = Binder::in_routine(self.catalog, &self.variables);
         let bound = bind(&mut binder);
+        self.program.memory_bytes += binder.memory_bytes();
         let (slot_count, uses) = binder.finish();
         self.program.slot_count = self.program.slot_count.max(slot_count);
         self.uses.add(uses);
@@ -314,6 +330,7 @@ impl Compiler<'_> {
         if let Statement::Transaction(_) = statement {
             unsupported!("transaction control in a routine");
         }
+        self.require_room()?;
         let binder = Binder::in_routine(self.catalog, &self.variables);
         let plan = if is_loop { binder.plan_loop(statement) } else { binder.plan(statement) }?;
         if plan.writes() && !self.routine.volatile {

@@ -49,6 +49,8 @@ pub(crate) struct Program {
     /// For each instruction, what its expressions use, if they use anything.
     pub uses: Vec<Option<Box<Uses>>>,
     slot_count: usize,
+    /// A guess.
+    memory_bytes: usize,
     /// The types of variables that depend on the catalog, and where each is declared.
     borrowed_types: Vec<(usize, DeclaredType)>,
     /// Where `FOUND` is. The row count follows it.

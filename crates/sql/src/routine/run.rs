@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_transaction::{Intent, Savepoint};
-use conclave_value::{SqlError, SqlState, Value};
+use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value};
 use futures::future::BoxFuture;
 
 use super::path::CallersPath;
@@ -17,7 +17,7 @@ use crate::catalog::{RoutineId, Table};
 use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
 use crate::plan::{Body, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
-use crate::{Field, Severity};
+use crate::{Charge, Engine, Field, Severity};
 
 /// In the units of a plan's nesting. It keeps recursion well within a thread's stack.
 const DEPTH_MAX: usize = 1500;
@@ -31,9 +31,21 @@ struct Activation {
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Protection, Mark)>,
     caught: Vec<(Slot, SqlError)>,
+    charge: Charge,
 }
 
 impl Activation {
+    /// Charges a role for its marks and its errors. A handler could do nothing about a refusal.
+    fn weigh(&mut self, engine: &Engine) -> Flow<()> {
+        if engine.role().is_none() {
+            return Ok(());
+        }
+        let marks = self.guards.iter().map(|(_, mark)| mark.memory_bytes(None));
+        // The message is in `SQLERRM` too.
+        let errors = self.caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
+        self.charge.resize(marks.chain(errors).sum(), engine).map_err(Stop::Lost)
+    }
+
     fn error(&self, state: Slot) -> &SqlError {
         &self.caught.iter().find(|(own, _)| *own == state).expect("it was caught").1
     }
@@ -142,6 +154,11 @@ pub(crate) fn call<'s>(
 
 pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
     let program = Program::of_source(executor.catalog(), source);
+    let mut charge = Charge::default();
+    charge.resize_for_role(
+        program.memory_bytes + program.slot_count * size_of::<Value>(),
+        executor.engine,
+    )?;
     let queues = std::mem::take(&mut executor.queues);
     let result = Interpreter::new(executor)
         .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
@@ -153,7 +170,7 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
 fn store(executor: &Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
     for Target { slot, field, value } in targets {
         let (value, old) = (value.evaluate(row, &executor.work.context)?, &frame.slots[*slot]);
-        frame.slots[*slot] = match *field {
+        let value = match *field {
             None => value,
             Some((base, position)) => {
                 let fields = base.fields().unwrap_or_default();
@@ -163,6 +180,7 @@ fn store(executor: &Executor, targets: &Targets, row: &[Value], frame: &mut Fram
                 Value::record(fields.iter().map(|(name, _)| name.clone()).collect(), values)?
             }
         };
+        frame.store(*slot, value, executor.engine)?;
     }
     Ok(())
 }
@@ -280,6 +298,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             Instruction::Protect(protection) => {
                 self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
                 self.activation.guards.push(((**protection).clone(), self.executor.work.mark()));
+                self.activation.weigh(self.executor.engine)?;
             }
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
@@ -301,13 +320,14 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             arguments.push(self.executor.value(argument, frame).await?);
         }
         // A role pays for the statement as for one that it sends.
-        let mut charge = crate::Charge::default();
+        let mut charge = Charge::default();
         charge.resize(64 * text.len(), self.executor.engine)?;
         let types: Vec<_> = command.using.iter().map(Expression::base).collect();
         let (mut result, mut fields, routine) =
             (RowStore::default(), Vec::new(), &program.source.routine);
         for statement in conclave_syntax::parse(text)? {
             let plan = crate::bind::bind(self.executor.catalog(), &statement.tree, &types)?;
+            plan.pay(self.executor.engine)?;
             if plan.writes() && !routine.volatile {
                 fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
             }
@@ -451,7 +471,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
                 self.activation.caught.retain(|(own, _)| *own != guard.state);
                 self.activation.caught.push((guard.state, error));
-                return Ok(());
+                return self.activation.weigh(self.executor.engine);
             }
         }
         let routine = &program.source.routine;
@@ -465,6 +485,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             match self.executor.value(part, frame).await? {
                 Value::Null => message.push_str("<NULL>"),
                 value => message.push_str(&value.to_text(&self.executor.work.context)),
+            }
+            if message.len() > VALUE_SIZE_MAX {
+                fail!(PROGRAM_LIMIT_EXCEEDED, "a message can have at most {VALUE_SIZE_MAX} bytes");
             }
         }
         let mut options = [None, None, None];

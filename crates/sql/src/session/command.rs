@@ -15,7 +15,7 @@ use crate::execute::{Executor, Mark, Outcome, Work};
 use crate::respond::Responder;
 use crate::statement::Statement;
 use crate::stop::{Flow, Stop, error, fail};
-use crate::{Field, Formats, Response, Severity};
+use crate::{Charge, Field, Formats, Response, Severity};
 
 const SAVEPOINTS_MAX: usize = 100_000;
 
@@ -24,7 +24,9 @@ const SAVEPOINTS_MAX: usize = 100_000;
 pub(super) struct Block {
     pub is_explicit: bool,
     pub is_failed: bool,
-    savepoints: Vec<(String, Mark)>,
+    /// Each with the memory that it and those before it keep.
+    savepoints: Vec<(String, Mark, usize)>,
+    charge: Charge,
     verdict: Option<Ending>,
 }
 
@@ -143,8 +145,9 @@ impl Block {
                 executor.work.answers.put(&Response::RowDescription(fields, formats))
             }
             framing => {
-                if framing.to_be_planned().is_some() {
+                if let Some(prepared) = framing.to_be_planned() {
                     Box::pin(executor.work.read_catalog(executor.engine)).await?;
+                    prepared.pay(executor.catalog(), executor.engine)?;
                 }
                 framing
                     .frame(executor.catalog())?
@@ -203,6 +206,7 @@ impl Block {
             Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
             Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
                 executor.work.read_catalog(executor.engine).await?;
+                prepared.pay(executor.catalog(), executor.engine)?;
                 Step::Parse(prepared.clone()).frame(executor.catalog()).map(|_| "PREPARE")?
             }
             Some(Deallocate(None)) => "DEALLOCATE ALL",
@@ -294,7 +298,11 @@ impl Block {
         }
         executor.work.read_catalog(executor.engine).await?;
         executor.work.is_mode_fixed = true;
-        self.savepoints.push((name.to_owned(), executor.work.mark()));
+        let (mark, last) = (executor.work.mark(), self.savepoints.last());
+        let bytes =
+            last.map_or(0, |it| it.2) + name.len() + mark.memory_bytes(last.map(|it| &it.1));
+        self.charge.resize_for_role(bytes, executor.engine).map_err(Stop::Lost)?;
+        self.savepoints.push((name.to_owned(), mark, bytes));
         Ok(())
     }
 
@@ -302,7 +310,7 @@ impl Block {
         Ok(self
             .savepoints
             .iter()
-            .rposition(|(own, _)| own == name)
+            .rposition(|(own, ..)| own == name)
             .ok_or_else(|| no_such_savepoint(name))?)
     }
 
@@ -360,6 +368,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let work = &mut *executor.work;
     run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
+    run.prepared.statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
     executor.queues = work.is_interactive;
     let shows_rows = executor.queues && plan.may_show_stored_rows();
     if shows_rows {

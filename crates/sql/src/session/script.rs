@@ -221,6 +221,8 @@ impl Script {
         let work = &mut self.work;
         let (mut is_forwardable, mut only_reads, mut scans) =
             (work.is_replayable && !work.wants_snapshot, true, false);
+        // A plan that a role has yet to pay for ends the prediction, which would keep them all.
+        let is_charged = work.configuration.role.is_some();
         for step in &mut self.steps[start..] {
             let is_simple_control = match step.control() {
                 // A report of several statements needs a snapshot that lasts.
@@ -238,6 +240,9 @@ impl Script {
                     let Ok((plan, arguments)) = run.bind(&work.catalog, &work.context) else {
                         return false;
                     };
+                    if is_charged && plan.is_unpaid() {
+                        return false;
+                    }
                     let role = work.configuration.role.as_ref();
                     let asker = (&*work.catalog, work.catalog.rights_of(role));
                     if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
@@ -250,8 +255,9 @@ impl Script {
                 }
                 _ if step.is_framing()
                     && step.described_cursor().is_none()
-                    && step.to_be_planned().is_none_or(|prepared| prepared.fits(&work.catalog)) => {
-                }
+                    && step
+                        .to_be_planned()
+                        .is_none_or(|prepared| prepared.fits(&work.catalog, is_charged)) => {}
                 // What follows may mean something else by the time that it runs.
                 _ => return false,
             }
@@ -368,8 +374,7 @@ impl Script {
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
-            // Steps without rows have answers too, and a client may send any number of them.
-            executor.relieve(false).await?;
+            executor.make_room_for_step().await?;
             let statement = executor.work.statement;
             mark = executor.work.answers.mark();
             let outcome = match self.block.perform(step, &mut executor).await {

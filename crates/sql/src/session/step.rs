@@ -242,9 +242,17 @@ impl Prepared {
         })
     }
 
-    /// Whether the statement can be prepared and described by this catalog.
-    pub fn fits(&self, catalog: &Catalog) -> bool {
-        self.plan(catalog).is_ok()
+    /// Whether the statement can be prepared and described by this catalog, with no more to pay.
+    pub fn fits(&self, catalog: &Catalog, is_charged: bool) -> bool {
+        self.plan(catalog).is_ok_and(|plan| !(is_charged && plan.is_unpaid()))
+    }
+
+    /// Charges a role for the plan that this catalog gives.
+    pub fn pay(&self, catalog: &Catalog, engine: &Engine) -> Result<()> {
+        if engine.role().is_none() || self.statement.planned().is_none() {
+            return Ok(());
+        }
+        self.statement.pay_for(&*self.statement.plan(catalog)?, engine)
     }
 
     /// What stands for it in this catalog, if a change of schema would give its parameters other types

@@ -35,3 +35,13 @@ fn an_error_quotes_only_the_start_of_a_value() {
         assert_eq!(connection.inbox.detail, format!("Failing row contains (null, {cut}...)."));
     });
 }
+
+#[test]
+fn answers_without_rows_leave_before_they_pile_up() {
+    simulate(0..1, |world| async move {
+        let cluster = crate::start(&world, 1).await;
+        let mut connection = crate::connect(&cluster, 1).await;
+        let shown = connection.query(&"SHOW TimeZone;".repeat(1000)).await.unwrap();
+        assert!(shown.len() == 1000 && connection.inbox.flushes > 1);
+    });
+}
