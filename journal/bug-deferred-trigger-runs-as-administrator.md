@@ -9,6 +9,9 @@ changed a table that the role may not touch.
 **Fix.** An executor now has a `Principal`, which is `Nobody` until something sets it. Rights are looked up from it at each use,
 and never kept (`execute::authority`). `Block::discharge` acts for the session, and workers inherit their query's principal.
 
+The first version of this left a large change with no rights while it caught up at a lone `COMMIT`, so that its `nextval` was
+refused; `commit_draft` now acts for the session too.
+
 **Test.** `rights::what_is_deferred_to_a_lone_commit_runs_as_the_role`.
 
 **Cost.** One lookup of the role for each statement of a role.

@@ -12,7 +12,7 @@ blocks and answers without rows were not counted at all.
 leaves long padding to the evaluation. A large plan carries its own payment, whoever keeps it. A routine's plans have a common
 bound, and a role pays for its block, its marks and its caught errors, its savepoints and its deferred work. `SET CONSTRAINTS`
 keeps one mode for each constraint. Answers are passed on between steps. Two counters that an hour's loop could have overflowed,
-which aborts, now wrap or fail.
+which aborts, now wrap or fail. And a role may always hold 1 MiB of statements: a full budget used to refuse even a new `CALL`.
 
 **Test.** `hostile::no_small_request_takes_much_memory`, `long_replies::answers_without_rows_leave_before_they_pile_up`, and the
 test in `deferred.rs`.

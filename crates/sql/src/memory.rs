@@ -17,6 +17,10 @@ use crate::stop::error;
 /// are never refused.
 pub(crate) const GRAIN: usize = 32 << 10;
 
+/// What a role may hold for its statements however full the budget is, so that the administrator's
+/// reports cannot keep a payment from being prepared.
+const ALLOWANCE: usize = 1 << 20;
+
 /// Absent for the administrator.
 type Owner = Option<Arc<str>>;
 
@@ -74,6 +78,14 @@ impl Reservation {
                 budget.limit >> 20
             ))
         })
+    }
+
+    /// For what even a small transaction needs. It is refused only beyond the role's allowance.
+    pub fn for_statement(bytes: usize, engine: &Engine) -> Result<Self> {
+        let mut reservation = Self::new(engine);
+        let outcome = reservation.resize(bytes);
+        let own = reservation.budget.taken.lock().by_owner.get(&reservation.owner).copied();
+        if own.unwrap_or(0) <= ALLOWANCE { Ok(reservation) } else { outcome.map(|()| reservation) }
     }
 
     /// Always takes effect. It fails if it has grown beyond the budget: the caller must then let go.

@@ -117,8 +117,8 @@ impl Statement {
         if self.planned().is_some() || length > CONTROL_TEXT_MAX {
             let plan = self.planned().and_then(|_| self.plan(&engine.latest_catalog()).ok());
             let small_plan = plan.as_ref().map_or(0, |plan| plan.memory_bytes.min(GRAIN));
-            let mut payment = Reservation::new(engine);
-            payment.resize((TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX) + small_plan)?;
+            let tree = (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX);
+            let payment = Reservation::for_statement(tree + small_plan, engine)?;
             plan.map(|plan| self.pay_for(&plan, engine)).transpose()?;
             *self.payment.lock() = Some(payment);
         }

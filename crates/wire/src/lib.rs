@@ -18,7 +18,7 @@
 //!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect.
 //! 6. The long requests of all roles that ask for too much, and floods of logins, together get
 //!    half of the threads. (`throttle`)
-//! 7. No client can make the log grow by more than ten short lines a second for long. (`audit`)
+//! 7. Logins and refusals make the log grow only by short lines, and at a bounded rate. (`audit`)
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.
 

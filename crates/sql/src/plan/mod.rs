@@ -240,9 +240,7 @@ impl Plan {
     pub fn pay(&self, engine: &Engine) -> conclave_value::Result<()> {
         if engine.role().is_some() && self.is_unpaid() {
             let plan = if let Body::Declare { inner, .. } = &self.body { inner } else { self };
-            let mut payment = Reservation::new(engine);
-            payment.resize(plan.memory_bytes)?;
-            _ = plan.payment.set(payment);
+            _ = plan.payment.set(Reservation::for_statement(plan.memory_bytes, engine)?);
         }
         Ok(())
     }

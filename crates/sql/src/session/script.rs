@@ -509,6 +509,8 @@ impl Script {
 }
 
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    // Catching up may draw from sequences, and a lone `COMMIT` has begun no statement.
+    executor.act_for_session()?;
     let settled = Changer::new(executor).settle_draft().await?;
     *phase = Phase::InDoubt;
     settled.commit(executor).await

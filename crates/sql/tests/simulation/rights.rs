@@ -218,3 +218,35 @@ fn nothing_is_forwarded_for_a_role_that_may_not_run_it() {
     });
     coverage.assert_reached(&["sql: forwarded a whole transaction"]);
 }
+
+#[test]
+fn a_large_change_catches_up_at_a_lone_commit_with_the_rights_of_its_session() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = crate::pair(&world).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY); CREATE SEQUENCE s").await;
+        a.run("INSERT INTO t SELECT generate_series(1, 300)").await;
+        a.run("BEGIN; ALTER TABLE t ADD COLUMN n bigint DEFAULT nextval('s')").await;
+        b.run("INSERT INTO t VALUES (0)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.run("SELECT count(DISTINCT n) FROM t").await, "301");
+    });
+}
+
+#[test]
+fn a_full_budget_refuses_no_small_statement() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database| {
+            let settings = conclave_sql::Settings { client_memory_bytes: 0, ..Default::default() };
+            Engine::start(runtime, conclave_routing::Router::small(&database), settings)
+        };
+        let cluster =
+            conclave_transaction::testing::start(&world, 1, Default::default(), open).await;
+        connect(&cluster, 1)
+            .await
+            .run(&format!("{PRIVATE}; CREATE USER bank; GRANT ALL ON private TO bank"))
+            .await;
+        let mut bank = Connection::new(cluster.next_life(1).await.layers, "bank", false);
+        assert_eq!(bank.run("UPDATE private SET id = 2 RETURNING id").await, "2");
+        assert_eq!(bank.refusal(&format!("SELECT 1 IN ({}1)", "1,".repeat(20_000))).await, "53200");
+    });
+}
