@@ -105,6 +105,8 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_schema_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
         "has_database_privilege"(Text, Text) -> Bool => |it, given|
             it.work.configuration.role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
+        "pg_has_role"(Name, Text) -> Bool => |it, given| has_role(it, given)?;
+        "pg_has_role"(Oid, Text) -> Bool => |it, given| has_role(it, given)?;
 
         "format_type"(Oid, Int4) -> Text => |it, given| format_type(it, given);
         "pg_get_expr"(Text, Oid) -> Text => |it, given| expression(it, given)?;
@@ -226,6 +228,27 @@ fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Op
     let mut wanted =
         ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
     Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
+}
+
+/// Roles have no members, so a role has only itself, and an administrator has every role.
+fn has_role(executor: &Executor, arguments: &[Value]) -> Result<bool> {
+    let (catalog, lookup) = (executor.catalog(), lookup(executor));
+    let asked = match &arguments[0] {
+        Value::Text(_) => Some(text(arguments)),
+        _ => lookup.role_name(oid(arguments)),
+    };
+    // PostgreSQL's predefined roles, which psql asks about, begin with `pg_`.
+    let exists = |name: &str| {
+        name == lookup.administrator || name.starts_with("pg_") || catalog.role(name).is_some()
+    };
+    if let Some(name) = asked.filter(|name| !exists(name)) {
+        fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
+    }
+    Ok(match executor.rights() {
+        crate::catalog::Rights::None => false,
+        crate::catalog::Rights::Of(own) => own.is_superuser || asked == Some(own.name.as_str()),
+        crate::catalog::Rights::All => true,
+    })
 }
 
 fn format_type(executor: &Executor, arguments: &[Value]) -> String {

@@ -120,6 +120,8 @@ select routine_name::text, routine_type::text, external_language::text from info
 create role eve
 set role eve
 select has_schema_privilege('ledger', 'usage'), has_schema_privilege('ledger', 'create'), has_schema_privilege('public', 'usage'), has_table_privilege('entries', 'insert'), has_table_privilege('entries', 'delete')
+select pg_has_role('pg_read_all_stats', 'USAGE'), pg_has_role(current_user, 'MEMBER')
+select pg_has_role('nobody_has_this_name', 'USAGE')
 begin; lock table t in access share mode
 rollback
 comment on table t is 'mine'
