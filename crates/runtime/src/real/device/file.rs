@@ -30,8 +30,11 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
     let mut file =
         options.read(true).write(true).create(create_size.is_some()).mode(0o600).open(path)?;
     lock(&file)?;
-    // A file system without direct I/O is slower, and no less safe.
-    let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+    // Through the cache, a block whose write-back has failed stays readable, and passes for durable.
+    rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).map_err(|error| {
+        let why = format!("it has no direct I/O ({error}); use a block device, or ext4 or XFS");
+        io::Error::new(io::ErrorKind::Unsupported, why)
+    })?;
     let mut size = file.seek(io::SeekFrom::End(0))?;
     if let (0, Some(create_size)) = (size, create_size) {
         file.set_len(create_size)?;
@@ -121,5 +124,16 @@ pub(super) fn holds_data(file: &File, offset: u64, length: u64) -> bool {
         Ok(first_data) => first_data < offset + length,
         // Anything but "only a hole from here on" means that the device cannot tell.
         Err(error) => error != Errno::NXIO && length > 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_without_direct_io_is_refused() {
+        let refusal = open(Path::new("/dev/null"), None).map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("no direct I/O"), "{refusal}");
     }
 }
