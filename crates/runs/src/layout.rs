@@ -7,16 +7,18 @@
 //!
 //! The directory lists the segments, and the run's [`RunMeta`] says where the directory is. The block
 //! index has, for each block but the first, a short key that parts it from the block before.
+//! After the segments the directory lists their [`Seal`]s, unless the run is from before those.
 
 use std::fmt;
 use std::ops::{AddAssign, Range};
 
 use conclave_storage::RUN_FILE_PREFIX;
-use conclave_types::{Incarnation, KeyRange, Member, NodeId};
+use conclave_types::{Incarnation, KeyRange, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::file::PAYLOAD_SIZE;
 use crate::filter::{self, KeyHash};
+use crate::seal::Seal;
 
 /// The version of every layout in this crate.
 pub const FORMAT: u32 = 1;
@@ -132,6 +134,8 @@ pub(crate) struct Segment {
     pub index_bytes: u32,
     /// Zero if the run was written without a prefixer.
     pub ends_bytes: u32,
+    #[serde(skip)]
+    pub seal: Option<Seal>,
 }
 
 impl Segment {
@@ -151,6 +155,20 @@ impl Segment {
         let before = self.ends().followed_by((planes.start * self.plane_bytes()) as u64);
         before.followed_by((planes.len() * self.plane_bytes()) as u64)
     }
+}
+
+pub(crate) fn encode_directory(segments: &[Segment]) -> Vec<u8> {
+    codec::encode(&(segments, Vec::from_iter(segments.iter().map(|it| it.seal))))
+}
+
+pub(crate) fn decode_directory(bytes: &[u8]) -> Option<Vec<Segment>> {
+    let (mut segments, rest): (Vec<Segment>, _) = codec::decode_prefix(bytes).ok()?;
+    if !rest.is_empty() {
+        let seals: Vec<Option<Seal>> = codec::decode(rest).ok()?;
+        (seals.len() == segments.len()).then_some(())?;
+        segments.iter_mut().zip(seals).for_each(|(segment, seal)| segment.seal = seal);
+    }
+    Some(segments)
 }
 
 #[cfg(test)]

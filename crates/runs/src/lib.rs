@@ -30,8 +30,10 @@
 //!    overlap. [`Levels::admits`] refuses an edit that would break this.
 //! 5. **A merge loses nothing.** It drops a tombstone only if no older run can hold the key, and checks
 //!    that the count and the hash of its inputs equal those of what it wrote and dropped.
-//! 6. **Memory does not grow with the data,** but for 100 bytes for each segment of about 2 MiB. The
+//! 6. **Memory does not grow with the data,** but for 150 bytes for each segment of about 2 MiB. The
 //!    filters give way to those.
+//! 7. **Only a filter that has been tested says "absent".** The writer tries every key on it, and puts
+//!    its checksum into the directory. One that differs from that says "maybe". (`seal`)
 
 mod ends;
 mod excise;
@@ -48,6 +50,7 @@ mod policy;
 mod residency;
 mod run;
 mod scan;
+mod seal;
 mod store;
 mod verify;
 mod writer;

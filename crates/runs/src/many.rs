@@ -121,11 +121,12 @@ impl<'a> InSegment<'a> {
 
     /// The keys that pass the planes that are not in memory too, if those are worth reading.
     async fn filtered(&self) -> Result<Vec<Sought<'a>>> {
-        let missing = self.segment.planes(self.run.resident.load().planes.len()..PLANES);
+        let missing = self.run.resident.load().planes.len()..PLANES;
+        let length = missing.len() * self.segment.plane_bytes();
         let mut keys = self.keys.clone();
-        if missing.length > 0 && keys.len() > 1 + missing.length as usize / BLOCK_SIZE {
-            let planes =
-                self.run.read_section(&self.directory.file, missing, Priority::Read).await?;
+        if length > 0 && keys.len() > 1 + length / BLOCK_SIZE {
+            let segment = (self.directory, self.segment);
+            let planes = self.run.read_planes(segment, missing, Priority::Read).await?;
             let planes = planes.chunks(self.segment.plane_bytes());
             keys.retain(|it| planes.clone().all(|plane| filter::may_contain(plane, it.hash)));
         }

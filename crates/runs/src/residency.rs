@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::filter::PLANES;
-use crate::layout::{Section, Segment};
+use crate::layout::Segment;
 use crate::run::{Parts, Resident};
 use crate::{Levels, Result, Run, Store};
 
@@ -384,18 +384,24 @@ impl Run {
     }
 
     async fn load(&self, allowance: Allowance) -> Result<()> {
-        let segments = &self.directory().await?.segments;
+        let directory = self.directory().await?;
+        let segments = &directory.segments;
         let mut resident = Resident::clone(&self.resident.load());
         if allowance.ends && resident.ends.is_none() && self.meta().ends_bytes > 0 {
-            resident.ends = Some(self.read_parts(Segment::ends).await?.into());
+            resident.ends =
+                Some(read_parts(segments, |it| self.read_ends((directory, it))).await?.into());
         }
         if allowance.indexes && resident.indexes.is_none() {
-            let indexes = self.read_parts(Segment::index).await?;
+            let read =
+                |it: &Segment| self.read_section(&directory.file, it.index(), Priority::Background);
+            let indexes = read_parts(segments, read).await?;
             resident.indexes = Some(indexes.into_iter().map(Into::into).collect());
         }
         let missing = resident.planes.len()..allowance.planes;
         if !missing.is_empty() {
-            let parts = self.read_parts(|segment| segment.planes(missing.clone())).await?;
+            let read =
+                |it| self.read_planes((directory, it), missing.clone(), Priority::Background);
+            let parts = read_parts(segments, read).await?;
             let plane = |number: usize| {
                 let of_segment = |(part, segment): (&[u8], &Segment)| {
                     Box::from(&part[number * segment.plane_bytes()..][..segment.plane_bytes()])
@@ -407,13 +413,15 @@ impl Run {
         self.resident.store(Arc::new(resident));
         Ok(())
     }
+}
 
-    async fn read_parts(&self, section: impl Fn(&Segment) -> Section) -> Result<Vec<Box<[u8]>>> {
-        let (directory, mut parts) = (self.directory().await?, Vec::new());
-        for segments in directory.segments.chunks(SEGMENTS_AT_ONCE) {
-            let read = |it| self.read_section(&directory.file, section(it), Priority::Background);
-            parts.extend(try_join_all(segments.iter().map(read).collect::<Vec<_>>()).await?);
-        }
-        Ok(parts)
+async fn read_parts<'a, Reading: Future<Output = Result<Box<[u8]>>>>(
+    segments: &'a [Segment],
+    read: impl Fn(&'a Segment) -> Reading,
+) -> Result<Vec<Box<[u8]>>> {
+    let mut parts = Vec::new();
+    for segments in segments.chunks(SEGMENTS_AT_ONCE) {
+        parts.extend(try_join_all(segments.iter().map(&read).collect::<Vec<_>>()).await?);
     }
+    Ok(parts)
 }

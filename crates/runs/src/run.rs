@@ -8,12 +8,12 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
-use conclave_types::{Direction, KeyRange, codec};
+use conclave_types::{Direction, KeyRange};
 use tokio::sync::OnceCell;
 
 use crate::file::{PAYLOAD_SIZE, RunFile};
 use crate::filter::{self, KeyHash};
-use crate::layout::{RunMeta, Section, Segment};
+use crate::layout::{RunMeta, Section, Segment, decode_directory};
 use crate::list::{List, Malformed};
 use crate::residency::Fading;
 use crate::{Error, Result, Store, ends};
@@ -94,8 +94,7 @@ impl Run {
     async fn read_directory(&self) -> Result<Directory> {
         let file = self.open_file().await?;
         let bytes = self.read_section(&file, self.meta.directory, Priority::Read).await?;
-        let segments: Vec<Segment> =
-            codec::decode(&bytes).map_err(|_| self.malformed(Malformed))?;
+        let segments = decode_directory(&bytes).ok_or_else(|| self.malformed(Malformed))?;
         let index_bytes = segments.iter().map(|it| u64::from(it.index_bytes)).sum();
         Ok(Directory { file, segments, index_bytes })
     }

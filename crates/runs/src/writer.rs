@@ -6,13 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_runtime::{Bug, Task};
 use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
-use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, codec, common_prefix_length, key_after};
+use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, common_prefix_length, key_after};
 
 use crate::ends::{EndsBuilder, Prefixer};
 use crate::file::{append_blocks, storage_error};
 use crate::filter::{self, KeyHash};
-use crate::layout::{Digest, RunId, RunMeta, Section, Segment};
+use crate::layout::{Digest, RunId, RunMeta, Section, Segment, encode_directory};
 use crate::list::{ENTRY_OVERHEAD_MAX, ListBuilder};
+use crate::seal::Seal;
 use crate::store::Unlisted;
 use crate::{ENTRY_SIZE_MAX, Error, Pace, Result, Store};
 
@@ -159,14 +160,17 @@ impl Writer {
         segment.index.finish(&mut bytes);
         let index_bytes = bytes.len();
         segment.ends.finish(&self.last_key, &mut bytes);
+        let planes_at = bytes.len();
+        filter::build(&segment.hashes, &mut bytes);
+        let seal = Seal::new(&bytes[index_bytes..planes_at], &bytes[planes_at..], &segment.hashes);
         self.segments.push(Segment {
             keys: KeyRange { low: segment.first_key.clone(), high: key_after(&self.last_key) },
             blocks: segment.first_block..self.output.blocks,
             entries: segment.hashes.len() as u32,
             index_bytes: index_bytes as u32,
-            ends_bytes: (bytes.len() - index_bytes) as u32,
+            ends_bytes: (planes_at - index_bytes) as u32,
+            seal: Some(seal),
         });
-        filter::build(&segment.hashes, &mut bytes);
         segment.hashes.clear();
         self.output.append(&bytes);
     }
@@ -193,7 +197,7 @@ impl Writer {
             return Ok(None);
         }
         self.end_segment();
-        let directory = self.output.append(&codec::encode(&self.segments));
+        let directory = self.output.append(&encode_directory(&self.segments));
         let low = self.segments[0].keys.low.clone();
         let meta = RunMeta {
             id: self.output.id,

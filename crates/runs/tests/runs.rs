@@ -271,3 +271,32 @@ fn a_damaged_or_deleted_run_never_reads_as_absent() {
     simulate(0..4, damage_is_mended_or_reported);
     catch_bug(Bug::DamagedRunReadsAsEmpty, 0..4, damage_is_mended_or_reported);
 }
+
+/// A block of the filter, which lies just before the directory, is garbled under a sound checksum.
+#[test]
+fn a_filter_that_is_not_the_one_that_was_built_hides_no_key() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut tree) = start(&world, Settings::default()).await;
+        let keys = Vec::from_iter((0..20_000_u32).map(|it| it.to_be_bytes().to_vec()));
+        tree.flush_with(None, keys.iter().map(|key| (key.clone(), Some(vec![7]))).collect()).await;
+        let (rank, meta) = tree.levels.runs().map(|it| (it.0, it.1.meta().clone())).next().unwrap();
+        let (place, garbage) = (meta.blocks - 3, [0x5a; 4092]);
+        let identity = [conclave_runs::FORMAT.into(), meta.id.number, place].map(u64::to_le_bytes);
+        let sum = crc32c::crc32c(&[identity.as_flattened(), &garbage].concat());
+        let block = [&garbage[..], &sum.to_le_bytes()].concat();
+        assert!(conclave_runs::verify_block(meta.id, place, &block));
+        let life = cluster.next_life(1).await;
+        let file = life.layers.open_file(&meta.id.file_name()).await.unwrap();
+        file.write(place * 4096, block.into(), conclave_storage::Priority::Read).await.unwrap();
+
+        for memory_bytes in [0, 16 << 20] {
+            let settings = Settings { memory_bytes, ..Settings::default() };
+            let store = Store::open(&life.runtime, &life.layers, life.membership.me(), settings);
+            let mut tree = Tree { levels: store.no_runs(), store, model: Entries::new() };
+            let added = vec![Listed { rank, meta: meta.clone() }];
+            tree.apply(&Edit { added, ..Edit::default() }).await;
+            let found = tree.levels.get_all(&Vec::from_iter(keys.iter().map(|it| &it[..]))).await;
+            assert_eq!(found.unwrap().iter().flatten().count(), keys.len());
+        }
+    });
+}
