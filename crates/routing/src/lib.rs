@@ -24,6 +24,8 @@
 //! 3. **No answer rests on placement.** The hub takes page locks like any instance, so instances
 //!    that disagree about it only move some pages.
 //! 4. **A request on which a hub has panicked is run nowhere else.** (`forward::blame`)
+//! 5. **Nothing commits for an instance whose failure has been recovered from.** The hub looks at its
+//!    view under the commit's latches, and every recovery waits for the hub to have that view.
 
 mod forward;
 mod placement;

@@ -156,7 +156,7 @@ impl Router {
     }
 
     pub fn begin_forwarded(&self, id: RequestId) -> Transaction {
-        self.database.begin_aged(id.age)
+        self.database.begin_for(id.origin, id.age)
     }
 
     /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns

@@ -64,6 +64,8 @@ enum Obstacle {
     /// Another transaction may have been shown a row that this one changes.
     Held,
     Supplies(Needs),
+    /// The instance that forwarded it has been evicted.
+    Orphaned,
 }
 
 /// Writes that have been applied, and of which nobody may be told yet.
@@ -299,6 +301,10 @@ impl Transaction {
         let shared = &self.database.0;
         match obstacle {
             Obstacle::Changed(_) => return Err(Error::Conflict),
+            Obstacle::Orphaned => {
+                shared.runtime.probe("transaction: its origin had been evicted");
+                return Err(Error::Unavailable);
+            }
             Obstacle::MissingLeaves => {
                 let mut wants = wants(&self.attempt, goal, located);
                 let waiting = self.stopwatch.wait(Wait::PageTransfer);
@@ -386,6 +392,11 @@ impl Transaction {
         supplies: &mut Supplies,
     ) -> Result<Lsn, Obstacle> {
         let shared = &self.database.0;
+        // No recovery ends before this member has its view. Whoever looks after that finds these
+        // leaves latched or changed, or else they never will be.
+        if self.origin.is_some_and(|origin| self.database.has_evicted(origin)) {
+            return Err(Obstacle::Orphaned);
+        }
         let indexed = || (self.attempt.reads.len()..).zip(self.attempt.writes.iter());
         let pages = indexed().map(|(index, _)| latched.leaf(index).page());
         if let Some(blocker) = shared.turns.blocker(self.age, pages) {

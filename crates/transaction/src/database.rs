@@ -157,6 +157,13 @@ impl Database {
         Transaction::new(self.clone(), age)
     }
 
+    /// Begins a transaction for a client of `origin`. It cannot commit once that has been evicted.
+    pub fn begin_for(&self, origin: Member, age: Age) -> Transaction {
+        let mut transaction = self.begin_aged(age);
+        transaction.origin = Some(origin);
+        transaction
+    }
+
     pub fn runtime(&self) -> &Runtime {
         &self.0.runtime
     }

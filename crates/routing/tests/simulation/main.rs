@@ -1,4 +1,5 @@
 //! Forwarded transactions on simulated clusters.
 
+mod dead_origins;
 mod forwarded_reads;
 mod ledger;

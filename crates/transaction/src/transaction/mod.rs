@@ -11,7 +11,7 @@ use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::Instant;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
-use conclave_types::HashMap;
+use conclave_types::{HashMap, Member};
 use futures::FutureExt;
 use smallvec::SmallVec;
 
@@ -39,6 +39,8 @@ use crate::{Result, fresh};
 pub struct Transaction {
     pub(crate) database: Database,
     pub(crate) age: Age,
+    /// The other member whose client it belongs to, if it was forwarded.
+    pub(crate) origin: Option<Member>,
     pub(crate) claim: Claim,
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
@@ -119,6 +121,7 @@ impl Transaction {
             claim: database.0.pages.claim(age),
             database,
             age,
+            origin: None,
             attempt: Attempt::default(),
             memory: Share::default(),
             turn: None,
