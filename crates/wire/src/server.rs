@@ -28,6 +28,9 @@ const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// How long statements that have been cancelled, and commits, are given to end.
 const LAST_CALL: Duration = Duration::from_secs(2);
 
+/// The same in a drain that has a grace. Every commit has its answer by then, even if it first waits for a row.
+const PATIENT_LAST_CALL: Duration = Duration::from_secs(13);
+
 /// Which clients may stay.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Welcome {
@@ -181,7 +184,8 @@ impl Server {
     /// which is none unless a failure blocks them or they read nothing.
     pub async fn drain(&self, grace: Duration) -> usize {
         let runtime = self.scope.runtime();
-        for (welcome, limit) in [(Welcome::InTransaction, grace), (Welcome::Nobody, LAST_CALL)] {
+        let last_call = if grace.is_zero() { LAST_CALL } else { PATIENT_LAST_CALL };
+        for (welcome, limit) in [(Welcome::InTransaction, grace), (Welcome::Nobody, last_call)] {
             let deadline = runtime.now() + limit;
             self.shared.state.lock().narrow(welcome);
             while self.gauges().connections() > 0 && runtime.now() < deadline {

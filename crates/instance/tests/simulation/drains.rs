@@ -190,6 +190,72 @@ fn open_transactions_may_finish_but_not_for_ever() {
 }
 
 #[test]
+fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
+    simulate(0..2, |world| async move {
+        let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
+        world.heal();
+        let (mut holder, mut payer) =
+            (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
+        assert_eq!(ask(&mut payer, &format!("BEGIN; {}", increment(1))).await.error, None);
+        let hold = async {
+            world.sleep(9 * SECOND).await;
+            ask(&mut holder, "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE").await;
+            for _ in 0..300 {
+                ask(&mut holder, "SELECT n FROM counts WHERE id = 2").await;
+                world.sleep(20 * MILLISECOND).await;
+            }
+        };
+        let commit = async {
+            world.sleep(9800 * MILLISECOND).await;
+            ask(&mut payer, "COMMIT").await
+        };
+        let (reply, ..) = tokio::join!(biased; commit, hold, cluster.stop(2, Stop::Drain));
+        ask(&mut holder, "ROLLBACK").await;
+        let changed = ask(&mut holder, "SELECT count(*) FROM counts WHERE n > 0").await;
+        assert_ne!(code(&reply), Some("08007"));
+        assert_eq!(changed.results, [[[i64::from(reply.error.is_none())]]]);
+    });
+}
+
+#[test]
+fn uploads_that_are_queued_on_the_hub_have_known_outcomes_when_their_origin_drains() {
+    simulate(0..2, |world| async move {
+        let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
+        world.heal();
+        let hub = cluster.stack(1).unwrap().router.hub().unwrap().node.0;
+        let (origin, mut checker) = (3 - hub, connect(&cluster, hub).await.unwrap());
+        ask(&mut checker, "CREATE TABLE uploads (id int PRIMARY KEY)").await;
+        let keep_flushes_behind = async {
+            loop {
+                cluster.stack(hub).unwrap().database.slow_large_commits(true);
+                world.sleep(MILLISECOND).await;
+            }
+        };
+        let upload = async |number: i64| {
+            let mut connection = connect(&cluster, origin).await.unwrap();
+            let (low, high) = (1000 * number, 1000 * number + 599);
+            let sql = format!("INSERT INTO uploads SELECT generate_series({low}, {high})");
+            let reply = ask(&mut connection, &sql).await;
+            assert_ne!(code(&reply), Some("08007"));
+            i64::from(reply.error.is_none())
+        };
+        let drain = async {
+            world.sleep(2 * SECOND).await;
+            cluster.stop(origin, Stop::Drain).await;
+        };
+        let uploads = async { tokio::join!(biased; join_all((0..120).map(upload)), drain).0 };
+        let done = tokio::select! {
+            biased;
+            done = uploads => done.iter().sum::<i64>(),
+            () = keep_flushes_behind => unreachable!(),
+        };
+        let found = ask(&mut checker, "SELECT count(*) FROM uploads").await;
+        assert_eq!(found.results, [[[600 * done]]]);
+    })
+    .assert_reached(&["sql: a batch is still queued on the hub"]);
+}
+
+#[test]
 fn any_instance_may_die_at_any_step_of_a_drain() {
     const STEPS: &[&str] =
         &["cluster: step", "instance: step off", "pages: a draining", "instance: step drained"];

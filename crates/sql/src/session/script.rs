@@ -446,8 +446,7 @@ impl Script {
         let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
         if transaction.is_batch()
             && identity.is_none_or(|it| it.locks.is_empty())
-            && Box::pin(send_batch(engine, transaction, identity.map(|it| &it.deadline), commits))
-                .await?
+            && Box::pin(send_batch(engine, transaction, identity, commits)).await?
         {
             return Ok(());
         }

@@ -11,11 +11,12 @@ use conclave_routing::RequestId;
 use conclave_runtime::Runtime;
 use conclave_transaction::{Error, Transaction};
 use conclave_types::codec;
+use conclave_value::SqlState;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::hub::SILENCE_WHEN_UNSURE;
 use super::message::{Message, Reply};
-use crate::deadline::Deadline;
+use crate::session::Identity;
 use crate::stop::{Flow, Stop};
 use crate::{Engine, Settings};
 
@@ -26,7 +27,7 @@ const BATCH_BYTES_MAX: usize = 16 << 20;
 pub(in crate::session) async fn send_batch(
     engine: &Engine,
     transaction: &mut Transaction,
-    deadline: Option<&Deadline>,
+    identity: Option<&Identity>,
     commits: bool,
 ) -> Flow<bool> {
     let has_work = commits || transaction.is_unconfirmed();
@@ -44,7 +45,7 @@ pub(in crate::session) async fn send_batch(
         return match codec::decode(&reply).map_err(|_| Error::Unknown)? {
             Reply::Queued => {
                 engine.runtime().probe("sql: a batch is still queued on the hub");
-                deadline.inspect(|deadline| deadline.renew(engine.runtime().now()));
+                identity.map_or(Ok(()), |identity| identity.go_on_queueing(engine))?;
                 continue;
             }
             Reply::Judged { stands } => {
@@ -86,10 +87,26 @@ impl BatchTurns {
     }
 }
 
-/// Returns the reply, unless the batch stands.
+/// Returns the reply, unless the batch stands. It comes before the origin would take the silence for a
+/// failure, and the outcome for unknown.
 pub(super) async fn serve(engine: Engine, id: RequestId, request: Bytes) -> Option<Vec<u8>> {
+    let (database, runtime) = (engine.router().database(), engine.runtime());
+    let limit = database.settings().blocked_limit * 3 / 4;
+    // Nothing is awaited once the batch has been applied, so giving it up is giving up all of it.
+    let refusal = match runtime.timeout(limit, judge(&engine, id, request)).await {
+        Ok(refusal) => refusal?,
+        Err(_) if database.is_slowing_large_commits() => Reply::Queued,
+        Err(_) => Reply::Lost(Stop::from(Error::Unavailable).into_error()),
+    };
+    if matches!(&refusal, Reply::Lost(it) if it.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN) {
+        runtime.sleep(SILENCE_WHEN_UNSURE).await;
+    }
+    Some(codec::encode(&refusal))
+}
+
+async fn judge(engine: &Engine, id: RequestId, request: Bytes) -> Option<Reply<'static>> {
     let Some(_turn) = engine.batch_turns().take(engine.runtime(), engine.settings()).await else {
-        return Some(codec::encode(&Reply::Queued));
+        return Some(Reply::Queued);
     };
     let (_, batch): (Message, _) = codec::decode_prefix(&request).expect("it was decoded");
     let (router, reply) = (engine.router(), codec::encode(&Reply::Judged { stands: true }));
@@ -108,15 +125,9 @@ pub(super) async fn serve(engine: Engine, id: RequestId, request: Bytes) -> Opti
             break error;
         }
     };
-    drop(transaction);
-    Some(codec::encode(&match error {
+    Some(match error {
         Error::Conflict => Reply::Judged { stands: false },
         Error::TooLarge => Reply::Declined,
-        error => {
-            if error == Error::Unknown {
-                engine.runtime().sleep(SILENCE_WHEN_UNSURE).await;
-            }
-            Reply::Lost(Stop::from(error).into_error())
-        }
-    }))
+        error => Reply::Lost(Stop::from(error).into_error()),
+    })
 }

@@ -25,6 +25,15 @@ const HUBS_MAX: usize = 3;
 /// blame, but one that runs out of memory or stack cannot.
 const HUBS_OF_ROLE_MAX: usize = 2;
 
+impl Identity {
+    /// The hub has said that the request is still queued, and so has had no effect. That is the moment
+    /// to heed a cancellation, such as a drain's: later its outcome would be unknown again.
+    pub(super) fn go_on_queueing(&self, engine: &Engine) -> Flow<()> {
+        self.deadline.renew(engine.runtime().now());
+        self.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Lost(reason)))
+    }
+}
+
 impl Script {
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
     /// been predicted to be forwardable, like those before them.
@@ -84,7 +93,7 @@ impl Script {
                 Reply::Queued => {
                     runtime.probe("sql: a transaction is still queued on the hub");
                     deadlines.require_time_to_queue(runtime)?;
-                    identity.deadline.renew(runtime.now());
+                    identity.go_on_queueing(engine)?;
                 }
                 Reply::Judged { .. } => return Err(Error::Unknown.into()),
                 Reply::Lost(error) => {
