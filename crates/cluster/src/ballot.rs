@@ -10,7 +10,7 @@ use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence, Shown};
 use crate::record::Record;
-use crate::{Settings, View};
+use crate::{Disk, Settings, View};
 
 /// The acceptors of one ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +29,8 @@ impl Electorate {
     /// When too few of those boots are left, as after a power cut, restarted disks must count. Then
     /// every vote disk that answers and is not visibly rolled back has to grant the ballot, and
     /// every disk is first given its time to show a later record. One that forgot a vote is thus
-    /// outweighed by any other that remembers it.
+    /// outweighed by any other that remembers it, and nobody votes while all that would remember
+    /// may be among the missing: see [`may_hide_an_epoch`].
     ///
     /// A disk whose device hangs or fails answers heartbeats but cannot vote, so it is treated as
     /// unreachable if the others will do.
@@ -58,11 +59,41 @@ impl Electorate {
         if worth_hearing.any(|(&id, _)| evidence.is_awaited(id, settings)) {
             return None;
         }
+        if may_hide_an_epoch(view, condition) && !evidence.gives_up_missing {
+            return None;
+        }
         let sound = eligible().filter(|&id| condition(id) != Some(Condition::RolledBack));
         let voters: Vec<_> =
             sound.filter_map(|id| Some((id, evidence.present(id)?.boot))).collect();
         (voters.len() >= needed).then_some(Self { needed: voters.len(), voters })
     }
+}
+
+pub(crate) fn has_restarted_voter(view: &View, evidence: &DiskEvidence) -> bool {
+    let condition = |id| evidence.condition(id, &view.disks[&id]);
+    view.vote_disks().any(|id| condition(id).is_some_and(|it| it != Condition::Unchanged))
+}
+
+/// Whether a later epoch than `view` could have been settled, and be known only to disks that are
+/// missing, if the restarted disks of some failure group were old copies (invariant 10).
+///
+/// Such an epoch was accepted by a majority of the vote disks, and fenced on a disk of every mirror
+/// set. So it is ruled out by enough trustworthy voters, or by one set whose disks are all trustworthy.
+fn may_hide_an_epoch(view: &View, condition: impl Fn(DiskId) -> Option<Condition>) -> bool {
+    let could_hide = |old_group: u16| {
+        let is_suspect = |id: DiskId| match condition(id) {
+            Some(Condition::Unchanged) => false,
+            Some(Condition::Restarted) => view.disks[&id].failure_group == old_group,
+            Some(Condition::RolledBack) | None => true,
+        };
+        let could_be_alone = |&id: &DiskId| view.disks[&id].in_group() && is_suspect(id);
+        view.vote_disks().filter(|&id| is_suspect(id)).count() >= view.vote_majority()
+            && view.mirror_sets.iter().all(|set| set.iter().any(could_be_alone))
+    };
+    let is_worth_waiting_for =
+        |(&id, disk): (&DiskId, &Disk)| condition(id).is_none() && (disk.vote || disk.in_group());
+    view.disks.iter().any(is_worth_waiting_for)
+        && view.disks.values().any(|disk| could_hide(disk.failure_group))
 }
 
 /// One attempt to decide an epoch. Send `prepare` to every voter and feed the answers to

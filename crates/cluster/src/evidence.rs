@@ -61,6 +61,8 @@ pub(crate) struct DiskEvidence {
     pub sightings: BTreeMap<DiskId, Sighting>,
     /// The highest stamp that any disk has shown as recorded.
     pub recorded: Stamp,
+    /// The operator has given up the disks that are missing. That counts only until the judge is in.
+    pub gives_up_missing: bool,
     /// For how long the judge has been running, and hearing a majority of the vote disks, without a
     /// gap. It believes no silence longer than that: the fault may have been its own.
     pub steady_for: Duration,

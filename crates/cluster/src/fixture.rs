@@ -52,7 +52,7 @@ pub fn disk_evidence(shown: impl IntoIterator<Item = Option<Shown>>) -> DiskEvid
         Sighting { contact, shown, ..Sighting::default() }
     };
     let sightings = (1..).map(DiskId).zip(shown.into_iter().map(sighting)).collect();
-    DiskEvidence { sightings, recorded: Stamp::default(), steady_for: AGES }
+    DiskEvidence { sightings, steady_for: AGES, ..DiskEvidence::default() }
 }
 
 pub fn shown(boot: u64, stamp: Stamp) -> Shown {

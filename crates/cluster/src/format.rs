@@ -27,10 +27,27 @@ pub async fn format(runtime: &Runtime, config: &Config) -> Result<Membership, Er
 
 /// Like [`format()`], but keeps whatever an unfinished attempt has laid out.
 pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
+    resume(runtime, config, false).await
+}
+
+/// Like [`resume_format`], and every epoch from here on says that the format is a restore.
+pub async fn resume_restore(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
+    let membership = resume(runtime, config, true).await?;
+    let mark = |draft: &mut Record, _: &_| {
+        if !std::mem::replace(&mut draft.is_restore, true) {
+            draft.note(Event::StorageRootChanged);
+        }
+        Ok(())
+    };
+    membership.agent().amend(mark).await?;
+    Ok(membership)
+}
+
+async fn resume(runtime: &Runtime, config: &Config, is_restore: bool) -> Result<Membership, Error> {
     let vote_disks = config.disks.values().filter(|disk| disk.vote).count();
     check_vote_count(vote_disks).map_err(ProposeError::from)?;
     let surveys = survey_every_disk(runtime, config).await?;
-    let mut base = Record::genesis(blank_disks(config, &surveys));
+    let mut base = Record { is_restore, ..Record::genesis(blank_disks(config, &surveys)) };
     for (&disk, survey) in &surveys {
         let Some(fence) = &survey.record else { continue };
         let record = Record::decode(&fence.payload)?;
@@ -52,6 +69,11 @@ pub async fn resume_format(runtime: &Runtime, config: &Config) -> Result<Members
 }
 
 impl Membership {
+    /// Whether any attempt at this format was begun by [`resume_restore`].
+    pub fn is_restore(&self) -> bool {
+        self.agent().know(|it| it.record.as_ref().is_some_and(|record| record.is_restore))
+    }
+
     /// Forgets what [`resume_format`] kept.
     pub async fn start_format_over(&self) -> Result<(), ProposeError> {
         let start_over = |draft: &mut Record, _: &_| {

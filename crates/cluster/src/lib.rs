@@ -25,15 +25,19 @@
 //!    since the last stamp, which only a replay of every log puts right.
 //! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
 //!    one copy that has gone back, by however little, cannot shorten a log.
+//! 10. Restarted disks vote only if the disks that answer can show that no epoch was settled behind
+//!     their backs, even if one failure group among them is an old copy. Otherwise the service waits
+//!     for those that are missing, or for the operator's word. (`ballot`)
+//! 11. A disk whose record is of another format, or of a history that has parted from this one, is
+//!     taken for absent. Nothing is learnt from it, and nothing is written to it. (`lineage`)
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
 //! so a node that has not heard of the move can neither confirm itself nor decide anything.
 //!
-//! A disk that returns blank or old has forgotten its votes. Invariants 1 and 6 survive that for as
-//! long as the vote disks that have forgotten and those that the proposer cannot reach are together
-//! a minority. Beyond that the service waits if any disk that it reaches shows that something is
-//! missing; but if every witness is unreachable, an old disk looks like one that merely restarted.
+//! A disk that returns blank or old has forgotten its votes, and may look like one that merely
+//! restarted. By 10 it can make the cluster forget only an epoch that never took effect. A disk that
+//! was fenced with such an epoch then falls under 11.
 //!
 //! # Layout
 //!
@@ -52,6 +56,7 @@ mod fixture;
 mod format;
 mod history;
 mod knowledge;
+mod lineage;
 mod membership;
 #[cfg(test)]
 mod model;
@@ -71,7 +76,7 @@ use conclave_types::{DiskId, NodeId};
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
 pub use conclave_disk::{BootId, Stamp};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
-pub use format::{format, resume_format};
+pub use format::{format, resume_format, resume_restore};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};

@@ -49,7 +49,7 @@ impl Membership {
         runtime: &Runtime,
         config: &Config,
         node: NodeId,
-        first_record: Option<Record>,
+        mut first_record: Option<Record>,
     ) -> Result<Self, Error> {
         loop {
             let owner = Owner(Agent::start(runtime, config, node, first_record.clone()).await?);
@@ -59,6 +59,7 @@ impl Membership {
             if let Some(error) = owner.0.failure.lock().take() {
                 return Err(error);
             }
+            first_record = owner.0.strangers.lock().right_record.take().or(first_record);
             runtime.sleep(config.settings.hurried_period).await;
         }
     }

@@ -544,8 +544,10 @@ fn a_verdict_must_be_checked_against_the_promises() {
     breaks(Scenario { restart: Restart::EveryDisk, forgets: true, flaw, ..BASIC }, NO_OLD_DISK);
 }
 
-/// The limit that the crate's documentation states: two faults among three vote disks.
+/// Two faults among three vote disks.
 #[test]
-fn one_disk_that_forgot_and_one_that_is_unreachable_are_too_many() {
-    breaks(Scenario { restart: Restart::OneDisk, forgets: true, hides: true, ..BASIC }, ONE_RECORD);
+fn one_disk_that_forgot_and_one_that_is_unreachable_decide_nothing() {
+    for restart in [Restart::OneDisk, Restart::EveryDisk] {
+        holds(Scenario { restart, forgets: true, hides: true, ..BASIC });
+    }
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use conclave_disk::{ControlClient, Endpoint, Header, Slot, Survey};
+use conclave_disk::{ControlClient, Endpoint, FenceRecord, Header, Slot, Survey};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
 
+use crate::lineage::prevailing;
 use crate::record::{FORMATTER, Record};
 use crate::report::Report;
 use crate::{Config, EpochSummary, Error, Event, Reason, Settings, Slowness, View};
@@ -66,6 +67,7 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
         surveys.extend(survey_all(runtime, config, added).await);
         record = newest_record(&surveys)?;
     }
+    record.iter().for_each(|record| refuse_strangers(&mut surveys, record));
 
     let answered = |disk| surveys.get(&disk).and_then(|survey| survey.as_ref().ok());
     let beats = freshest_beats(surveys.values().flatten());
@@ -107,9 +109,31 @@ pub(crate) async fn survey_all(
     join_all(addresses.into_iter().map(survey)).await.into_iter().collect()
 }
 
+/// The records that the disks hold.
+fn records_in(surveys: &Surveys) -> Result<Vec<(DiskId, Record)>, Error> {
+    let fences =
+        surveys.iter().filter_map(|(&id, it)| Some((id, it.as_ref().ok()?.record.as_ref()?)));
+    let decoded = fences.map(|(id, fence)| Ok((id, Record::decode(&fence.payload)?)));
+    let (records, unreadable): (Vec<_>, Vec<_>) = decoded.partition(Result::is_ok);
+    // One disk from an older release must not hide the state of the rest.
+    if records.len() > unreadable.len() { records } else { unreadable }.into_iter().collect()
+}
+
 fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> {
-    let fences = surveys.values().flatten().filter_map(|survey| survey.record.as_ref());
-    fences.max_by_key(|fence| fence.epoch).map(|fence| Record::decode(&fence.payload)).transpose()
+    let records = records_in(surveys)?;
+    Ok(prevailing(&Vec::from_iter(records.iter().map(|(id, record)| (*id, record)))).cloned())
+}
+
+/// Takes the disks that hold another history than `record` for absent, as the members do.
+fn refuse_strangers(surveys: &mut Surveys, record: &Record) {
+    let is_related = |fence: &FenceRecord| {
+        Record::decode(&fence.payload).is_ok_and(|held| held.is_related_to(record))
+    };
+    for survey in surveys.values_mut() {
+        if survey.as_ref().is_ok_and(|it| !it.record.as_ref().is_none_or(is_related)) {
+            *survey = Err(conclave_disk::Error::OtherHistory);
+        }
+    }
 }
 
 /// The latest heartbeat of each node, preferring one whose connection is open.

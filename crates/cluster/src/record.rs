@@ -11,12 +11,13 @@ use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId, codec, number_t
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_LENGTH;
+use crate::lineage::Lineage;
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
 use crate::{Timing, View};
 
 /// It is also raised when the layers above can no longer read their older formats. The record is read
 /// first, so such disks are refused before a join or a recovery has written anything.
-pub(crate) const FORMAT_VERSION: u8 = 4;
+pub(crate) const FORMAT_VERSION: u8 = 5;
 
 /// Keeps the record of a cluster with very many disks within what a disk will store.
 const HISTORY_EVENTS: usize = 1024;
@@ -48,6 +49,9 @@ pub(crate) struct Record {
     pub former_vote_disks: Vec<DiskId>,
     /// Until this is set, only the formatter may be a member.
     pub formatted: bool,
+    /// The format is a restore, whose place an empty database must not take unasked.
+    pub is_restore: bool,
+    pub lineage: Lineage,
     /// Oldest first. The last is this epoch's.
     pub history: Vec<EpochSummary>,
 }
@@ -72,6 +76,7 @@ impl Record {
             draining: Vec::new(),
             duties_since: Epoch(0),
             founded: Epoch(0),
+            founding_id: 0,
             latest_lives: BTreeMap::new(),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
@@ -80,8 +85,16 @@ impl Record {
             log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),
         };
-        let (seats, former_vote_disks, history) = Default::default();
-        Self { view, seats, former_vote_disks, formatted: false, history }
+        let (seats, former_vote_disks, lineage, history) = Default::default();
+        Self {
+            view,
+            seats,
+            former_vote_disks,
+            formatted: false,
+            is_restore: false,
+            lineage,
+            history,
+        }
     }
 
     pub fn epoch(&self) -> Epoch {

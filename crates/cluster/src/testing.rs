@@ -184,6 +184,14 @@ impl<T: Clone + Send + 'static> Cluster<T> {
         (self.launch)(NodeId(number), config);
     }
 
+    /// Does as the operator of a cold start that waits: starts a node with the word that no disk is old.
+    pub fn give_up_missing_disks(&self, number: u16) {
+        let mut config = self.shape.config();
+        config.settings.give_up_missing_disks = true;
+        self.node(number).kill();
+        (self.launch)(NodeId(number), config);
+    }
+
     /// Kill, pause or restart a node through this.
     pub fn node(&self, number: u16) -> Process {
         self.world.process(&format!("node{number}"))

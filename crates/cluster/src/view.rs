@@ -24,6 +24,8 @@ pub struct View {
     pub duties_since: Epoch,
     /// The epoch of the last cold start, which kept no member of the one before.
     pub founded: Epoch,
+    /// Drawn at random for that cold start. Epochs repeat if all disks are put back from copies.
+    pub founding_id: u64,
     /// The latest life of each node that was ever admitted, member or not.
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// It keeps this role for as long as it is a member.

@@ -50,6 +50,9 @@ pub enum Error {
     Full,
     #[error("the disk's device failed: {0}")]
     Device(String),
+    /// The disk does not say this itself: it never looks inside a record.
+    #[error("it holds another database, or another history of this one")]
+    OtherHistory,
 }
 
 impl Error {

@@ -124,18 +124,21 @@ impl Instance {
     }
 
     async fn live_for_ever(&self) -> Result<Infallible> {
+        let mut cluster = self.cluster.clone();
         loop {
             let scope = self.runtime.scope();
-            let outcome = self.live(scope.runtime()).await;
+            let outcome = self.live(scope.runtime(), &cluster).await;
+            // The operator vouched for this start, not for whichever disks are missing at a later one.
+            cluster.settings.give_up_missing_disks = false;
             self.enter(Phase::Joining);
             outcome?;
         }
     }
 
-    async fn live(&self, runtime: Runtime) -> Result<()> {
+    async fn live(&self, runtime: Runtime, cluster: &conclave_cluster::Config) -> Result<()> {
         tracing::info!("joining");
         let cache = EmptyCache::new(&self.settings.pages);
-        let membership = conclave_cluster::join(&runtime, &self.cluster, self.node).await?;
+        let membership = conclave_cluster::join(&runtime, cluster, self.node).await?;
         let (member, joined) = (membership.me(), runtime.now());
         self.enter(Phase::Opening(membership.clone()));
         let opened = tokio::select! {

@@ -421,4 +421,10 @@ impl Drive {
     pub fn wipe(&self) {
         self.restore(Snapshot::default());
     }
+
+    /// The same, and the next process that opens it chooses its size anew.
+    pub fn discard(&self) {
+        self.wipe();
+        self.world.lock().devices[self.index].size = None;
+    }
 }

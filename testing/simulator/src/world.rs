@@ -204,6 +204,11 @@ impl World {
         self.0.has_observers.store(true, Ordering::Relaxed);
     }
 
+    /// Drops every checker, for a test that takes the whole world back in time.
+    pub fn drop_observers(&self) {
+        self.0.observers.lock().clear();
+    }
+
     /// How often the probe called `name` has run, or the buggified site of that name has fired.
     pub fn probe_count(&self, name: &str) -> u64 {
         self.lock().probes.get(name).copied().unwrap_or(0)

@@ -119,7 +119,7 @@ impl Agent {
         let exchange = Exchange { asked, ended: self.runtime.now() };
         if !self.know(|knowledge| knowledge.has_met(&header)) {
             // A disk counts as heard out only once its record has been read.
-            self.catch_up(client, &header).await?;
+            self.meet(client, &header).await?;
         } else if self.is_behind(&header) {
             // If answers are late, waiting for a second one would make the next beat twice as late.
             let (agent, client, header) = (self.clone(), client.clone(), header.clone());

@@ -10,6 +10,7 @@ mod peers;
 mod publish;
 mod stamp;
 mod steward;
+mod strangers;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use crate::record::{FORMATTER, Record, Token};
 use crate::{Config, Error, Evicted, Settings, View};
 use confirm::Rounds;
 use disks::DiskLink;
+use strangers::Strangers;
 
 /// How long the tasks keep up their hurried pace after an alarm, in beat periods.
 const HURRIED_BEATS: u32 = 2;
@@ -44,6 +46,7 @@ pub(crate) struct Agent {
     settled: Watched<Option<Arc<Record>>>,
     alarm: Watched<Alarm>,
     disks: Mutex<BTreeMap<DiskId, DiskLink>>,
+    pub strangers: Mutex<Strangers>,
     /// The highest round used or seen. Held for a whole ballot, so that a node never outbids itself.
     round: tokio::sync::Mutex<u64>,
     /// The last epoch that a ballot of this node decided, and when that ballot began.
@@ -99,6 +102,7 @@ impl Agent {
             settled: Watched::default(),
             alarm: Watched::default(),
             disks: Mutex::default(),
+            strangers: Mutex::default(),
             round: tokio::sync::Mutex::default(),
             decided_here: Mutex::default(),
             progress_at: Mutex::new(now),
@@ -147,16 +151,21 @@ impl Agent {
         result
     }
 
-    /// Takes the bytes of a decided record. A node that cannot read one must not act on older ones.
+    /// Takes the bytes of a decided record.
     fn learn(&self, bytes: &[u8]) {
-        match Record::decode(bytes) {
-            Ok(record) => self.know(|knowledge| knowledge.learn(record)),
-            Err(error) => {
-                tracing::error!(%error, "cannot read the epoch record");
-                *self.failure.lock() = Some(error);
-                self.end("it cannot read the epoch record");
-            }
+        if let Some(record) = self.decode(bytes) {
+            self.know(|knowledge| knowledge.learn(record));
         }
+    }
+
+    /// A node that cannot read a record must not act on older ones.
+    fn decode(&self, bytes: &[u8]) -> Option<Record> {
+        let give_up = |error| {
+            tracing::error!(%error, "cannot read the epoch record");
+            *self.failure.lock() = Some(error);
+            self.end("it cannot read the epoch record");
+        };
+        Record::decode(bytes).map_err(give_up).ok()
     }
 
     /// Ends this incarnation. Its sockets close, so the others evict it at once if they have not.

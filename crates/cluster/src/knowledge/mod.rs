@@ -138,6 +138,11 @@ impl Knowledge {
 
     /// Takes a record that is known to be decided.
     pub fn learn(&mut self, record: Record) {
+        if self.record.as_ref().is_some_and(|known| !known.is_related_to(&record)) {
+            // All that this node has heard may be of the wrong history, so it begins again.
+            self.ousted = true;
+            return;
+        }
         if let Some(known) = self.record.as_ref().filter(|it| it.epoch() >= record.epoch()) {
             let is_rival = known.epoch() == record.epoch() && **known != record;
             return assert!(!is_rival, "invariant 1: epoch {} has two records", record.epoch());

@@ -207,6 +207,7 @@ impl Knowledge {
         DiskEvidence {
             sightings: self.disks.iter().map(|(&id, watch)| (id, sighting(id, watch))).collect(),
             recorded: self.recorded,
+            gives_up_missing: self.settings.give_up_missing_disks && self.settled.is_none(),
             steady_for: self.now - self.steady_since,
         }
     }

@@ -62,7 +62,7 @@ pub(super) fn review(
             review.moves.push(Move { disk: id, state, event, shown });
         }
     }
-    if review.needs_a_missing_disk() && !settings.give_up_missing_disks {
+    if review.needs_a_missing_disk() && !evidence.gives_up_missing {
         return Vec::new();
     }
     review.moves

@@ -11,6 +11,7 @@ mod tests;
 
 use conclave_types::Member;
 
+use crate::ballot::has_restarted_voter;
 use crate::evidence::{Evidence, NodeEvidence};
 use crate::record::{Hindsight, Record};
 use crate::{Event, Settings};
@@ -53,8 +54,11 @@ pub(crate) fn judge(
     let needs_cold_start = !staying.is_empty() && disks::reopens_a_mirror(&base.view, &moves);
     let mut record = base.successor(&hindsight());
     if staying.is_empty() {
-        record.view.founded = record.epoch();
+        (record.view.founded, record.view.founding_id) = (record.epoch(), evidence.me.0);
         record.note(Event::ColdStart);
+    }
+    if staying.is_empty() || has_restarted_voter(&base.view, &evidence.disks) {
+        record.lineage.fork(base.epoch().next(), evidence.me);
     }
     // The control node goes last, so that its role passes straight to a member that stays.
     let is_control = |member: Member| member == base.view.control;

@@ -5,6 +5,7 @@ use conclave_disk::Stamp;
 use conclave_types::DiskId;
 
 use super::*;
+use crate::evidence::DiskEvidence;
 use crate::fence::stamp_of;
 use crate::fixture::{self, PROMPT, SILENT};
 use crate::record::Token;
@@ -68,22 +69,21 @@ fn links_cut_together_are_judged_together_although_one_times_out_first() {
 }
 
 /// Whether a judge gives up the `missing` disks of three pairs, when all the others have restarted.
-fn starts_without(missing: &[u16], log_copies: u8, settings: &Settings) -> bool {
+fn starts_without(missing: &[u16], log_copies: u8, gives_up_missing: bool) -> bool {
     let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
     base.view.log_copies = log_copies;
     let restarted = fixture::shown(1, stamp_of(base.epoch()));
     let shown = (1..=6).map(|disk| (!missing.contains(&disk)).then_some(restarted));
-    let disks = fixture::disk_evidence(shown);
+    let disks = DiskEvidence { gives_up_missing, ..fixture::disk_evidence(shown) };
     let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
-    !disks::review(&base, &disks, &[&judge], settings).is_empty()
+    !disks::review(&base, &disks, &[&judge], &Settings::default()).is_empty()
 }
 
 #[test]
 fn a_cold_start_goes_on_only_if_two_copies_of_every_log_are_left_or_the_operator_says_so() {
-    let settings = Settings::default();
-    assert!(starts_without(&[], 2, &settings) && starts_without(&[4], 3, &settings));
-    assert!(!starts_without(&[4], 2, &settings) && !starts_without(&[4, 5], 3, &settings));
-    assert!(starts_without(&[4, 5], 3, &Settings { give_up_missing_disks: true, ..settings }));
+    assert!(starts_without(&[], 2, false) && starts_without(&[4], 3, false));
+    assert!(!starts_without(&[4], 2, false) && !starts_without(&[4, 5], 3, false));
+    assert!(starts_without(&[4, 5], 3, true));
 }
 
 #[test]

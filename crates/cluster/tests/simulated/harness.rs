@@ -105,7 +105,7 @@ async fn keep_confirming(runtime: Runtime, membership: Membership, newest: Newes
 }
 
 /// Stands in for the storage manager.
-async fn keep_resyncing(runtime: Runtime, membership: Membership) {
+pub async fn keep_resyncing(runtime: Runtime, membership: Membership) {
     loop {
         runtime.sleep(millis(300)).await;
         let view = membership.view();

@@ -111,7 +111,8 @@ fn harm_for_good(cluster: &Cluster, node: &Process) {
 }
 
 /// One node is spared. Any disks restart, or else one is lost and all or none of the others restart:
-/// a cold start with one disk lost and another behind its mirror waits, by invariant 9.
+/// a cold start with one disk lost and another behind its mirror waits, by invariant 9. So does one
+/// of only four disks that has lost a vote disk, by invariant 10, until the operator gives that up.
 #[test]
 fn whatever_else_stays_broken_one_sound_node_is_enough() {
     simulate(0..64, |world| async move {
@@ -119,18 +120,23 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         let cluster = start(&world, shape).await;
         settle_in(&cluster).await;
         let (mut nodes, mut disks) = (cluster.nodes(), cluster.disks());
-        nodes.remove(world.random_in(0..nodes.len() as u64) as usize);
-        let mut shares = &[0.0, 0.3, 0.7, 1.0][..];
+        let spared = world.random_in(0..nodes.len() as u64) as usize;
+        nodes.remove(spared);
+        let (mut shares, mut lacks_a_witness) = (&[0.0, 0.3, 0.7, 1.0][..], false);
         if world.chance(0.3) {
             shares = &[0.0, 1.0];
             let lost = disks.remove(world.random_in(0..disks.len() as u64) as usize);
             world.choose(&[Process::kill, Process::cut_power, Process::pause])(&lost);
+            lacks_a_witness = cluster.shape.disks == 4 && lost != cluster.disk(4);
         }
         nodes.iter().for_each(|node| harm_for_good(&cluster, node));
         let longest = *world.choose(&[millis(1), seconds(3)]);
         world.sleep(world.random_duration(Duration::ZERO..longest)).await;
         let share = *world.choose(shares);
         disks.iter().filter(|_| world.chance(share)).for_each(|disk| drop(disk.restart()));
+        if lacks_a_witness && share == 1.0 {
+            cluster.give_up_missing_disks(spared as u16 + 1);
+        }
         demand_service(&cluster).await;
     });
 }

@@ -2,6 +2,7 @@
 
 mod disks;
 mod harness;
+mod histories;
 mod lasting;
 mod nodes;
 mod operations;

@@ -85,14 +85,23 @@ fn about_votes(status: &Status) -> Option<String> {
     let line = if !status.vote_majority {
         "Most vote disks do not answer. The cluster waits until they do."
     } else if is_starting && status.disks.iter().any(|disk| disk.unreachable.is_some()) {
-        "A cold start may be waiting for the missing disks. If they are gone for good, and no disk \
-         was put back from a copy, start one instance with --give-up-missing-disks."
+        return Some(about_missing_disks(status));
     } else if present == voters().count() / 2 + 1 {
         "The loss of one more vote disk would stop the cluster."
     } else {
         return None;
     };
     Some(line.into())
+}
+
+fn about_missing_disks(status: &Status) -> String {
+    let missing = status.disks.iter().filter(|disk| disk.unreachable.is_some());
+    let disks = Vec::from_iter(missing.map(|disk| format!("disk {}", disk.id))).join(" and ");
+    format!(
+        "A cold start may be waiting for the missing disks, since only {disks} can show that the \
+         others are current. If they are gone for good, and no disk was put back from a copy, start \
+         one instance with --give-up-missing-disks."
+    )
 }
 
 fn about_lost_mirrors(set: &[DiskId]) -> String {
@@ -165,6 +174,9 @@ fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String 
 fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
     let id = disk.id;
     let trouble = match (&disk.unreachable, disk.state) {
+        (Some(why), _) if *why == conclave_disk::Error::OtherHistory.to_string() => {
+            format!("is kept out, since {why}. Start it on the right device, or on a blank one.")
+        }
         (Some(why), _) => format!(
             "does not answer ({why}). If it is down: {}. If it is broken: `conclave disks replace {id} --with ID`.",
             how_to_start(status, "disk", id.0, &disk.address.host)

@@ -108,6 +108,13 @@ fn a_disk_whose_contents_are_replaced_under_its_running_server_is_given_up() {
     });
 }
 
+/// Three disks of four cannot show that they are current if the one that is late has a vote.
+fn start_without(cluster: &Cluster, late: &Process) {
+    if *late != cluster.disk(4) {
+        cluster.give_up_missing_disks(1);
+    }
+}
+
 #[test]
 fn a_disk_that_is_late_at_a_cold_start_is_compared_only_where_it_was_written() {
     simulate(0..8, |world| async move {
@@ -116,6 +123,7 @@ fn a_disk_that_is_late_at_a_cold_start_is_compared_only_where_it_was_written() {
         cluster.stop_everything();
         let others = [cluster.nodes(), cluster.disks()].concat();
         others.iter().filter(|process| **process != late).for_each(Process::revive);
+        start_without(&cluster, &late);
         world.within(PATIENCE, cluster.members(1..=3)).await;
         let file = cluster.file(2, "file").await;
         fill(&file, 2).await;
@@ -170,6 +178,7 @@ fn a_record_that_reached_only_a_late_disk_never_takes_effect_afterwards() {
 
         let others = [cluster.nodes(), cluster.disks()].concat();
         others.iter().filter(|it| **it != cluster.disk(late.0)).for_each(Process::revive);
+        start_without(&cluster, &cluster.disk(late.0));
         assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap(), []);
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         cluster.stop_everything();

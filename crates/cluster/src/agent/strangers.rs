@@ -1,0 +1,67 @@
+//! Keeping out the disks that hold another history (invariant 11).
+
+use std::collections::BTreeMap;
+
+use conclave_disk::{ControlClient, Error, Header};
+use conclave_types::DiskId;
+
+use super::Agent;
+use crate::Error::UnknownFormat;
+use crate::lineage::prevailing;
+use crate::record::{FORMAT_VERSION, Record};
+
+/// The disks that were last found to hold a record of another history, and those records.
+#[derive(Default)]
+pub(crate) struct Strangers {
+    held: BTreeMap<DiskId, Record>,
+    /// Set if it was this node that had begun with the wrong history.
+    pub right_record: Option<Record>,
+}
+
+impl Agent {
+    /// Reads the record of a boot that has not answered before. Unless this succeeds, nothing that
+    /// the disk says may be believed: its stamps count the epochs of whichever history it has.
+    pub(super) async fn meet(&self, client: &ControlClient, header: &Header) -> Result<(), Error> {
+        let named = self.record.get().and_then(|it| Some(it.view.disks.get(&header.disk)?.boot));
+        if header.epoch.is_none() || named == Some(header.boot) {
+            self.strangers.lock().held.remove(&header.disk);
+            return self.catch_up(client, header).await;
+        }
+        let survey = client.survey().await?;
+        let fence = survey.record.filter(|_| survey.header.boot == header.boot);
+        let fence = fence.ok_or(Error::Rebooted)?;
+        // One disk from an older release must not stop the members of this one.
+        let is_older = |error| matches!(error, UnknownFormat(format) if format < FORMAT_VERSION);
+        if self.record.get().is_some() && Record::decode(&fence.payload).is_err_and(is_older) {
+            return Err(Error::OtherHistory);
+        }
+        let Some(record) = self.decode(&fence.payload) else { return Ok(()) };
+        let stranger = self.know(|knowledge| match &knowledge.record {
+            Some(known) if !known.is_related_to(&record) => Some(record),
+            _ => {
+                knowledge.learn(record);
+                None
+            }
+        });
+        let Some(record) = stranger else {
+            self.strangers.lock().held.remove(&header.disk);
+            return Ok(());
+        };
+        self.runtime.probe("cluster: a disk of another history is refused");
+        self.note_stranger(header.disk, record);
+        Err(Error::OtherHistory)
+    }
+
+    /// A newcomer believes the first disk that answers, which may have been the odd one out.
+    fn note_stranger(&self, disk: DiskId, record: Record) {
+        let mut strangers = self.strangers.lock();
+        strangers.held.insert(disk, record);
+        let held = Vec::from_iter(strangers.held.iter().map(|(&disk, record)| (disk, record)));
+        let right = prevailing(&held).filter(|record| record.has_voters_among(&held)).cloned();
+        if right.is_some() {
+            strangers.right_record = right;
+            drop(strangers);
+            self.end("the vote disks hold another history");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Telling the records of one history from those of another. Nothing here does I/O.
+//!
+//! Epoch numbers cannot: a database that was restored onto new disks counts from 1 again, and one
+//! that was put back from copies of its disks decides the same epochs a second time.
+
+use conclave_types::{DiskId, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Record, Token};
+
+/// Of a disk that was away for more forks than these, only the origin is compared.
+const FORKS_MAX: usize = 64;
+
+/// The epochs at which a history may have parted from another, each with its proposer's token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// That of the format. Absent only in epoch 0, from which every history descends.
+    origin: Option<Token>,
+    /// Oldest first.
+    forks: Vec<(Epoch, Token)>,
+}
+
+impl Lineage {
+    /// For an epoch whose voters may have forgotten another decision.
+    pub fn fork(&mut self, epoch: Epoch, proposer: Token) {
+        self.origin.get_or_insert(proposer);
+        self.forks.push((epoch, proposer));
+        if self.forks.len() > FORKS_MAX {
+            self.forks.remove(0);
+        }
+    }
+
+    fn fork_before(&self, epoch: Epoch) -> Option<&(Epoch, Token)> {
+        self.forks.iter().rfind(|(since, _)| *since <= epoch)
+    }
+}
+
+impl Record {
+    /// Whether one of the two descends from the other, or they are the same.
+    pub(crate) fn is_related_to(&self, other: &Self) -> bool {
+        let (ours, theirs, epoch) =
+            (&self.lineage, &other.lineage, self.epoch().min(other.epoch()));
+        let origins = ours.origin.zip(theirs.origin);
+        let forks = ours.fork_before(epoch).zip(theirs.fork_before(epoch));
+        origins.is_none_or(|(a, b)| a == b) && forks.is_none_or(|(a, b)| a == b)
+    }
+
+    /// Whether a majority of its vote disks hold records of its history.
+    pub(crate) fn has_voters_among(&self, held: &[(DiskId, &Self)]) -> bool {
+        self.holds_on_vote_majority(|voter| {
+            held.iter().any(|(disk, record)| *disk == voter && record.is_related_to(self))
+        })
+    }
+}
+
+/// The newest record of the history that has the vote disks, or else of that on the most disks.
+pub(crate) fn prevailing<'a>(held: &[(DiskId, &'a Record)]) -> Option<&'a Record> {
+    let records = || held.iter().map(|&(_, record)| record);
+    let relatives = |record: &'a Record| records().filter(move |it| it.is_related_to(record));
+    let newest = records().filter(|it| relatives(it).all(|other| other.epoch() <= it.epoch()));
+    newest.max_by_key(|it| (it.has_voters_among(held), relatives(it).count(), it.epoch()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture;
+
+    fn next(base: &Record, fork: Option<u64>) -> Record {
+        let mut record = base.successor(&fixture::hindsight(Default::default()));
+        fork.inspect(|&token| record.lineage.fork(base.epoch().next(), Token(token)));
+        record
+    }
+
+    #[test]
+    fn histories_are_related_up_to_where_they_part() {
+        let blank = fixture::first_record(1, 3, &[]);
+        let (first, other_format) = (next(&blank, Some(1)), next(&blank, Some(2)));
+        let (plain, forked) = (next(&first, None), next(&first, Some(3)));
+        let later = next(&next(&forked, Some(4)), None);
+        assert!([&plain, &forked, &later].iter().all(|it| it.is_related_to(&first)));
+        assert!(forked.is_related_to(&later) && !plain.is_related_to(&forked));
+        assert!(!plain.is_related_to(&later) && !other_format.is_related_to(&later));
+
+        let held = [(DiskId(1), &plain), (DiskId(2), &later), (DiskId(3), &plain)];
+        assert_eq!(prevailing(&held), Some(&plain));
+    }
+
+    #[test]
+    fn the_list_of_forks_is_bounded_and_the_origin_outlasts_it() {
+        let blank = fixture::first_record(1, 3, &[]);
+        let first = next(&blank, Some(1));
+        let last = (0..1000).fold(first.clone(), |record, token| next(&record, Some(token)));
+        assert_eq!(last.lineage.forks.len(), FORKS_MAX);
+        assert!(last.is_related_to(&first) && !last.is_related_to(&next(&blank, Some(2))));
+    }
+}

@@ -1,0 +1,107 @@
+//! Disks that cannot show that they are current, and disks of another history.
+
+use conclave_cluster::testing::{Life, Shape, install_checkers};
+use conclave_cluster::{Change, DiskState, Evicted, Membership, observe};
+use conclave_disk::Error;
+use conclave_runtime::Runtime;
+use conclave_simulator::{Process, World, simulate};
+use conclave_types::DiskId;
+
+use crate::harness::*;
+
+/// Three pairs of mirrors, and members that do not mind the epochs going back.
+async fn start_idle(world: &World) -> Cluster {
+    let format = |_, membership: Membership| async move {
+        let pairs = [[1, 2], [3, 4], [5, 6]].map(|pair| pair.map(DiskId).into());
+        membership.propose(Change::SetMirrorSets(pairs.into())).await.unwrap();
+    };
+    let open = |runtime: Runtime, membership| {
+        runtime.spawn(keep_resyncing(runtime.clone(), membership));
+        async { Ok::<(), Evicted>(()) }
+    };
+    Cluster::start(world, Shape::new(2, 6), format, open).await
+}
+
+fn stop_everything(cluster: &Cluster) {
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+}
+
+fn start_all_but(cluster: &Cluster, missing: &[u16]) {
+    let present = (1..=cluster.shape.disks).filter(|disk| !missing.contains(disk));
+    let processes = present.map(|disk| cluster.disk(disk)).chain(cluster.nodes());
+    processes.for_each(|process| drop(process.restart()));
+}
+
+async fn go_offline(world: &World, cluster: &Cluster, disk: u16) {
+    let is_offline =
+        |life: Life<()>| life.membership.view().disks[&DiskId(disk)].state == DiskState::Offline;
+    world.until(seconds(10), || cluster.life(1).is_some_and(is_offline)).await;
+}
+
+/// Only disks 1 and 3 hear of the later epochs. Then disk 1 comes back old, and disk 3 is late.
+#[test]
+fn an_old_vote_disk_and_a_stale_one_wait_for_the_disk_that_knows_better() {
+    simulate(0..6, |world| async move {
+        let cluster = start(&world, Shape::new(2, 3)).await;
+        settle_in(&cluster).await;
+        let copy = cluster.drive(1).snapshot();
+        cluster.disk(2).kill();
+        go_offline(&world, &cluster, 2).await;
+        let epoch = membership(&cluster, 1).view().epoch;
+        stop_everything(&cluster);
+        cluster.drive(1).restore(copy);
+        start_all_but(&cluster, &[3]);
+        world.sleep(seconds(30)).await;
+        assert!((1..=2).all(|node| cluster.life(node).is_none()), "the past is served");
+        cluster.disk(3).restart();
+        world.sleep(seconds(30)).await;
+        let seen = observe(&world.runtime(), &cluster.shape.config()).await.unwrap();
+        assert!(seen.view.unwrap().epoch >= epoch && seen.disks.values().all(Result::is_ok));
+    });
+}
+
+/// All disks are put back from copies, and one later returns from the future that was given up.
+#[test]
+fn a_disk_of_another_history_is_kept_out_and_left_as_it_is() {
+    simulate(0..24, |world| async move {
+        let cluster = start_idle(&world).await;
+        let (stranger, is_ahead) = (world.seed() as u16 % 6 + 1, world.seed() / 6 % 2 == 0);
+        let pass_epochs = async |count| {
+            for _ in 0..count {
+                cluster.node(2).restart();
+                world.sleep(seconds(70)).await;
+                settle_in(&cluster).await;
+            }
+        };
+        settle_in(&cluster).await;
+        let copies = Vec::from_iter((1..=6).map(|disk| cluster.drive(disk).snapshot()));
+        pass_epochs(if is_ahead { 4 } else { 1 }).await;
+        let given_up = cluster.drive(stranger).snapshot();
+        stop_everything(&cluster);
+        (1..).zip(copies).for_each(|(disk, copy)| cluster.drive(disk).restore(copy));
+        world.drop_observers();
+        install_checkers(&world);
+        start_all_but(&cluster, &[]);
+        pass_epochs(1).await;
+
+        let is_cold = world.seed() / 12 % 2 == 0;
+        if is_cold {
+            stop_everything(&cluster)
+        } else {
+            cluster.disk(stranger).kill()
+        }
+        cluster.drive(stranger).restore(given_up);
+        world.heal();
+        go_offline(&world, &cluster, stranger).await;
+        world.sleep(seconds(10)).await;
+        let view = world.within(seconds(1), cluster.members(1..=2)).await;
+        assert_eq!(view.disks[&DiskId(stranger)].state, DiskState::Offline);
+        let seen = observe(&world.runtime(), &cluster.shape.config()).await.unwrap();
+        assert_eq!(seen.view.unwrap().epoch, view.epoch);
+        assert_eq!(seen.disks[&DiskId(stranger)], Err(Error::OtherHistory));
+
+        cluster.disk(stranger).kill();
+        cluster.drive(stranger).wipe();
+        world.heal_and_demand(seconds(5), cluster.whole()).await;
+    });
+}
