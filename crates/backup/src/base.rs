@@ -17,13 +17,16 @@ use crate::{Error, Manifest, Result, Store};
 /// A restore reads all layers, so now and then they begin again.
 const LAYERS_MAX: u32 = 16;
 
-/// The parts that a backup should inherit from `latest`, and the number of its own layer.
-pub(crate) fn inheritance(latest: &Manifest) -> (Vec<Part>, u32) {
+/// The parts that a backup of `page_count` pages should inherit from `latest`, and the number of its
+/// own layer.
+pub(crate) fn inheritance(latest: &Manifest, page_count: u64) -> (Vec<Part>, u32) {
     let parts = Vec::from_iter(latest.parts.iter().copied().filter(|it| it.layer().is_some()));
     let next = parts.iter().filter_map(Part::layer).max().map_or(0, |top| top + 1);
     let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let is_worth_it = next < LAYERS_MAX && bytes < 2 * latest.page_count * BLOCK;
-    if is_worth_it { (parts, next) } else { (Vec::new(), 0) }
+    // A page beyond the end is of another history, and would never be compared.
+    let is_within = parts.iter().all(|part| part.last_page.0 < page_count);
+    if is_worth_it && is_within { (parts, next) } else { (Vec::new(), 0) }
 }
 
 /// A reader for each layer among `parts`.
@@ -60,7 +63,7 @@ impl Base {
                     break;
                 };
                 if image.page >= PageId(pages.start) {
-                    held.insert(image.page, image.version);
+                    held.insert(image.page, (image.version, image.encoded.to_vec()));
                 }
                 reader.skip(image.encoded.len());
             }
@@ -68,13 +71,13 @@ impl Base {
         let (mut lacking, mut unchanged) = (Vec::new(), 0);
         for image in changes(images) {
             match held.get(&image.page) {
-                Some(&version) if version > image.version => continue,
-                Some(&version) if version == image.version => unchanged += 1,
+                Some((_, bytes)) if bytes == image.encoded => unchanged += 1,
+                Some(&(version, _)) if version >= image.version => continue,
                 _ => lacking.extend_from_slice(image.encoded),
             }
             held.remove(&image.page);
         }
-        // The database may have lost such a page, and an old image must not pass for it.
+        // The database has lost such a page, or has another history of it, and an old image must not pass for it.
         match held.into_keys().next() {
             Some(page) => Err(Error::UnfitBase(format!("page {page} has gone back"))),
             None => Ok((lacking, unchanged)),

@@ -31,8 +31,13 @@
 //!    reports of 2, and a run never changes, so a copy from any time will do. Members put off deleting
 //!    those runs, for a bounded time and while there is room. If one is gone all the same, another
 //!    instant is chosen, so no clock decides what a backup holds. (`service`, `take::runs`)
-//! 8. **A page is shared with an earlier backup only if the disks still have that very version.** So
-//!    the result is what copying it again would have given. (`base`)
+//! 8. **A page is shared with an earlier backup only if the disks still have those very bytes.** So
+//!    the result is what copying it again would have given. Versions would not do: they repeat once
+//!    the disks have been put back from copies. (`base`)
+//! 9. **A backup's own pages and redo are of one history.** The disks can have been put back only
+//!    before a cold start, so after any cold start they begin again. (`take`)
+//! 10. **A backup goes only once the latest has been read in full,** the runs that it shares included,
+//!     and only one command changes a directory at a time. (`series`, `folder`)
 
 mod base;
 mod cursors;
@@ -99,6 +104,8 @@ pub enum Error {
          is being written, or with larger redo logs"
     )]
     Overtaken,
+    #[error("the cluster had a cold start meanwhile; run the command again")]
+    Refounded,
     #[error("the cluster cannot be read: {0}; run the command again to go on from here")]
     Unavailable(String),
     #[error("page {0} of the database has no sound copy; see `conclave check`")]
@@ -112,7 +119,7 @@ pub enum Error {
     #[error("the backup lacks page {0}, which the database had lost; use an earlier backup")]
     MissingPage(PageId),
     #[error(
-        "the data, its copies and the redo logs need {} MiB, and the disks have {} MiB for them; \
+        "the data and its copies need {} MiB, and beside the redo logs the disks have {} MiB; \
          use more or larger disks",
         needed >> 20, free >> 20
     )]

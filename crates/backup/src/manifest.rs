@@ -18,12 +18,24 @@ use crate::series::name_of_earlier;
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8; 16] = b"CONCLAVE BACKUP\n";
-const FORMAT: u32 = 3;
 /// Room for the parts of some petabytes.
 const FILE_BYTES_MAX: u64 = 1 << 30;
 
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const DRAFT: &str = "draft";
+
+/// One of the two kinds of file.
+pub(crate) trait Description: Serialize + DeserializeOwned {
+    const FORMAT: u32;
+}
+
+impl Description for Manifest {
+    const FORMAT: u32 = 3;
+}
+
+impl Description for Draft {
+    const FORMAT: u32 = 4;
+}
 
 /// The versions of what a backup holds without understanding it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +131,8 @@ impl Manifest {
 pub(crate) struct Draft {
     pub formats: Formats,
     pub database: u32,
+    /// That of the cluster when the first page was read.
+    pub founding_id: u64,
     /// Later pages were blank when the backup began, so the redo has all of them.
     pub page_count: u64,
     /// That of its own pages. Those below are inherited.
@@ -141,14 +155,14 @@ pub(crate) fn require_parts(parts: &[Part], files: &BTreeMap<String, u64>) -> Re
     })
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
+pub(crate) fn encode<T: Description>(value: &T) -> Bytes {
+    let mut bytes = [&MAGIC[..], &T::FORMAT.to_le_bytes()].concat();
     codec::encode_into(value, &mut bytes);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes.into()
 }
 
-pub(crate) async fn read<T: DeserializeOwned>(
+pub(crate) async fn read<T: Description>(
     store: &dyn Store,
     files: &BTreeMap<String, u64>,
     name: &str,
@@ -157,11 +171,11 @@ pub(crate) async fn read<T: DeserializeOwned>(
     decode(name, &store.read(name.to_owned(), 0..length.min(FILE_BYTES_MAX)).await?).map(Some)
 }
 
-fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+fn decode<T: Description>(name: &str, bytes: &[u8]) -> Result<T> {
     let damaged = || Error::Damaged(format!("its {name} fails its checksum"));
     let rest = bytes.strip_prefix(MAGIC).ok_or_else(damaged)?;
     let (format, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
-    require("files", u32::from_le_bytes(*format), FORMAT)?;
+    require("files", u32::from_le_bytes(*format), T::FORMAT)?;
     let (value, checksum) = rest.split_last_chunk::<4>().ok_or_else(damaged)?;
     if *checksum != crc32c::crc32c(&bytes[..bytes.len() - checksum.len()]).to_le_bytes() {
         return Err(damaged());

@@ -54,7 +54,7 @@ impl Bookmark {
     }
 }
 
-/// Makes the database's files in `group`, which must be empty or have this backup's [`Bookmark`]. It is
+/// Makes the database's files in `group`, which must have only logs, or this backup's [`Bookmark`]. It is
 /// refused unless `spare_bytes` of the disks remain free. It may be dropped at any point.
 pub async fn restore(
     runtime: &Runtime,

@@ -3,25 +3,35 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use conclave_runs::RunId;
-use conclave_runtime::{Bug, Runtime};
+use conclave_runtime::{Bug, Runtime, Watched};
 
 use crate::manifest::{self, DRAFT, MANIFEST, Manifest};
 use crate::part::Part;
-use crate::{Error, Result, Store, run};
+use crate::{Error, Result, Settings, Store, run, verify};
 
 /// By their numbers, which rise.
 #[derive(Default)]
-pub struct Series(BTreeMap<u64, Manifest>);
+pub struct Series {
+    sound: BTreeMap<u64, Manifest>,
+    /// Those whose manifests cannot be read. The latest's number is then a guess.
+    damaged: BTreeSet<u64>,
+    /// The id of a backup that has just been read in full.
+    verified: Option<u64>,
+}
 
 pub(crate) fn name_of_earlier(number: u64) -> String {
     format!("{MANIFEST}-{number}")
 }
 
+fn number_of_earlier(name: &str) -> Option<u64> {
+    name.strip_prefix(MANIFEST)?.strip_prefix('-')?.parse().ok()
+}
+
 fn is_manifest(name: &str) -> bool {
-    let number = name.strip_prefix(MANIFEST).and_then(|rest| rest.strip_prefix('-'));
-    name == MANIFEST || number.is_some_and(|number| number.parse::<u64>().is_ok())
+    name == MANIFEST || number_of_earlier(name).is_some()
 }
 
 /// Whether a backup could have left this file, perhaps half written.
@@ -33,20 +43,41 @@ pub(crate) fn is_ours(name: &str) -> bool {
 impl Series {
     pub async fn read(store: &dyn Store) -> Result<Self> {
         let (files, mut series) = (store.list().await?, Self::default());
-        for name in files.keys().filter(|name| is_manifest(name)) {
-            let manifest = manifest::read::<Manifest>(store, &files, name).await?;
-            series.0.extend(manifest.map(|manifest| (manifest.number, manifest)));
+        // The latest comes last, so that it can be numbered if it is damaged.
+        for name in files.keys().filter(|name| is_manifest(name)).rev() {
+            match manifest::read::<Manifest>(store, &files, name).await {
+                Ok(found) => series.sound.extend(found.map(|it| (it.number, it))),
+                Err(Error::Damaged(_)) => {
+                    series.damaged.insert(number_of_earlier(name).unwrap_or(series.next_number()));
+                }
+                Err(error) => return Err(error),
+            }
         }
+        series.damaged.retain(|number| !series.sound.contains_key(number));
         Ok(series)
+    }
+
+    /// The same just after [`crate::take`] has returned `taken`, which it has read in full.
+    pub async fn read_after(store: &dyn Store, taken: &Manifest) -> Result<Self> {
+        Ok(Self { verified: Some(taken.id), ..Self::read(store).await? })
     }
 
     /// The oldest comes first.
     pub fn backups(&self) -> impl DoubleEndedIterator<Item = &Manifest> {
-        self.0.values()
+        self.sound.values()
+    }
+
+    /// The numbers of those that cannot be restored, as their manifests are damaged.
+    pub fn damaged(&self) -> &BTreeSet<u64> {
+        &self.damaged
     }
 
     pub(crate) fn latest(&self) -> Option<&Manifest> {
         self.backups().next_back()
+    }
+
+    pub(crate) fn next_number(&self) -> u64 {
+        self.sound.keys().chain(&self.damaged).max().map_or(1, |last| last + 1)
     }
 
     /// Makes `manifest` the latest, and removes whatever no backup needs.
@@ -56,39 +87,63 @@ impl Series {
         store: &dyn Store,
         manifest: &Manifest,
     ) -> Result<()> {
+        // One that is damaged is simply replaced.
         if let Some(latest) = self.latest() {
             store.put(name_of_earlier(latest.number), manifest::encode(latest)).await?;
         }
         store.put(MANIFEST.into(), manifest::encode(manifest)).await?;
-        self.0.insert(manifest.number, manifest.clone());
+        self.sound.insert(manifest.number, manifest.clone());
         let mut needs = Needs::of(self.backups());
         if runtime.planted(Bug::BackupRemovesEarlierRuns) {
             needs.runs = Needs::of([manifest]).runs;
         }
-        remove_where(store, |name| !needs.includes(name)).await
+        remove_where(store, |name| self.may_go(name) && !needs.includes(name)).await
     }
 
     /// Removes the draft, with its pages and redo. The runs that it copied serve the next.
     pub(crate) async fn discard_draft(&self, store: &dyn Store) -> Result<()> {
         let needs = Needs::of(self.backups());
-        remove_where(store, |name| !needs.includes(name) && run::of_file(name).is_none()).await
+        let is_needless = |name: &str| !needs.includes(name) && run::of_file(name).is_none();
+        remove_where(store, |name| self.may_go(name) && is_needless(name)).await
     }
 
-    /// Removes an earlier backup, and the files that no other needs.
-    pub async fn remove(&mut self, store: &dyn Store, number: u64) -> Result<()> {
-        if self.latest().is_some_and(|latest| latest.number == number) {
+    /// A damaged manifest may name any file, and a sound copy of it may yet be found.
+    fn may_go(&self, name: &str) -> bool {
+        self.damaged.is_empty() || name == DRAFT
+    }
+
+    /// Removes an earlier backup, and the files that no other needs. It first verifies the latest.
+    pub async fn remove(&mut self, store: &Arc<dyn Store>, number: u64) -> Result<()> {
+        if !self.sound.contains_key(&number) && !self.damaged.contains(&number) {
+            return Err(Error::NoSuchBackup(number));
+        } else if number + 1 == self.next_number() {
             return Err(Error::IsLatest(number));
         }
-        let removed = self.0.remove(&number).ok_or(Error::NoSuchBackup(number))?;
+        self.verify_latest(store).await?;
         store.remove(name_of_earlier(number)).await?;
-        let (needed, needs) = (Needs::of([&removed]), Needs::of(self.backups()));
-        remove_where(store, |name| needed.includes(name) && !needs.includes(name)).await
+        // What only a damaged one needed goes with the next backup.
+        self.damaged.remove(&number);
+        let removed = self.sound.remove(&number);
+        let (needed, needs) = (Needs::of(&removed), Needs::of(self.backups()));
+        let is_needless = |name: &str| needed.includes(name) && !needs.includes(name);
+        remove_where(&**store, |name| self.may_go(name) && is_needless(name)).await
     }
 
-    /// Removes all but the latest `count`, which must be at least one.
-    pub async fn keep_latest(&mut self, store: &dyn Store, count: usize) -> Result<()> {
-        for number in Vec::from_iter(self.0.keys().rev().skip(count).rev().copied()) {
+    /// Removes all but the latest `count`, which must be at least one. Damaged ones do not count.
+    pub async fn keep_latest(&mut self, store: &Arc<dyn Store>, count: usize) -> Result<()> {
+        let oldest_kept = self.sound.keys().rev().nth(count - 1).copied().unwrap_or_default();
+        let numbers = self.damaged.iter().chain(self.sound.keys()).copied();
+        for number in Vec::from_iter(numbers.filter(|&number| number < oldest_kept)) {
             self.remove(store, number).await?;
+        }
+        Ok(())
+    }
+
+    async fn verify_latest(&mut self, store: &Arc<dyn Store>) -> Result<()> {
+        let latest = Manifest::open(&**store).await?;
+        if self.verified != Some(latest.id) {
+            verify(store.clone(), &latest, &Settings::default(), &Watched::default()).await?;
+            self.verified = Some(latest.id);
         }
         Ok(())
     }

@@ -95,6 +95,8 @@ pub(crate) struct Survey {
     pub formats: Formats,
     /// Tells this database from an earlier one of the same cluster.
     pub database: u32,
+    /// Names its last cold start.
+    pub founding_id: u64,
     pub taken: SystemTime,
     /// Of every node that was ever a member.
     pub rings: Rings,
@@ -308,6 +310,7 @@ impl Service {
         Ok(Survey {
             formats: Formats::KNOWN,
             database: self.pages.group().identity(),
+            founding_id: view.founding_id,
             taken: self.pages.runtime().wall_clock(),
             rings,
             is_complete,

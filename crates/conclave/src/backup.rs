@@ -16,6 +16,7 @@ use conclave_instance::config::ByteSize;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::{BLOCK_SIZE, NodeId};
 use serde::Serialize;
+use serde_json::json;
 
 use crate::serve::stop_requested;
 use crate::{ERASE_LINE, WrongUsage, local, print, print_json};
@@ -89,7 +90,7 @@ pub fn back_up(
         let manifest =
             conclave_backup::take(runtime, cluster, store.clone(), &settings, progress).await?;
         if let Some(count) = keep {
-            Series::read(&*store).await?.keep_latest(&*store, count.get()).await?;
+            Series::read_after(&*store, &manifest).await?.keep_latest(&store, count.get()).await?;
         }
         Ok(manifest)
     })
@@ -108,8 +109,8 @@ pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
     let outcome = Runtime::run(1, async |_| {
         let is_change = keep.is_some() || remove.is_some();
         let folder = if is_change { Folder::change } else { Folder::open }(&place.path)?;
-        let store = &*unlock(Arc::new(folder), place.key()?).await?;
-        let mut series = Series::read(store).await?;
+        let store = &unlock(Arc::new(folder), place.key()?).await?;
+        let mut series = Series::read(&**store).await?;
         if let Some(count) = keep {
             series.keep_latest(store, count.get()).await?;
         } else if let Some(number) = *remove {
@@ -120,7 +121,13 @@ pub fn list(Listing { place, keep, remove }: &Listing) -> Result<()> {
     let (series, total) = outcome.with_context(|| format!("in {}", place.path.display()))?;
     let backups = Vec::from_iter(series.backups().map(Listed::of));
     if place.json {
-        return print_json(&serde_json::json!({ "backups": backups, "directory_bytes": total }));
+        let damaged = series.damaged();
+        return print_json(
+            &json!({ "backups": backups, "damaged": damaged, "directory_bytes": total }),
+        );
+    }
+    for number in series.damaged() {
+        print(format_args!("{number:>6}  damaged: its manifest cannot be read\n"))?;
     }
     for Listed { number, instant, database_bytes, .. } in &backups {
         print(format_args!("{number:>6}  {instant}  {}\n", amount(*database_bytes)))?;

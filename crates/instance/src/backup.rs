@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use conclave_backup::{Bookmark, Manifest, Progress, Refusal, Request, Source, Store};
+use conclave_backup::{Manifest, Progress, Refusal, Request, Source, Store};
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 use futures::FutureExt;
@@ -14,10 +14,13 @@ use parking_lot::Mutex;
 
 use crate::admin::{Session, ask_for_report};
 use crate::config::InstanceConfig;
-use crate::formatting::Formatting;
+use crate::formatting::{Aim, Formatting};
 use crate::{Deployment, Settings};
 
 const REPORT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// What a restore leaves free, for the copies of the first pages and small files that an instance adds.
+const SPARE_EXTENTS: u64 = 4;
 
 /// A running cluster, as the source of a backup.
 pub struct Cluster {
@@ -89,21 +92,24 @@ pub async fn restore(
     (store, manifest): (&Arc<dyn Store>, &Manifest),
     progress: &Watched<Progress>,
 ) -> Result<()> {
-    let keeps = |bookmark: Bookmark| Ok(bookmark.backup == Some(manifest.id));
+    let aim = Aim::Restore { backup: manifest.id };
     let Formatting { scope, membership, group } =
-        Formatting::begin(runtime, deployment, settings, keeps).await.map_err(
-            |error| match error.downcast_ref() {
-                Some(conclave_cluster::Error::AlreadyFormatted(_)) => anyhow!(
-                    "{error}, and a restore never overwrites one; make a new cluster with \
+        Formatting::begin(runtime, deployment, settings, aim).await.map_err(|error| match error
+            .downcast_ref()
+        {
+            Some(conclave_cluster::Error::AlreadyFormatted(_)) => anyhow!(
+                "{error}, and a restore never overwrites one; make a new cluster with \
                      `conclave init`, and restore into it in place of `conclave format`. (If an \
                      earlier restore was interrupted at 100%, it is complete.)"
-                ),
-                _ => error,
-            },
-        )?;
-    let ring_bytes = |redo: u64| redo.next_multiple_of(group.extent_size());
-    let rings: u64 = deployment.config.instances.iter().map(|it| ring_bytes(it.redo.0)).sum();
-    let target = (&group, rings * u64::from(group.log_options().copies));
+            ),
+            _ => error,
+        })?;
+    // An instance that found no room for its log could not start, and then no disk could be added.
+    for instance in &deployment.config.instances {
+        let ring = conclave_pages::provide_ring(&group, instance.id, instance.redo.0).await;
+        ring.context("cannot make the redo logs; if they lack room, use more or larger disks")?;
+    }
+    let target = (&group, SPARE_EXTENTS * group.extent_size());
     conclave_backup::restore(
         &scope.runtime(),
         (store, manifest),

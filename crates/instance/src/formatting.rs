@@ -21,8 +21,7 @@ pub async fn format_over(
     settings: &Settings,
     restore: UnfinishedRestore,
 ) -> Result<()> {
-    let formatting =
-        Formatting::begin(runtime, deployment, settings, |it| restore.keeps(it)).await?;
+    let formatting = Formatting::begin(runtime, deployment, settings, Aim::Empty(restore)).await?;
     conclave_pages::format(&formatting.group).await?;
     Ok(formatting.membership.finish_format().await?)
 }
@@ -34,16 +33,11 @@ pub enum UnfinishedRestore {
     Discard,
 }
 
-impl UnfinishedRestore {
-    /// An empty database must not quietly take the place of one that was being restored.
-    fn keeps(self, _: Bookmark) -> Result<bool> {
-        ensure!(
-            self == Self::Discard,
-            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
-             database with `conclave format --discard-restore`"
-        );
-        Ok(false)
-    }
+/// What a format is to end in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Aim {
+    Empty(UnfinishedRestore),
+    Restore { backup: u64 },
 }
 
 /// A disk group that no instance can join yet.
@@ -54,20 +48,33 @@ pub(crate) struct Formatting {
 }
 
 impl Formatting {
-    /// Makes an empty group, unless the disks hold an unfinished restore that the caller `keeps`.
+    /// Makes an empty group, unless the disks hold a part of the backup that is to be restored.
     pub async fn begin(
         runtime: &Runtime,
         deployment: &Deployment,
         settings: &Settings,
-        keeps: impl FnOnce(Bookmark) -> Result<bool>,
+        aim: Aim,
     ) -> Result<Self> {
         let config = deployment.cluster_config(&settings.cluster);
         let mut scope = runtime.scope();
-        let mut membership = conclave_cluster::resume_format(&scope.runtime(), &config).await?;
-        if !membership.view().storage_root.is_empty() {
+        let mut membership = match aim {
+            Aim::Empty(_) => conclave_cluster::resume_format(&scope.runtime(), &config).await?,
+            Aim::Restore { .. } => {
+                conclave_cluster::resume_restore(&scope.runtime(), &config).await?
+            }
+        };
+        // An empty database must not quietly take the place of one that was being restored.
+        ensure!(
+            !membership.is_restore() || aim != Aim::Empty(UnfinishedRestore::Refuse),
+            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
+             database with `conclave format --discard-restore`"
+        );
+        if let Aim::Restore { backup } = aim
+            && !membership.view().storage_root.is_empty()
+        {
             match DiskGroup::open(&scope.runtime(), &membership, settings.storage.clone()).await {
                 Ok(group) => {
-                    if Bookmark::find(&group).await?.map_or(Ok(false), keeps)? {
+                    if Bookmark::find(&group).await?.is_some_and(|it| it.backup == Some(backup)) {
                         return Ok(Self { scope, membership, group });
                     }
                 }

@@ -74,7 +74,7 @@ impl SimulatedCluster {
             disk.address.host = format!("disk{}", disk.id);
         }
         for it in &mut config.instances {
-            it.monitor = None;
+            (it.monitor, it.redo.0) = (None, settings.pages.redo.capacity_bytes);
             for address in [&mut it.sql, &mut it.mesh, &mut it.heartbeat, &mut it.admin] {
                 address.host = format!("node{}", it.id);
             }

@@ -295,7 +295,7 @@ impl Redo {
 
     /// Makes a ring for `node` unless it has one, which spares its first start the wait.
     pub async fn provide_ring(&self, node: NodeId, capacity_bytes: u64) -> Result<(), Error> {
-        Ring::create(&self.0.group, node, capacity_bytes).await.map(drop)
+        provide_ring(&self.0.group, node, capacity_bytes).await
     }
 
     /// Frees the ring of `node`, unless it holds a log that is open or not retired. Returns whether
@@ -343,4 +343,13 @@ impl Redo {
             }
         }
     }
+}
+
+/// [`Redo::provide_ring`], for a group that no instance has opened yet.
+pub async fn provide_ring(
+    group: &DiskGroup,
+    node: NodeId,
+    capacity_bytes: u64,
+) -> Result<(), Error> {
+    Ring::create(group, node, capacity_bytes).await.map(drop)
 }

@@ -29,6 +29,9 @@ use crate::{Behind, Error, Progress, Refusal, Request, Result, Settings, Store, 
 /// How many instants one run of the command may lose because a run of theirs was deleted.
 const LOST_INSTANTS_MAX: usize = 8;
 
+/// How many cold starts one run of the command rides out.
+const COLD_STARTS_MAX: usize = 8;
+
 /// The way to a cluster.
 pub trait Source: Send + Sync {
     /// Puts a request to some member's [`Service`](crate::Service), and gives up after `patience`.
@@ -47,7 +50,8 @@ pub async fn take(
     let (settings, progress) = (settings.clone(), progress.clone());
     let job = Job { runtime: runtime.clone(), source, store, settings, progress };
     let (mut earlier, mut deleted) = (job.earlier_draft().await?, Vec::new());
-    let mut inherits = true;
+    job.mend_shared_runs().await?;
+    let (mut inherits, mut cold_starts) = (true, 0);
     loop {
         let draft = match earlier.take() {
             Some(draft) if draft.next_page > 0 => draft,
@@ -58,6 +62,10 @@ pub async fn take(
             Err(Error::Overtaken) if job.progress.get().restarts < job.settings.restarts => {
                 runtime.probe("backup: redo was overwritten, and it started over");
                 job.progress.update(|progress| progress.restarts += 1);
+            }
+            Err(Error::Refounded) if cold_starts < COLD_STARTS_MAX => {
+                runtime.probe("backup: the pages started over after a cold start");
+                cold_starts += 1;
             }
             Err(Error::UnfitBase(why)) if std::mem::take(&mut inherits) => {
                 runtime.probe("backup: the last one's pages were of no use");
@@ -95,6 +103,7 @@ impl Job {
         }
         let draft = match manifest::read::<Draft>(&*self.store, &files, DRAFT).await {
             Err(Error::Damaged(_)) => None,
+            Err(Error::UnknownFormat { found, known, .. }) if found < known => None,
             draft => draft?,
         };
         let (series, survey) = (Series::read(&*self.store).await?, self.survey().await?);
@@ -113,10 +122,12 @@ impl Job {
         self.progress.update(|it| (it.done_pages, it.total_pages) = (0, page_count));
         self.copy_runs_ahead().await?;
         let (series, files) = (Series::read(&*self.store).await?, self.store.list().await?);
-        let inherited = series.latest().filter(|_| inherits).map(base::inheritance);
+        let draft = self.new_draft().await?;
+        let latest = series.latest().filter(|_| inherits);
+        let inherited = latest.map(|latest| base::inheritance(latest, draft.page_count));
         let inherited = inherited.filter(|(parts, _)| require_parts(parts, &files).is_ok());
         let (parts, layer) = inherited.unwrap_or_default();
-        Ok(Draft { parts, layer, ..self.new_draft().await? })
+        Ok(Draft { parts, layer, ..draft })
     }
 
     async fn discard_draft(&self) -> Result<()> {
@@ -125,7 +136,7 @@ impl Job {
 
     async fn new_draft(&self) -> Result<Draft> {
         let deadline = self.runtime.now() + self.settings.patience;
-        let Survey { formats, database, rings, page_count, .. } = loop {
+        let Survey { formats, database, founding_id, rings, page_count, .. } = loop {
             let survey = self.survey().await?;
             if survey.is_complete {
                 break survey;
@@ -139,8 +150,16 @@ impl Job {
         if self.runtime.planted(Bug::BackupStartsLate) {
             cursors.pass(&rings);
         }
-        let draft =
-            Draft { formats, database, page_count, layer: 0, next_page: 0, cursors, parts: vec![] };
+        let draft = Draft {
+            formats,
+            database,
+            founding_id,
+            page_count,
+            layer: 0,
+            next_page: 0,
+            cursors,
+            parts: vec![],
+        };
         self.store.put(DRAFT.into(), manifest::encode(&draft)).await?;
         Ok(draft)
     }
@@ -290,7 +309,7 @@ impl Attempt {
         let manifest = Manifest {
             formats: instant.formats,
             database: instant.database,
-            number: series.latest().map_or(1, |latest| latest.number + 1),
+            number: series.next_number(),
             id: runtime.random(),
             instant: instant.taken,
             page_count: instant.page_count,
@@ -306,7 +325,13 @@ impl Attempt {
     fn require_same_database(&self, survey: &Survey) -> Result<()> {
         let draft = self.draft.lock();
         let is_same = (survey.database, survey.formats) == (draft.database, draft.formats);
-        if is_same { Ok(()) } else { Err(Error::OtherDatabase) }
+        if !is_same {
+            Err(Error::OtherDatabase)
+        } else if survey.founding_id != draft.founding_id {
+            Err(Error::Refounded)
+        } else {
+            Ok(())
+        }
     }
 
     async fn copy_pages(self: Arc<Self>) -> Result<()> {

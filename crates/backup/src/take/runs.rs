@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Job, Pace, decode};
-use crate::run::{BLOCK, Piece, Run, batches};
+use crate::run::{BLOCK, Piece, Run, batches, of_file};
 use crate::service::PIN_LEASE;
 use crate::{Behind, Error, Request, Result, Tally, outcome_of};
 
@@ -41,6 +41,31 @@ impl Job {
             }
             saving.finish().await?;
         }
+    }
+
+    /// Reads the runs that this backup would share with earlier ones, and copies again what has rotted.
+    pub(super) async fn mend_shared_runs(&self) -> Result<()> {
+        let files = self.store.list().await?;
+        if files.keys().all(|name| of_file(name).is_none()) {
+            return Ok(());
+        }
+        let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;
+        let (mut pace, mut saving) = (Pace::new(self), Behind::default());
+        for piece in runs.iter().flat_map(|run| run.pieces(&files)) {
+            match self.read_piece(&piece).await {
+                Err(Error::Damaged(why)) => tracing::warn!(why, "a run is copied anew"),
+                sound_or_unreadable => {
+                    sound_or_unreadable?;
+                    continue;
+                }
+            }
+            self.runtime.probe("backup: a shared run had rotted");
+            match self.copy_run(piece.run, piece.blocks, &mut pace, &mut saving).await {
+                Err(Error::RunDeleted(_)) => {}
+                copied => copied?,
+            }
+        }
+        saving.finish().await
     }
 
     /// Copies the rest of an instant's runs, and asks the members to keep those meanwhile.
@@ -114,14 +139,19 @@ impl Job {
         Ok(())
     }
 
-    /// Later backups will not read it again, so it is read back now.
+    /// This backup will not read it again, so it is read back now.
     async fn save_piece(self, piece: Piece, bytes: Bytes) -> Result<()> {
         self.store.put(piece.name(), bytes).await?;
+        let outcome = self.read_piece(&piece).await;
+        if outcome.is_err() {
+            self.store.remove(piece.name()).await?;
+        }
+        outcome
+    }
+
+    async fn read_piece(&self, piece: &Piece) -> Result<()> {
         for blocks in batches(piece.blocks.clone(), self.settings.batch_pages) {
-            if let Err(error) = piece.read(&*self.store, blocks).await {
-                self.store.remove(piece.name()).await?;
-                return Err(error);
-            }
+            piece.read(&*self.store, blocks).await?;
         }
         Ok(())
     }

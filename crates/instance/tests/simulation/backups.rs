@@ -158,7 +158,7 @@ fn with_runs(mut shape: Shape) -> Shape {
 async fn thin_out(run: &Run, store: &Arc<dyn Store>, kept: &mut BTreeMap<u64, Manifest>) {
     if kept.len() > 2 {
         let number = *kept.keys().nth(run.below(2) as usize).expect("there are three");
-        Series::read(&**store).await.unwrap().remove(&**store, number).await.unwrap();
+        Series::read(&**store).await.unwrap().remove(store, number).await.unwrap();
         kept.remove(&number);
         run.runtime.probe("backup: an earlier one was removed");
     }
@@ -474,7 +474,7 @@ fn a_page_that_has_turned_to_zeros_on_every_copy_is_not_left_out_in_silence() {
     });
 }
 
-async fn take_into(
+pub async fn take_into(
     cluster: &SimulatedCluster,
     files: &Arc<MemoryStore>,
     progress: &Watched<Progress>,
@@ -492,7 +492,7 @@ fn bytes_in(files: &MemoryStore) -> usize {
 }
 
 /// Its one table lies in runs, and nothing changes it.
-async fn start_with_runs(world: &World) -> SimulatedCluster {
+pub async fn start_with_runs(world: &World) -> SimulatedCluster {
     let cluster = drains::start_with(world, 1, |it| it.pages.redo.capacity_bytes = 512 << 10).await;
     world.heal();
     let stack = cluster.stack(1).unwrap();

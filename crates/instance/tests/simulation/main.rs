@@ -9,6 +9,7 @@
 //! watches every disk write, lock and extent.
 
 mod backlog;
+mod backup_damage;
 mod backups;
 mod batches;
 mod bounds;

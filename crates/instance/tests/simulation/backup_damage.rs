@@ -1,0 +1,193 @@
+//! Backups beside disks that go back in time and files that rot, and restores that are cut short.
+
+use std::sync::Arc;
+
+use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Series, Settings, Store};
+use conclave_instance::backup;
+use conclave_instance::config::{ByteSize, Layout};
+use conclave_instance::testing::SimulatedCluster;
+use conclave_pages::PageId;
+use conclave_runtime::Watched;
+use conclave_simulator::{Process, World, simulate};
+
+use crate::backups::{start_with_runs, take_into};
+use crate::drains::{ask, connect};
+use crate::run::{PATIENCE, SECOND};
+
+async fn take(cluster: &SimulatedCluster, files: &Arc<MemoryStore>) -> Manifest {
+    take_into(cluster, files, &Watched::default()).await.unwrap()
+}
+
+async fn verify(files: &Arc<MemoryStore>, manifest: &Manifest) -> Result<(), Error> {
+    let (settings, progress) = (Settings::default(), Watched::default());
+    conclave_backup::verify(files.clone(), manifest, &settings, &progress).await
+}
+
+async fn pages_in(files: &Arc<MemoryStore>, manifest: &Manifest) -> Vec<(PageId, Vec<u8>)> {
+    let store: Arc<dyn Store> = files.clone();
+    let mut rebuild =
+        Rebuild::start(&store, manifest, PageId(0), &Settings::default()).await.unwrap();
+    let pages = rebuild.next_pages(u64::MAX).await.unwrap();
+    pages.iter().map(|it| (it.page(), it.body().to_vec())).collect()
+}
+
+fn flip_a_bit(files: &MemoryStore, prefix: &str) {
+    let mut files = files.files.lock();
+    let (_, file) = files.iter_mut().find(|(name, _)| name.starts_with(prefix)).unwrap();
+    let mut bytes = file.to_vec();
+    bytes[30] ^= 1;
+    *file = bytes.into();
+}
+
+/// Starts everything from `copies` of the disks, and sets one row to `value`.
+async fn go_back(cluster: &SimulatedCluster, copies: &[conclave_simulator::Snapshot], value: u32) {
+    let world = &cluster.world;
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+    (1..).zip(copies).for_each(|(disk, copy)| cluster.drive(disk).restore(copy.clone()));
+    world.drop_observers();
+    world.sleep(SECOND).await;
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    let update = format!("UPDATE plain SET n = {value}");
+    assert_eq!(ask(&mut connect(cluster, 1).await.unwrap(), &update).await.error, None);
+    cluster.stack(1).unwrap().pages.checkpoint().await.unwrap();
+}
+
+#[test]
+fn a_backup_takes_no_page_from_a_history_that_was_given_up() {
+    simulate(0..4, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::default());
+        let create =
+            "CREATE TABLE plain (id int PRIMARY KEY, n int); INSERT INTO plain VALUES (1, 0)";
+        assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), create).await.error, None);
+        world.sleep(3 * SECOND).await;
+        [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+        let copies = Vec::from_iter((1..=4).map(|disk| cluster.drive(disk).snapshot()));
+
+        go_back(&cluster, &copies, 1).await;
+        let progress = Watched::<Progress>::default();
+        let leaves_a_draft = world.seed() % 2 == 0;
+        let is_nearly_done = |it: &Progress| it.done_pages > it.total_pages * 9 / 10;
+        tokio::select! {
+            biased;
+            _ = progress.wait_until(is_nearly_done), if leaves_a_draft => {}
+            taken = take_into(&cluster, &files, &progress) => drop(taken.unwrap()),
+        }
+
+        go_back(&cluster, &copies, 2).await;
+        let (next, fresh) = (take(&cluster, &files).await, Arc::default());
+        let expected = pages_in(&fresh, &take(&cluster, &fresh).await).await;
+        assert!(pages_in(&files, &next).await == expected, "it mixes two histories");
+    })
+    .assert_reached(&[
+        "backup: the last one's pages were of no use",
+        "backup: the pages started over after a cold start",
+    ]);
+}
+
+#[test]
+fn a_run_that_has_rotted_is_copied_again_and_no_backup_goes_before_that() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let store: Arc<dyn Store> = files.clone();
+        let first = take(&cluster, &files).await;
+        take(&cluster, &files).await;
+        flip_a_bit(&files, "run-");
+        let removal = Series::read(&*store).await.unwrap().keep_latest(&store, 1).await;
+        assert!(matches!(removal, Err(Error::Damaged(_))), "{removal:?}");
+
+        verify(&files, &take(&cluster, &files).await).await.unwrap();
+        verify(&files, &first).await.unwrap();
+    });
+}
+
+#[test]
+fn a_damaged_manifest_stops_no_later_backup_and_can_be_removed() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        let store: Arc<dyn Store> = files.clone();
+        for _ in 0..3 {
+            take(&cluster, &files).await;
+        }
+        flip_a_bit(&files, "manifest-1");
+        flip_a_bit(&files, "manifest");
+        let latest = take(&cluster, &files).await;
+        let mut series = Series::read(&*store).await.unwrap();
+        assert_eq!(series.damaged(), &[1].into());
+        series.remove(&store, 1).await.unwrap();
+        let series = Series::read(&*store).await.unwrap();
+        assert!(series.damaged().is_empty() && series.backups().map(|it| it.number).eq([2, 4]));
+        verify(&files, &latest).await.unwrap();
+    });
+}
+
+/// A backup with runs, whose cluster is gone.
+async fn orphaned_backup(world: &World) -> (Arc<dyn Store>, Manifest) {
+    let (cluster, files) = (start_with_runs(world).await, Arc::<MemoryStore>::default());
+    let manifest = take(&cluster, &files).await;
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+    (files, manifest)
+}
+
+async fn blank_cluster(
+    world: &World,
+    disk_size: u64,
+    settings: &conclave_instance::Settings,
+) -> SimulatedCluster {
+    for disk in (1..=4).map(|disk| format!("disk{disk}")) {
+        world.process(&disk).kill();
+        world.drive(disk).discard();
+    }
+    world.drop_observers();
+    let (redo, disk_size) = (Some(ByteSize(4 << 20)), ByteSize(disk_size));
+    let layout = Layout { instances: 1, disks: 3, disk_size, redo, ..Layout::default() };
+    let cluster = SimulatedCluster::blank(world, layout, settings.clone());
+    world.sleep(SECOND).await;
+    cluster
+}
+
+#[test]
+fn no_empty_database_takes_the_place_of_a_restore_that_was_cut_short() {
+    simulate(0..1, |world| async move {
+        let (store, manifest) = orphaned_backup(&world).await;
+        let (runtime, settings) = (world.runtime(), conclave_instance::Settings::default());
+        for last_epoch in 1.. {
+            let cluster = blank_cluster(&world, 1 << 30, &settings).await;
+            let (reached, progress) = (Watched::new(false), Watched::default());
+            let noted = reached.clone();
+            world.observe(move |_, event: &conclave_disk::Event| {
+                if let conclave_disk::Event::Fenced { record, .. } = event {
+                    noted.set(record.epoch.0 >= last_epoch);
+                }
+            });
+            let (deployment, backup) = (&cluster.deployment, (&store, &manifest));
+            tokio::select! {
+                biased;
+                _ = reached.wait_until(|&reached| reached) => {}
+                done = backup::restore(&runtime, deployment, &settings, backup, &progress) => {
+                    return done.unwrap();
+                }
+            }
+            let formatted = conclave_instance::format(&runtime, deployment, &settings).await;
+            assert!(formatted.is_err(), "it gave way after epoch {last_epoch}");
+        }
+    });
+}
+
+#[test]
+fn a_restore_that_succeeds_on_the_smallest_disks_can_start() {
+    simulate(0..1, |world| async move {
+        let (store, manifest) = orphaned_backup(&world).await;
+        let (runtime, mut settings) = (world.runtime(), conclave_instance::Settings::default());
+        settings.pages.redo.capacity_bytes = 64 << 20;
+        for mebibytes in (64..).step_by(4) {
+            let cluster = blank_cluster(&world, mebibytes << 20, &settings).await;
+            let (deployment, backup) = (&cluster.deployment, (&store, &manifest));
+            let progress = Watched::default();
+            if backup::restore(&runtime, deployment, &settings, backup, &progress).await.is_ok() {
+                cluster.start_instances().await;
+                let mut connection = connect(&cluster, 1).await.unwrap();
+                return assert_eq!(ask(&mut connection, "SELECT n FROM counts").await.error, None);
+            }
+        }
+    });
+}
