@@ -19,6 +19,6 @@ counterexample now demands that all its properties hold: `one_disk_that_forgot_a
 **Cost.** Availability. With three failure groups, a cold start that lacks a whole group now waits for it or for the operator. So does a cluster of three or four
 disks that lacks a vote disk. One missing disk of six or more still needs nobody.
 
-**Fault tests that changed.** Three demanded a cold start of four disks without one that votes, which no node can tell from the loss above:
-`whatever_else_stays_broken_one_sound_node_is_enough`, `a_disk_that_is_late_at_a_cold_start_is_compared_only_where_it_was_written` and
+**Fault tests that changed.** Four demanded a cold start of four disks without one that votes, which no node can tell from the loss above:
+`whatever_else_stays_broken_one_sound_node_is_enough` in `cluster` and in `instance`, `a_disk_that_is_late_at_a_cold_start_is_compared_only_where_it_was_written` and
 `a_record_that_reached_only_a_late_disk_never_takes_effect_afterwards`. In just that case they now give the operator's word. Their seeds, limits and checks are as they were.

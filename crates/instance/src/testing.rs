@@ -147,6 +147,14 @@ impl SimulatedCluster {
         self.start_instance(NodeId(id));
     }
 
+    /// Does as the operator of a cold start that waits: starts an instance with the word that no disk is old.
+    pub fn give_up_missing_disks(&self, id: u16) {
+        let mut vouching = self.clone();
+        vouching.settings.cluster.give_up_missing_disks = true;
+        self.node(id).kill();
+        vouching.start_instance(NodeId(id));
+    }
+
     fn start_instance(&self, node: NodeId) {
         let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
         self.node(node.0).start(move |runtime| {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::Agent;
-use crate::ballot::{Electorate, Proposal, Tally};
+use crate::ballot::{Electorate, Proposal, Tally, has_restarted_voter};
 use crate::evidence::DiskEvidence;
 use crate::record::{Hindsight, Record};
 use crate::{Evicted, ProposeError, Refusal, View, verdict};
@@ -109,7 +109,9 @@ impl Agent {
             self.runtime.sleep(self.settings().beat_period).await;
             let Some((_, evidence)) = self.know(|knowledge| knowledge.evidence()) else { continue };
             let chosen = Electorate::choose(&base.view, &evidence.disks, self.settings());
-            if chosen.is_some_and(|chosen| chosen != *asked) {
+            // A restart calls for another verdict, even if nobody may vote on that yet.
+            let is_outdated = || has_restarted_voter(&base.view, &evidence.disks);
+            if chosen.map_or_else(is_outdated, |chosen| chosen != *asked) {
                 return;
             }
         }

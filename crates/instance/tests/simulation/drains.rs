@@ -222,7 +222,8 @@ fn uploads_that_are_queued_on_the_hub_have_known_outcomes_when_their_origin_drai
     simulate(0..2, |world| async move {
         let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
         world.heal();
-        let hub = cluster.stack(1).unwrap().router.hub().unwrap().node.0;
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
         let (origin, mut checker) = (3 - hub, connect(&cluster, hub).await.unwrap());
         ask(&mut checker, "CREATE TABLE uploads (id int PRIMARY KEY)").await;
         let keep_flushes_behind = async {

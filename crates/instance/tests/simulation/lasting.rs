@@ -52,16 +52,21 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         let _load = Clients::start(&cluster);
         world.sleep(2 * SECOND).await;
         let (mut nodes, mut disks) = (cluster.nodes(), cluster.disks());
-        nodes.remove(world.random_in(0..nodes.len() as u64) as usize);
-        let mut shares = &[0.0, 0.3, 0.7, 1.0][..];
+        let spared = world.random_in(0..nodes.len() as u64) as usize;
+        nodes.remove(spared);
+        let (mut shares, mut lacks_a_witness) = (&[0.0, 0.3, 0.7, 1.0][..], false);
         if world.chance(0.3) {
             shares = &[0.0, 1.0];
             let lost = disks.remove(world.random_in(0..disks.len() as u64) as usize);
             world.choose(&[Process::kill, Process::cut_power, Process::pause])(&lost);
+            lacks_a_witness = lost != cluster.disk(4);
         }
         nodes.iter().for_each(|node| harm_for_good(&cluster, node));
         let share = *world.choose(shares);
         disks.iter().filter(|_| world.chance(share)).for_each(|disk| drop(disk.restart()));
+        if lacks_a_witness && share == 1.0 {
+            cluster.give_up_missing_disks(spared as u16 + 1);
+        }
 
         world.within(BOUND, write_everywhere(&cluster)).await;
         world.sleep(BOUND).await;
