@@ -220,18 +220,16 @@ fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
 #[test]
 fn uploads_that_are_queued_on_the_hub_have_known_outcomes_when_their_origin_drains() {
     simulate(0..2, |world| async move {
-        let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
+        let never_flush = |it: &mut Settings| {
+            (it.transaction, it.compaction.tick) = (Default::default(), 3600 * SECOND);
+        };
+        let cluster = start_with(&world, 2, never_flush).await;
         world.heal();
         world.sleep(2 * SECOND).await;
         let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
         let (origin, mut checker) = (3 - hub, connect(&cluster, hub).await.unwrap());
         ask(&mut checker, "CREATE TABLE uploads (id int PRIMARY KEY)").await;
-        let keep_flushes_behind = async {
-            loop {
-                cluster.stack(hub).unwrap().database.slow_large_commits(true);
-                world.sleep(MILLISECOND).await;
-            }
-        };
+        cluster.stack(hub).unwrap().database.slow_large_commits(true);
         let upload = async |number: i64| {
             let mut connection = connect(&cluster, origin).await.unwrap();
             let (low, high) = (1000 * number, 1000 * number + 599);
@@ -244,14 +242,9 @@ fn uploads_that_are_queued_on_the_hub_have_known_outcomes_when_their_origin_drai
             world.sleep(2 * SECOND).await;
             cluster.stop(origin, Stop::Drain).await;
         };
-        let uploads = async { tokio::join!(biased; join_all((0..120).map(upload)), drain).0 };
-        let done = tokio::select! {
-            biased;
-            done = uploads => done.iter().sum::<i64>(),
-            () = keep_flushes_behind => unreachable!(),
-        };
+        let (done, ()) = tokio::join!(biased; join_all((0..120).map(upload)), drain);
         let found = ask(&mut checker, "SELECT count(*) FROM uploads").await;
-        assert_eq!(found.results, [[[600 * done]]]);
+        assert_eq!(found.results, [[[600 * done.iter().sum::<i64>()]]]);
     })
     .assert_reached(&["sql: a batch is still queued on the hub"]);
 }
