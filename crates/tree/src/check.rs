@@ -95,7 +95,7 @@ impl Forest {
         self.check_tree(tree, &Arc::new(PageSet::new(0..0))).await
     }
 
-    /// Checks every tree, and that every page is either in one or listed as free, and not both.
+    /// Checks every tree, and that every page is either in one or listed as free.
     pub async fn check_all(&self) -> Result<ForestReport> {
         let pages = Space::of(self.borrow_page(SPACE_PAGE).await?.body()).frontier;
         let mut total = ForestReport { pages, ..Default::default() };
@@ -119,7 +119,6 @@ impl Forest {
             // Whatever lies beyond the damage would seem to have leaked.
             return Ok(total);
         }
-        total.problems = self.both_used_and_free(&seen).await?;
         self.mark_listed(&seen).await?;
         let mut unseen = searched.map(PageId).filter(|&page| !seen.contains(page));
         while total.problems.len() < PROBLEMS_MAX {
@@ -210,39 +209,6 @@ impl Forest {
             next = trunk.below;
         }
         Ok(true)
-    }
-
-    /// A ledger lists pages that have since been used. But none may be that has yet to be handed to a node.
-    async fn both_used_and_free(&self, used: &PageSet) -> Result<Vec<String>> {
-        let (free, mut problems) = (self.stacked(used.pages.clone()).await?, Vec::new());
-        let suspects =
-            used.pages.clone().map(PageId).filter(|&it| used.contains(it) && free.contains(it));
-        let mut copies = Vec::new();
-        for page in suspects {
-            let copy = self.borrow_page(page).await?;
-            copies.extend(Node::any(copy.body()).is_some().then_some(copy));
-            if copies.len() == PROBLEMS_MAX {
-                break;
-            }
-        }
-        if copies.is_empty() {
-            return Ok(problems);
-        }
-        // Freeing a page changes it, so one that was a node before and after this was one throughout.
-        let free = self.stacked(used.pages.clone()).await?;
-        for copy in copies.iter().filter(|copy| free.contains(copy.page())) {
-            if self.version_of(copy.page()).await? == copy.version() {
-                let (page, tree) = (copy.page(), Node::new(copy.body()).tree());
-                problems.push(format!("page {page} is both in tree {tree} and free"));
-            }
-        }
-        Ok(problems)
-    }
-
-    async fn stacked(&self, among: Range<u64>) -> Result<PageSet> {
-        let stacked = PageSet::new(among);
-        while !self.mark_stack(&stacked).await? {}
-        Ok(stacked)
     }
 
     /// Those of `suspects` that nothing led to over a time in which they did not change.
@@ -404,36 +370,5 @@ impl Walk {
                 .push(format!("page {page} of tree {tree} points wrongly at {target}"));
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use conclave_pages::Pages;
-    use conclave_pages::testing::{self, Setup, Shape};
-
-    use super::*;
-    use crate::Settings;
-
-    #[test]
-    fn a_page_that_is_both_in_a_tree_and_free_is_found() {
-        conclave_simulator::simulate(0..1, |world| async move {
-            let open = |pages: Pages| Forest::open(pages, Settings::small());
-            let (shape, setup) = (Shape::new(1, 3), Setup::small(100));
-            let cluster = testing::start_with(&world, shape, setup, crate::apply, open).await;
-            let forest = cluster.next_life(1).await.layers;
-            let tree = forest.create_tree().await.unwrap();
-            assert_eq!(forest.check_all().await.unwrap().problems, Vec::<String>::new());
-            let mut claim = forest.claim();
-            let listing = forest.rewrite(&mut claim, &[SPACE_PAGE], |latches, changes| {
-                let mut space = Space::of(latches.body(SPACE_PAGE));
-                space.freed.push(tree.root);
-                space.write(SPACE_PAGE, changes);
-            });
-            listing.await.unwrap();
-            drop(claim);
-            let expected = format!("page {} is both in tree {tree} and free", tree.root);
-            assert_eq!(forest.check_all().await.unwrap().problems, [expected]);
-        });
     }
 }
