@@ -76,7 +76,7 @@ pub async fn restore(
         None => {
             require_room(group, manifest, spare_bytes).await?;
             let size = size_of_file(group, manifest.page_count);
-            group.create(DATA_FILE, size, Options::database()).await?;
+            group.create(DATA_FILE, size, conclave_pages::DATA_FILE_OPTIONS).await?;
             let bookmark = Bookmark { backup: Some(manifest.id), ..Bookmark::default() };
             (bookmark, group.create(BOOKMARK_FILE, BLOCK, Options::database()).await?)
         }
@@ -141,7 +141,7 @@ impl Restore<'_> {
         let (name, size) = (run.id.file_name(), size_of_file(self.group, run.blocks));
         // What was backed up may have reached into its headroom.
         let group = self.group.for_purpose(Purpose::Compacting);
-        let file = match group.create(&name, size, Options::database()).await {
+        let file = match group.create(&name, size, run.id.file_options()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => self.group.open_file(&name).await?,
             file => file?,
         };

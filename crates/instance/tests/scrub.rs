@@ -167,11 +167,13 @@ fn what_nothing_can_repair_is_reported_and_never_guessed() {
             }
         }
         let plain = copies_of(&cluster, "plain", 3).await;
-        plain[0].0.corrupt(plain[0].1);
+        plain.iter().for_each(|(drive, offset)| drive.corrupt(*offset));
+        let look = || Vec::from_iter(plain.iter().map(|(drive, at)| drive.peek(*at, BLOCK_SIZE)));
+        let rotten = look();
 
         let pass = scrub(&cluster).await;
         assert_eq!((pass.unrepairable, pass.problems.len()), (2, 2), "{pass:?}");
-        assert!(plain[1].0.peek(plain[1].1, BLOCK_SIZE) == vec![7; BLOCK_SIZE]);
+        assert!(look() == rotten);
         assert_eq!(cluster.status().await.scrub.unwrap().unrepairable(), 2);
     });
 }

@@ -1,7 +1,7 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
 use bytes::Bytes;
-use conclave_storage::{Copies, DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
 
 use crate::context::Context;
@@ -12,12 +12,16 @@ use crate::page::{self, PageCopy, PageId, Version};
 /// The file of the disk group in which page `n` is block `n`.
 pub const DATA_FILE: &str = "db/pages";
 
+/// How it must be made, so that the storage manager can tell its sound blocks.
+pub const DATA_FILE_OPTIONS: Options =
+    Options::database_of(BlockFormat::Versioned { tag: page::FORMAT });
+
 /// The most pages in one write. A disk lets redo go ahead only between writes.
 const WRITE_PAGES_MAX: usize = 32;
 
 /// Makes an empty data file in a new disk group.
 pub async fn format(group: &DiskGroup) -> Result<(), Error> {
-    group.create(DATA_FILE, group.extent_size(), Options::database()).await?;
+    group.create(DATA_FILE, group.extent_size(), DATA_FILE_OPTIONS).await?;
     Ok(())
 }
 

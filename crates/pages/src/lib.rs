@@ -44,6 +44,8 @@
 //!    checkpoints run, and when a blocked request gives up.
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
+//! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one
+//!    wins. None is reported lost, and none is overwritten as blank, while a copy of it is away.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
@@ -80,7 +82,7 @@ pub use conclave_redo::{
 };
 pub use error::Error;
 pub use event::{Event, Observation};
-pub use file::{DATA_FILE, format};
+pub use file::{DATA_FILE, DATA_FILE_OPTIONS, format};
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay};

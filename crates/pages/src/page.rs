@@ -82,6 +82,8 @@ pub(crate) enum Block<'a> {
     /// Never written, unless a mirror says otherwise: damage can leave zeros too.
     Zeros,
     Damaged,
+    /// Sound, but perhaps out of date. It is never served, and shows that the page was written.
+    SetAside,
 }
 
 impl<'a> Block<'a> {
@@ -96,9 +98,15 @@ impl<'a> Block<'a> {
             Self::Sound(version, body)
         } else if header == [0; HEADER_SIZE] && *body == BLANK {
             Self::Zeros
+        } else if found == page && conclave_storage::is_set_aside(block) {
+            Self::SetAside
         } else {
             Self::Damaged
         }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        matches!(self, Self::Damaged | Self::SetAside)
     }
 
     /// The newest sound one of a page's copies. Without one, zeros mean that it was never written,
@@ -107,9 +115,9 @@ impl<'a> Block<'a> {
     pub fn best(copies: &[Self]) -> Option<(Version, &'a Body)> {
         let sound = copies.iter().filter_map(|copy| match *copy {
             Self::Sound(version, body) => Some((version, body)),
-            Self::Zeros | Self::Damaged => None,
+            Self::Zeros | Self::Damaged | Self::SetAside => None,
         });
-        let is_blank = copies.contains(&Self::Zeros);
+        let is_blank = copies.contains(&Self::Zeros) && !copies.contains(&Self::SetAside);
         sound.max_by_key(|(version, _)| *version).or(is_blank.then_some((Version(0), &BLANK)))
     }
 }
@@ -200,7 +208,7 @@ mod tests {
             match Block::parse(PageId(5), &block) {
                 Block::Sound(..) => assert_eq!(block, sound),
                 Block::Zeros => assert_eq!(block, zeros),
-                Block::Damaged => return None,
+                Block::Damaged | Block::SetAside => return None,
             }
             Some(block)
         });

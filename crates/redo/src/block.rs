@@ -4,12 +4,13 @@
 //! ring:      directory  cut-mark  (log-block | filler)*
 //! hedge logs: (log-block | zeros)*, one after the other
 //! any block: checksum:u32 kind:u8 version:u8 node:u16 ...
-//! directory: ... a postcard `Directory`, written by the control node
-//! cut mark:  ... a postcard `CutMark`, written by the node itself
+//! directory: ... epoch:u64 writes:u64 a postcard `Directory`, written by the control node
+//! cut mark:  ... incarnation:u64 position:u64 a postcard `CutMark`, written by the node itself
 //! filler:    ... zeros, in a place that the first lap has yet to reach
 //! log block: ... incarnation:u64 number:u64 lag:u16 used:u16 first_start:u16 last_end:u16 payload
 //! ```
 //!
+//! That is the label of [`conclave_storage::BlockFormat::Log`], by which a resync tells the newer copy.
 //! The checksum is CRC-32C of the rest of the block. A log block's number counts on across laps and
 //! lives; it lies at that number modulo the size of the ring, or of a hedge log. The payloads, joined, are a series of
 //! records, each a `u32` length and that many bytes.
@@ -22,9 +23,10 @@ use serde::de::DeserializeOwned;
 use crate::Lsn;
 
 /// It covers the records too, so it rises when the layers above change theirs.
-pub(crate) const VERSION: u8 = 4;
+pub(crate) const VERSION: u8 = 5;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const COMMON_BYTES: usize = 8;
+const ORDER_BYTES: usize = 16;
 pub(crate) const HEADER_BYTES: usize = 32;
 pub(crate) const PAYLOAD_BYTES: usize = BLOCK_SIZE - HEADER_BYTES;
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
@@ -106,14 +108,15 @@ impl Header {
     }
 }
 
-/// Whether a block, sound or not, calls itself block `number` of `member`'s log.
-pub(crate) fn is_labelled(block: &[u8], member: Member, number: u64) -> bool {
-    let mut fields = &block[COMMON_BYTES..];
-    (fields.get_u64_le(), fields.get_u64_le()) == (member.incarnation.0, number)
-}
-
-pub(crate) fn encode<T: Serialize>(kind: Kind, node: NodeId, value: &T) -> Vec<u8> {
+/// Of two blocks for one place, the later has the higher `order`.
+pub(crate) fn encode<T: Serialize>(
+    kind: Kind,
+    node: NodeId,
+    order: [u64; 2],
+    value: &T,
+) -> Vec<u8> {
     let mut block = vec![0; COMMON_BYTES];
+    order.iter().for_each(|number| block.put_u64_le(*number));
     codec::encode_into(value, &mut block);
     assert!(block.len() <= BLOCK_SIZE, "a {kind:?} block has outgrown its place");
     block.resize(BLOCK_SIZE, 0);
@@ -122,7 +125,7 @@ pub(crate) fn encode<T: Serialize>(kind: Kind, node: NodeId, value: &T) -> Vec<u
 }
 
 pub(crate) fn filler(node: NodeId) -> Vec<u8> {
-    encode(Kind::Filler, node, &())
+    encode(Kind::Filler, node, [0, 0], &())
 }
 
 pub(crate) fn is_filler(block: &[u8], node: NodeId) -> bool {
@@ -130,7 +133,7 @@ pub(crate) fn is_filler(block: &[u8], node: NodeId) -> bool {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(kind: Kind, node: NodeId, block: &[u8]) -> Option<T> {
-    Some(codec::decode_prefix(contents(block, kind, node)?).ok()?.0)
+    Some(codec::decode_prefix(&contents(block, kind, node)?[ORDER_BYTES..]).ok()?.0)
 }
 
 /// The format of a block that is sound, but not in this program's.

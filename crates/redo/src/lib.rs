@@ -17,7 +17,8 @@
 //! 1. **A position is reported durable only when every block up to it is durable on every current
 //!    copy** of the ring, or of a *hedge log*: a short stretch on other disks, which takes the blocks that
 //!    are late in reaching the ring (`hedge`). A hedge log keeps a block until the ring has it, and
-//!    readers and sealing look there. Writes are acknowledged in order.
+//!    readers and sealing look there. Writes are acknowledged in order. If just one copy is online, a
+//!    stamp follows the write first, so that its disk cannot go back unnoticed.
 //! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
 //!    block names its life and its place. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
@@ -295,7 +296,7 @@ impl Redo {
 
     /// Makes a ring for `node` unless it has one, which spares its first start the wait.
     pub async fn provide_ring(&self, node: NodeId, capacity_bytes: u64) -> Result<(), Error> {
-        provide_ring(&self.0.group, node, capacity_bytes).await
+        registrar::provide(&self.0.membership, node, capacity_bytes).await.map(drop)
     }
 
     /// Frees the ring of `node`, unless it holds a log that is open or not retired. Returns whether
@@ -351,5 +352,5 @@ pub async fn provide_ring(
     node: NodeId,
     capacity_bytes: u64,
 ) -> Result<(), Error> {
-    Ring::create(group, node, capacity_bytes).await.map(drop)
+    registrar::create_ring(group, node, capacity_bytes).await.map(drop)
 }

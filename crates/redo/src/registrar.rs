@@ -31,6 +31,8 @@ const MOST_REMEMBERED: usize = 32;
 /// The logs of one ring.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Directory {
+    /// It sets this above whatever an earlier control node, or an earlier ring, left on a disk that is away.
+    written_in: Epoch,
     writes: u64,
     /// Sealed and not retired, oldest first.
     sealed: Vec<LogSpan>,
@@ -66,8 +68,8 @@ impl Register for Directory {
     const KIND: Kind = Kind::Directory;
     const PLACE: u64 = 0;
 
-    fn order(&self) -> impl Ord + use<> {
-        self.writes
+    fn order(&self) -> [u64; 2] {
+        [self.written_in.0, self.writes]
     }
 }
 
@@ -78,6 +80,10 @@ enum Request {
     },
     ListSealed,
     Retire(Member),
+    Provide {
+        node: NodeId,
+        capacity_bytes: u64,
+    },
     Discard(NodeId),
     /// Answered with [`Life`]s in place of spans.
     ListLives,
@@ -101,6 +107,11 @@ pub(crate) async fn sealed_logs(membership: &Membership) -> Reply {
 
 pub(crate) async fn retire(membership: &Membership, member: Member) -> Result<(), Error> {
     ask::<LogSpan>(membership, Request::Retire(member)).await.map(drop)
+}
+
+/// Makes a node's ring unless it has one.
+pub(crate) async fn provide(membership: &Membership, node: NodeId, capacity_bytes: u64) -> Reply {
+    ask(membership, Request::Provide { node, capacity_bytes }).await
 }
 
 /// Deletes a node's ring if it holds no log. Otherwise returns those that it holds.
@@ -135,6 +146,16 @@ async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> 
             Ok(reply) => return reply,
         }
     }
+}
+
+/// Only the control node may call this, under the lock of the node's shelf, or else the formatter.
+pub(crate) async fn create_ring(
+    group: &DiskGroup,
+    node: NodeId,
+    capacity_bytes: u64,
+) -> Result<Ring, Error> {
+    let directory = Directory { written_in: group.epoch(), ..Directory::default() };
+    Ring::create(group, node, capacity_bytes, &directory).await
 }
 
 /// Answers requests, should this member be or become the control node.
@@ -219,6 +240,12 @@ impl Registrar {
                     None => reply(None::<bool>),
                 }
             }
+            Request::Provide { node, capacity_bytes } => {
+                let shelf = shelves.lock().entry(node).or_default().clone();
+                let _alone = shelf.lock().await;
+                create_ring(&self.group, node, capacity_bytes).await?;
+                reply(None::<LogSpan>)
+            }
             Request::Discard(node) => {
                 let shelf = shelves.lock().entry(node).or_default().clone();
                 reply(self.discard(node, shelf).await?)
@@ -241,7 +268,7 @@ impl Registrar {
         let kept = match &mut *shelf {
             Some(kept) => kept,
             None => shelf.insert(
-                self.load(Ring::create(&self.group, member.node, capacity_bytes).await?).await?,
+                self.load(create_ring(&self.group, member.node, capacity_bytes).await?).await?,
             ),
         };
         // A late request must not start a log that a list of the dead has already left out.
@@ -252,7 +279,7 @@ impl Registrar {
         if directory.open != Some(member.incarnation) {
             self.seal(&kept.ring, &mut directory).await?;
             directory.open = Some(member.incarnation);
-            kept.store(directory).await?;
+            kept.store(directory, self.group.epoch()).await?;
         }
         let start = kept.directory.next_start;
         Ok([&kept.directory.sealed[..], &[LogSpan { member, start, end: start }]].concat())
@@ -268,12 +295,10 @@ impl Registrar {
         let mut shelf = shelf.lock().await;
         let kept = match &mut *shelf {
             Some(kept) => kept,
-            None => match Ring::open(&self.group, node).await {
+            None => match Ring::find(&self.group, node).await? {
+                Some(ring) => shelf.insert(self.load(ring).await?),
                 // Its creation failed, or it was discarded.
-                Err(Error::Storage(conclave_storage::Error::NotFound(_))) => {
-                    return Ok(Directory::default());
-                }
-                ring => shelf.insert(self.load(ring?).await?),
+                None => return Ok(Directory::default()),
             },
         };
         let mut directory = kept.directory.clone();
@@ -284,7 +309,7 @@ impl Registrar {
             self.seal(&kept.ring, &mut directory).await?;
         }
         directory.sealed.retain(|log| Some(log.member) != retired);
-        kept.store(directory).await?;
+        kept.store(directory, self.group.epoch()).await?;
         Ok(kept.directory.clone())
     }
 
@@ -309,15 +334,10 @@ impl Registrar {
     /// The last control node may have died while writing the directory. Whichever version is taken
     /// now is put on every copy before it is used, so that no successor can take another.
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
-        let (directory, equal) = ring.read_register::<Directory>().await?;
-        if directory.writes == 0 {
-            if ring.has_been_used().await? {
-                return Err(ring.damage("every copy of its directory has turned to zeros".into()));
-            }
-            ring.fill(0..1).await?;
-        }
+        let (mut directory, equal) = ring.read_register::<Directory>().await?;
         if !equal {
             self.runtime.probe("redo: the copies of a directory are made equal");
+            (directory.written_in, directory.writes) = (self.group.epoch(), directory.writes + 1);
             ring.write_register(&directory).await?;
         }
         Ok(Kept { ring, directory })
@@ -349,9 +369,9 @@ impl Registrar {
 }
 
 impl Kept {
-    async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
+    async fn store(&mut self, mut directory: Directory, epoch: Epoch) -> Result<(), Error> {
         if directory != self.directory {
-            directory.writes += 1;
+            (directory.written_in, directory.writes) = (epoch, directory.writes + 1);
             self.ring.write_register(&directory).await?;
             self.directory = directory;
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_storage::{Copies, DiskGroup, File, Priority};
+use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use futures::future::{try_join, try_join_all};
 use serde::de::DeserializeOwned;
@@ -47,7 +47,7 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Default {
     const PLACE: u64;
 
     /// Rises with every write.
-    fn order(&self) -> impl Ord + use<Self>;
+    fn order(&self) -> [u64; 2];
 }
 
 /// How far the node's latest life to cut its log has done so.
@@ -61,8 +61,8 @@ impl Register for CutMark {
     const KIND: Kind = Kind::CutMark;
     const PLACE: u64 = 1;
 
-    fn order(&self) -> impl Ord + use<> {
-        (self.incarnation, self.position)
+    fn order(&self) -> [u64; 2] {
+        [self.incarnation.0, self.position.0]
     }
 }
 
@@ -105,33 +105,64 @@ impl Ring {
         Ok(group.list().await?.iter().filter_map(|file| node_of_file(&file.name)).collect())
     }
 
-    /// A new file reads as zeros, which is a ring with no logs. The hedge logs are made first and
-    /// deleted last, so that a ring always has them.
+    /// Opens the ring, or makes one with `directory`. Only one member at a time may do so.
+    ///
+    /// Zeros must never be a legal state, so a ring counts as made only once its first blocks are
+    /// written: until then its file is one block short of an even number. The hedge logs are made
+    /// first and deleted last, so that a ring always has them.
     pub(crate) async fn create(
         group: &DiskGroup,
         node: NodeId,
         capacity_bytes: u64,
+        directory: &impl Register,
     ) -> Result<Self, Error> {
-        let blocks = (capacity_bytes / BLOCK_BYTES).max(LEADING_BLOCKS + FEWEST_BLOCKS);
+        if let Some(ring) = Self::find(group, node).await? {
+            return Ok(ring);
+        }
+        let blocks = (capacity_bytes / BLOCK_BYTES / 2 * 2).max(LEADING_BLOCKS + FEWEST_BLOCKS);
         let hedge_log_blocks =
             HEDGE_LOGS as u64 * (blocks / HEDGE_LOG_RATIO).min(LONGEST_HEDGE_LOG);
+        let options =
+            Options { format: BlockFormat::Log { writer: node.0 }, ..group.log_options() };
         let create = async |name: &str, blocks: u64| match group
-            .create(name, blocks * BLOCK_BYTES, group.log_options())
+            .create(name, blocks * BLOCK_BYTES, options)
             .await
         {
             Err(conclave_storage::Error::AlreadyExists(_)) => group.open_file(name).await,
             created => created,
         };
-        let [ring, hedge_logs] = names(node);
+        let [name, hedge_logs] = names(node);
         let hedge_logs = create(&hedge_logs, hedge_log_blocks).await?;
-        Ok(Self::over(node, create(&ring, blocks).await?, hedge_logs))
+        let file = create(&name, blocks - 1).await?;
+        let first =
+            [encode(node, directory), encode(node, &CutMark::default()), block::filler(node)];
+        file.write(0, first.concat().into(), Priority::Redo).await?;
+        group.raise_stamp().await?;
+        group.extend(&name, file.size() + BLOCK_BYTES).await?;
+        Ok(Self::over(node, file, hedge_logs))
     }
 
+    /// For a node that is known to have had a ring.
     pub(crate) async fn open(group: &DiskGroup, node: NodeId) -> Result<Self, Error> {
+        let [name, _] = names(node);
+        Ok(Self::find(group, node).await?.ok_or(conclave_storage::Error::NotFound(name))?)
+    }
+
+    /// `None` if it was never made, or has been deleted.
+    pub(crate) async fn find(group: &DiskGroup, node: NodeId) -> Result<Option<Self>, Error> {
+        let find = async |name: &str| match group.open_file(name).await {
+            Err(conclave_storage::Error::NotFound(_)) => Ok(None),
+            file => file.map(Some),
+        };
         let [ring, hedge_logs] = names(node);
-        let (file, hedge_logs) =
-            try_join(group.open_file(&ring), group.open_file(&hedge_logs)).await?;
-        Ok(Self::over(node, file, hedge_logs))
+        match try_join(find(&ring), find(&hedge_logs)).await? {
+            (Some(file), _) if file.size() == 0 || file.size() / BLOCK_BYTES % 2 == 1 => Ok(None),
+            (Some(file), Some(hedge_logs)) => Ok(Some(Self::over(node, file, hedge_logs))),
+            (Some(_), None) => {
+                Err(Error::Corrupt { node, detail: format!("{hedge_logs} is gone") })
+            }
+            (None, _) => Ok(None),
+        }
     }
 
     /// Also finishes a deletion that was cut short.
@@ -176,16 +207,14 @@ impl Ring {
         }
         let values =
             copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
-        let never_written = || copies.current.iter().all(|copy| copy.iter().all(|&byte| byte == 0));
         match values.max_by_key(R::order) {
             Some(value) => Ok((value, copies.agree())),
-            None if never_written() => Ok((R::default(), copies.agree())),
             None => Err(self.damage(format!("no copy of its {:?} block is sound", R::KIND))),
         }
     }
 
     pub(crate) async fn write_register<R: Register>(&self, value: &R) -> Result<(), Error> {
-        let block = block::encode(R::KIND, self.node, value);
+        let block = encode(self.node, value);
         Ok(self.file.write(R::PLACE * BLOCK_BYTES, block.into(), Priority::Redo).await?)
     }
 
@@ -198,11 +227,8 @@ impl Ring {
     ) -> Result<bool, Error> {
         let offset = R::PLACE * BLOCK_BYTES;
         let copies = self.file.read_copies(offset, BLOCK_SIZE, Priority::Background).await?.current;
-        let right = block::encode(R::KIND, self.node, value);
-        let is_garbage = |copy: &Bytes| {
-            copy.iter().any(|&byte| byte != 0)
-                && block::decode::<R>(R::KIND, self.node, copy).is_none()
-        };
+        let right = encode(self.node, value);
+        let is_garbage = |copy: &Bytes| block::decode::<R>(R::KIND, self.node, copy).is_none();
         // Until this writer has written it, the copies may hold whatever the last one left.
         let is_damaged = match copies.iter().any(|copy| *copy == right) {
             true => copies.iter().any(|copy| *copy != right),
@@ -304,34 +330,24 @@ impl Ring {
         self.write(Track::Ring, numbers.start, block::filler(self.node).repeat(count).into()).await
     }
 
-    /// Whether any copy shows that a log was written here.
-    pub(crate) async fn has_been_used(&self) -> Result<bool, Error> {
-        let copies = self.copies_at(0).await?;
-        Ok(copies.iter().any(|copy| Header::read(copy, self.node).is_some()))
-    }
-
     /// Whether the place of a block that no copy has is damaged on all of them, so that the block
     /// may well have been written.
     ///
     /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
-    /// log. Mere garbage proves nothing if the copies agree: a resync spreads the rot of one disk.
-    pub(crate) async fn has_rotted(&self, member: Member, number: u64) -> Result<bool, Error> {
-        let copies = self.copies_at(number).await?;
-        let is_sound = |copy: &Bytes| {
-            block::is_filler(copy, self.node) || Header::read(copy, self.node).is_some()
+    /// log, and in a hedge log perhaps zeros.
+    pub(crate) async fn has_rotted(&self, number: u64) -> Result<bool, Error> {
+        let hedge_logs = (0..HEDGE_LOGS).map(Track::HedgeLog);
+        let has_rotted = |track| async move {
+            let is_intact = |copy: &Bytes| {
+                block::is_filler(copy, self.node)
+                    || Header::read(copy, self.node).is_some()
+                    || track != Track::Ring && copy.iter().all(|&byte| byte == 0)
+            };
+            let (offset, length) = self.pieces(track, number..number + 1).next().expect("a block");
+            let copies = self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
+            Ok::<_, Error>(!copies.current.iter().any(is_intact))
         };
-        let is_evidence = |copy: &Bytes| {
-            *copy != copies[0]
-                || block::is_labelled(copy, member, number)
-                || copy.iter().all(|&byte| byte == 0)
-        };
-        Ok(!copies.iter().any(is_sound) && copies.iter().any(is_evidence))
-    }
-
-    async fn copies_at(&self, number: u64) -> Result<Vec<Bytes>, Error> {
-        let (offset, length) =
-            self.pieces(Track::Ring, number..number + 1).next().expect("one block");
-        Ok(self.file.read_copies(offset, length, Priority::Redo).await?.current)
+        Ok(try_join_all(hedge_logs.chain([Track::Ring]).map(has_rotted)).await?.contains(&true))
     }
 
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.
@@ -360,14 +376,24 @@ fn names(node: NodeId) -> [String; 2] {
     [format!("{NAME_PREFIX}{node}"), format!("{HEDGE_PREFIX}{node}")]
 }
 
+fn encode<R: Register>(node: NodeId, value: &R) -> Vec<u8> {
+    block::encode(R::KIND, node, value.order(), value)
+}
+
 pub fn is_hedge_file(name: &str) -> bool {
     name.starts_with(HEDGE_PREFIX)
 }
 
 fn identify(member: Member, number: u64, copies: impl IntoIterator<Item = Bytes>) -> Found {
     let mut found = Found::Nothing;
-    for block in copies {
-        match Header::read(&block, member.node) {
+    for mut block in copies {
+        let mut header = Header::read(&block, member.node);
+        // It may not be the latest block in its place, but it is right if it is the one wanted.
+        if header.is_none() && conclave_storage::is_set_aside(&block) {
+            block = conclave_storage::invert_checksum(&block).into();
+            header = Header::read(&block, member.node);
+        }
+        match header {
             Some(header) if (header.member, header.number) == (member, number) => {
                 return Found::Block(header, block);
             }

@@ -30,7 +30,7 @@ pub(crate) async fn find_span(
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
     let known_settled = search.find_late_block().await?.map_or(0, |header| header.settled);
     let end = search.scan(known_settled.max(start.next_block())).await?;
-    if search.lap.contains(&end) && ring.has_rotted(member, end).await? {
+    if search.lap.contains(&end) && ring.has_rotted(end).await? {
         return Err(ring.damage(format!("its last block, {end}, is damaged on every copy")));
     }
     Ok(LogSpan { member, start, end: Lsn::at(end, 0) })

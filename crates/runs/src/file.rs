@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Runtime};
-use conclave_storage::{self as storage, File, Priority};
+use conclave_storage::{self as storage, BlockFormat, File, Options, Priority};
 use conclave_types::BLOCK_SIZE;
 
 use crate::layout::{FORMAT, RunId, Section};
@@ -14,10 +14,19 @@ pub(crate) const PAYLOAD_SIZE: usize = BLOCK_SIZE - size_of::<u32>();
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
+fn seed(run: RunId) -> u32 {
+    crc32c::crc32c([u64::from(FORMAT), run.number].map(u64::to_le_bytes).as_flattened())
+}
+
 fn checksum(run: RunId, place: u64, payload: &[u8]) -> [u8; 4] {
-    let identity = [u64::from(FORMAT), run.number, place].map(u64::to_le_bytes);
-    // Never zero, so that a block of zeros never passes.
-    crc32c::crc32c_append(crc32c::crc32c(identity.as_flattened()), payload).max(1).to_le_bytes()
+    storage::write_once_checksum(seed(run), place, payload)
+}
+
+impl RunId {
+    /// How its file must be made, so that the storage manager can tell its sound blocks.
+    pub fn file_options(self) -> Options {
+        Options::database_of(BlockFormat::WriteOnce { seed: seed(self) })
+    }
 }
 
 /// Whether `block` is the one that `run` has at this place.

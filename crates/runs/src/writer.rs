@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Task};
-use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{DiskGroup, File, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, common_prefix_length, key_after};
 
 use crate::ends::{EndsBuilder, Prefixer};
@@ -272,7 +272,7 @@ async fn make_room(
     match file {
         None => {
             let size = rounded(end.max(expected_bytes));
-            group.create(&id.file_name(), size, Options::database()).await
+            group.create(&id.file_name(), size, id.file_options()).await
         }
         Some(file) if file.size() < end => {
             let slack = if expected_bytes > 0 { end / 4 } else { 0 };

@@ -300,3 +300,25 @@ fn a_filter_that_is_not_the_one_that_was_built_hides_no_key() {
         }
     });
 }
+
+#[test]
+fn a_full_resync_keeps_the_only_good_copy_of_a_block() {
+    simulate(0..4, |world| async move {
+        let settings = Settings { memory_bytes: 0, ..Settings::default() };
+        let (cluster, mut tree) = start(&world, settings).await;
+        let group = cluster.next_life(1).await.layers;
+        tree.flush(entries_of(1, 0..9)).await;
+        let copies = group.list().await.unwrap().pop().unwrap().extents().next().unwrap();
+        let [good, bad] = [0, 1].map(|index| copies[(index + world.seed() as usize) % 2]);
+        // It comes back a stamp behind, so all of it is in doubt.
+        let old = cluster.drive(good.disk.0).snapshot();
+        group.raise_stamp().await.unwrap();
+        cluster.disk(good.disk.0).kill();
+        cluster.drive(good.disk.0).restore(old);
+        let offset = conclave_disk::RESERVED_BYTES + u64::from(bad.extent) * group.extent_size();
+        cluster.drive(bad.disk.0).poke(offset, &[[0, 0xa5][world.seed() as usize / 2 % 2]; 4096]);
+        world.sleep(Duration::from_secs(5)).await;
+        world.heal_and_demand(testing::PATIENCE, cluster.whole()).await;
+        assert_eq!(tree.levels.get(&[0, 0, 4]).await, Ok(Some(vec![7; 24])));
+    });
+}

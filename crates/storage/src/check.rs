@@ -9,7 +9,6 @@ use conclave_types::DiskId;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::file::Repair;
 use crate::node::Node;
 use crate::protocol::ControlRequest;
 use crate::{Error, File, FileMap, Kind};
@@ -52,24 +51,23 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
     let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
         let file = File::from_id(node, map.id).await?;
-        let how = if repair { Repair::Always } else { Repair::Never };
         let file = &file;
-        let differs = |index| async move {
-            let found = check_extent(node, file, map, index, how).await?;
-            Ok::<_, Error>(matches!(found, Extent::Unequal | Extent::Repaired).then_some(index))
+        let check = |index| async move {
+            Ok::<_, Error>((check_extent(node, file, map, index, repair).await?, index))
         };
-        let mut unequal: Vec<u64> = stream::iter(0..map.extents.len())
-            .map(differs)
+        let mut flawed: Vec<(Extent, u64)> = stream::iter(0..map.extents.len())
+            .map(check)
             .buffer_unordered(node.settings.batch_extents)
-            .try_filter_map(async |index| Ok(index))
+            .try_filter(|(found, _)| std::future::ready(*found > Extent::Equal))
             .try_collect()
             .await?;
-        unequal.sort_unstable();
-        if let Some(first) = unequal.first() {
-            let (count, name) = (unequal.len(), &map.name);
-            let description =
-                format!("the copies of {name:?} differ in {count} extents, from extent {first} on");
-            problems.push(Problem { description, repaired: repair });
+        flawed.sort_unstable();
+        for alike in flawed.chunk_by(|one, other| one.0 == other.0) {
+            let ((found, first), count, name) = (alike[0], alike.len(), &map.name);
+            let description = format!(
+                "copies of {name:?} are damaged in {count} extents, from extent {first} on"
+            );
+            problems.push(Problem { description, repaired: found == Extent::Repaired });
         }
     }
     let away = view.disks.iter().filter(|(_, disk)| disk.state != DiskState::Online);
@@ -88,6 +86,7 @@ pub enum Extent {
     Hole,
     Equal,
     Repaired,
+    /// A copy is damaged, and has not been mended.
     Unequal,
 }
 
@@ -96,7 +95,7 @@ pub(crate) async fn check_extent(
     file: &File,
     map: &FileMap,
     index: u64,
-    repair: Repair,
+    repair: bool,
 ) -> Result<Extent, Error> {
     if index >= map.extents.len() || node.disks.is_hole(&map.extents.mirrors(index)).await? {
         return Ok(Extent::Hole);
@@ -105,12 +104,7 @@ pub(crate) async fn check_extent(
     let step = extent_size.min(TRANSFER_MAX as u64);
     let mut found = Extent::Equal;
     for start in (index * extent_size..(index + 1) * extent_size).step_by(step as usize) {
-        found = found.max(match file.differs(start..start + step, repair).await {
-            Ok(None) | Err(Error::NotFound(_)) => Extent::Equal,
-            Ok(Some(true)) => Extent::Repaired,
-            Ok(Some(false)) => Extent::Unequal,
-            Err(error) => return Err(error),
-        });
+        found = found.max(file.check(start..start + step, repair).await?);
     }
     Ok(found)
 }

@@ -39,10 +39,10 @@ pub enum Error {
     #[error("no disk that holds a copy of these blocks can read them")]
     Unreadable,
     #[error(
-        "the copies of {name:?} differ at offset {offset}, and nothing shows which is right: write \
-         these bytes again, or let `conclave check --repair` choose the first copy"
+        "no online copy of {name:?} matches its checksum at offset {offset}: bring back any disk \
+         that is away, or write the whole 4096 bytes there again"
     )]
-    CopiesDiffer { name: String, offset: u64 },
+    Rotten { name: String, offset: u64 },
     #[error("the disk group's metadata is damaged: {0}")]
     Damaged(String),
     #[error("the disk group cannot be formatted: {0}")]

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_cluster::{Change, Membership, ProposeError};
 use conclave_runtime::Runtime;
+use conclave_types::Epoch;
 
 use crate::control::Log;
-use crate::file::Repair;
 use crate::metadata::layout::{Geometry, Root};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
@@ -98,6 +98,11 @@ impl DiskGroup {
         Options { copies: self.node.membership.view().log_copies, ..Options::database() }
     }
 
+    /// The epoch that this member has reached.
+    pub fn epoch(&self) -> Epoch {
+        self.node.membership.view().epoch
+    }
+
     /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.
     pub fn identity(&self) -> u32 {
         self.node.root.salt
@@ -139,9 +144,14 @@ impl DiskGroup {
         File::from_state(&self.node, state).await
     }
 
-    /// Every file, in the order of their names.
+    /// Every file that was asked for, in the order of their names.
     pub async fn list(&self) -> Result<Vec<Arc<FileMap>>, Error> {
         self.node.ask_control(ControlRequest::List).await
+    }
+
+    /// The same, with the files that hold the checksums of plain ones.
+    pub async fn list_all(&self) -> Result<Vec<Arc<FileMap>>, Error> {
+        self.node.ask_control(ControlRequest::ListAll).await
     }
 
     /// The names that begin with `prefix`, in order. Among thousands of files, it costs far less than [`Self::list`].
@@ -169,13 +179,13 @@ impl DiskGroup {
         self.node.ask_control(ControlRequest::Check { repair: true }).await
     }
 
-    /// Compares the copies of one extent of a plain file, and mends any that two others outvote.
+    /// Verifies the copies of one extent of a plain file, and mends what has a sound one.
     pub async fn scrub_extent(&self, map: &FileMap, index: u64) -> Result<Extent, Error> {
         let file = File::from_id(&self.node, map.id).await?;
         let Some(map) = file.access().await.map(|access| access.map) else {
             return Ok(Extent::Hole);
         };
-        check::check_extent(&self.node, &file, &map, index, Repair::ByMajority).await
+        check::check_extent(&self.node, &file, &map, index, true).await
     }
 
     /// For a member that is about to leave. Its writes from now on never end, and the others learn
@@ -192,6 +202,6 @@ impl DiskGroup {
     /// recognised as rolled back, even across a stop of the whole cluster. A log that could redo
     /// such writes must be kept until then.
     pub async fn raise_stamp(&self) -> Result<(), Error> {
-        self.node.stamps.raise().await
+        self.node.stamps.raise().await.map(drop)
     }
 }

@@ -22,10 +22,9 @@
 //!    those places, and those where the mirrors saw a member write that has died (`mirror::bequests`).
 //!    It compares everything if the disk is older than the stamp, or if a member has gone
 //!    without handing that memory on, and may have written without the disk. A copy that a write may
-//!    have raced with is done again. A block that is known to be current is not copied over, so
-//!    the rot of a source spreads only where the disk's own block could not be trusted either.
-//! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads go to the
-//!    first online copy, which is written last. Writers log their intent with the control node,
+//!    have raced with is done again. The metadata is not copied, but written anew from memory.
+//! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads take the first
+//!    online copy that matches its checksum, and that is written last. Writers log their intent with the control node,
 //!    which lets overlapping ones take turns, and makes a dead writer's copies equal in its turn.
 //! 6. **Two takeovers never disagree.** A new control node acts only once the old one is fenced.
 //!    It takes each frame of the log from any copy that has it whole, and writes what it took to
@@ -34,6 +33,12 @@
 //!    written by every member before they are filled, and read only once they are full. Old ones are
 //!    written until nobody reads them, and freed as in 2. A disk is removed only once it holds
 //!    nothing, and a pair is a mirror set from before its first extent until after its last.
+//! 8. **Nothing overwrites a copy that may be the last good one.** A resync or a move takes each block
+//!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
+//!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
+//!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
+//! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
+//!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
@@ -43,6 +48,7 @@
 //! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
 //! confirms its membership before it lets such data out.
 
+mod blocks;
 mod check;
 mod control;
 mod error;
@@ -59,6 +65,7 @@ mod settings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use blocks::{BlockFormat, invert_checksum, is_set_aside, write_once_checksum};
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::Priority;
 pub use error::Error;

@@ -28,13 +28,15 @@ pub(crate) enum ControlRequest {
     FindId(FileId),
     /// `Vec<Arc<FileMap>>`.
     List,
+    /// The same, with the files that hold the checksums of plain ones.
+    ListAll,
     /// Those that begin so.
     Names(String),
     /// [`Status`].
     Status,
     /// `Vec<Problem>`: what is wrong with the metadata.
     Check { repair: bool },
-    /// `()`, once the intent is durable and its turn has come.
+    /// [`Sequence`], once the intent is durable and its turn has come.
     BeginWrite(Intent),
     /// `()`.
     EndWrite(RequestId),

@@ -104,7 +104,8 @@ async fn answer_as_control(
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
         ControlRequest::Reshape(request) => reply(control.reshape(request).await),
         ControlRequest::Names(prefix) => reply(Ok(control.names(&prefix))),
-        ControlRequest::List => reply(Ok(control.list())),
+        ControlRequest::List => reply(Ok(control.list_visible())),
+        ControlRequest::ListAll => reply(Ok(control.list())),
         ControlRequest::Status => reply(control.status()),
         ControlRequest::Check { repair } => reply(control.check(repair).await),
     };

@@ -40,7 +40,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             extent_size: 4 * MIB,
-            metadata_size_max: 128 * MIB,
+            metadata_size_max: 240 * MIB,
             checkpoint_after_bytes: MIB,
             stamp_interval: Duration::from_secs(2),
             resync_bytes_per_second: 128 * MIB,

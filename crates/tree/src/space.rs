@@ -139,7 +139,15 @@ impl Forest {
         // Looked at first, since another instance may lay the pages out and use them at any moment.
         let is_new = !self.pages().has_grown_beyond(FIRST_ALLOCATED_PAGE);
         self.pages().ensure_capacity(FIRST_ALLOCATED_PAGE).await?;
-        if is_new && self.pages().borrow(SPACE_PAGE).await?.version() == Version(0) {
+        let is_blank = self.pages().borrow(SPACE_PAGE).await?.version() == Version(0);
+        if is_blank && self.pages().may_be_elsewhere(SPACE_PAGE).await? {
+            tracing::warn!(
+                "the first page is blank on the disks that are online; waiting for the others"
+            );
+            self.0.runtime.sleep(std::time::Duration::from_secs(1)).await;
+            return Err(conclave_pages::Error::Unavailable.into());
+        }
+        if is_new && is_blank {
             let trees = TreeId::FIXED;
             let pages = [SPACE_PAGE, trees[0].root, trees[1].root, trees[2].root];
             self.rewrite_unchecked(&mut self.claim(), &pages, |latches, changes| {

@@ -130,6 +130,11 @@ impl State {
             (Some(DeviceFailure::Full), Action::Write { .. }) => {
                 Some(ErrorKind::StorageFull.into())
             }
+            (_, Action::Read(blocks))
+                if device.medium.bad_sectors.range(blocks.clone()).next().is_some() =>
+            {
+                Some(io::Error::other("simulated bad sector"))
+            }
             (Some(DeviceFailure::Writes), Action::Read(_)) => None,
             (Some(DeviceFailure::Reads), Action::Read(_))
             | (Some(DeviceFailure::Writes | DeviceFailure::Everything), _) => {
@@ -400,6 +405,13 @@ impl Drive {
         let block = BLOCK_SIZE as u64;
         let offset = offset / block * block + self.world.random_in(0..block);
         self.poke(offset, &[self.peek(offset, 1)[0] ^ 1 << self.world.random_in(0..8)]);
+    }
+
+    /// Makes the block that holds `offset` unreadable until it is next written.
+    pub fn spoil_sector(&self, offset: u64) {
+        let number = offset / BLOCK_SIZE as u64;
+        self.poke(number * BLOCK_SIZE as u64, &[0xee; BLOCK_SIZE]);
+        self.world.lock().devices[self.index].medium.bad_sectors.insert(number);
     }
 
     /// The offsets of the blocks that hold anything.

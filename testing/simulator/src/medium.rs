@@ -1,6 +1,6 @@
 //! The contents of a simulated device: what is stored, and what is only cached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -19,6 +19,8 @@ pub(crate) struct Medium {
     stored: BTreeMap<u64, Bytes>,
     /// Each block's versions since it was last stored, oldest first, with their serial numbers.
     cached: BTreeMap<u64, Vec<(u64, Bytes)>>,
+    /// Those that cannot be read until they are written.
+    pub(crate) bad_sectors: BTreeSet<u64>,
 }
 
 pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u64> {
@@ -27,7 +29,7 @@ pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u64> {
 
 impl Medium {
     pub(crate) fn from_snapshot(snapshot: Snapshot) -> Self {
-        Self { stored: snapshot.0, cached: BTreeMap::new() }
+        Self { stored: snapshot.0, ..Self::default() }
     }
 
     pub(crate) fn snapshot(&self) -> Snapshot {
@@ -52,11 +54,13 @@ impl Medium {
     }
 
     pub(crate) fn cache(&mut self, number: u64, serial: u64, block: &[u8]) {
+        self.bad_sectors.remove(&number);
         self.cached.entry(number).or_default().push((serial, Bytes::copy_from_slice(block)));
     }
 
     pub(crate) fn store(&mut self, number: u64, block: &[u8]) {
         self.cached.remove(&number);
+        self.bad_sectors.remove(&number);
         if block == ZEROS {
             self.stored.remove(&number);
         } else {

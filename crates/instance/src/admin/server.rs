@@ -152,7 +152,7 @@ impl Attachment {
             Request::Reshape(request) => done(group.reshape(request).await?),
             Request::Rebalancing => done(group.status().await?.rebalancing),
             Request::Scrub(order) => done(self.stack.scrubber.order(order)),
-            Request::List => done(group.list().await?),
+            Request::List => done(group.list_all().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;
                 done(())
@@ -172,7 +172,7 @@ impl Attachment {
                 Err(Error::Failed(format!("one request reads at most {TRANSFER_MAX} bytes")))
             }
             Request::Read { offset, length } => {
-                done(self.file()?.read_verified(offset, length, Priority::Read).await?)
+                done(self.file()?.read(offset, length, Priority::Read).await?)
             }
             Request::Write { offset, data } => {
                 done(self.file()?.write(offset, data, Priority::Background).await?)

@@ -124,7 +124,7 @@ impl Worker {
             Extent::Equal => Findings::default(),
             Extent::Repaired => Findings { repaired: 1, ..Findings::default() },
             Extent::Unequal => Findings::problem(format!(
-                "the copies of {:?} differ in bytes {bytes:?}, and nothing shows which is right",
+                "some of bytes {bytes:?} of {:?} match their checksums on no copy",
                 file.name
             )),
         };

@@ -132,7 +132,9 @@ fn a_load_ends_whenever_its_instance_is_evicted() {
             }
         });
         let evict = async {
-            let _ = world.runtime().timeout(20 * SECOND, is_struck.wait_until(|&it| it)).await;
+            // A slow load may come to its step late, and must not be left paused.
+            let struck = is_struck.wait_until(|&it| it);
+            let _ = world.runtime().timeout(23 * SECOND + BOUND, struck).await;
             world.sleep(3 * SECOND).await;
             cluster.node(2).resume();
         };

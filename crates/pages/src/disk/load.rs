@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_storage::Priority;
-use conclave_types::BLOCK_SIZE;
+use conclave_storage::{Copies, Priority};
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::file::{DataFile, offset_of};
-use crate::locks::{Job, Loaded, Locks, Source};
+use crate::locks::{Job, Loaded, Locks};
 use crate::page::{self, Apply, BLANK, Block, FORMAT, PageCopy, PageId, Version};
 
 /// The most pages in one read.
@@ -87,13 +86,13 @@ impl Loader {
     async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
         let length = (offset_of(last.next()) - offset_of(first)) as usize;
-        let blocks =
-            self.file.blocks().read_soonest(offset_of(first), length, Priority::Read).await;
+        let copies = self.file.blocks().read_copies(offset_of(first), length, Priority::Read).await;
         self.context.counters.pages_read.add(run.len());
         for (page, job) in run {
-            let start = (offset_of(page) - offset_of(first)) as usize;
-            match blocks.as_ref().map(|blocks| Block::parse(page, &blocks[start..][..BLOCK_SIZE])) {
-                Ok(Block::Sound(version, body)) if !matches!(job, Job::Load(Source::BestCopy)) => {
+            let agreed =
+                copies.as_ref().ok().and_then(|it| agreed(it, (page.0 - first.0) as usize));
+            match agreed.map(|block| Block::parse(page, block)) {
+                Some(Block::Sound(version, body)) => {
                     self.finish(page, job, Loaded { version, body, is_dirty: false });
                 }
                 _ => self.context.spawn(self.clone().read_all_copies(page, job)),
@@ -102,6 +101,7 @@ impl Loader {
         Ok(())
     }
 
+    /// For a page whose copies did not agree on a sound block.
     async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
         let copies = match self.file.copies_of(page).await {
             Ok(copies) => copies,
@@ -121,18 +121,23 @@ impl Loader {
             };
         }
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
-        let Some((version, body)) = Block::best(&blocks) else {
-            if !copies.complete && matches!(job, Job::Rebuild(_)) {
-                return self.retry(page, job).await;
-            }
-            return self.fail(page, job, None, Error::Corrupt(page)).await;
+        // A dead owner's first write of a page may have been set aside. The logs then have all of it.
+        let from_nothing = matches!(job, Job::Rebuild(_)) && blocks.contains(&Block::Zeros);
+        let best = Block::best(&blocks).or(from_nothing.then_some((Version(0), &BLANK)));
+        let Some((version, body)) = best else {
+            return match (copies.complete, &job) {
+                (true, _) => self.fail(page, job, None, Error::Corrupt(page)).await,
+                (false, Job::Load) => self.refuse_for_now(page).await,
+                (false, _) => self.retry(page, job).await,
+            };
         };
-        let is_dirty = blocks.iter().any(|block| *block != blocks[0]);
+        let may_repair = version > Version(0) || copies.complete;
+        let is_dirty = may_repair && blocks.iter().any(|block| *block != blocks[0]);
         if is_dirty && matches!(job, Job::Borrow(_)) {
             // Only the owner may repair it. The borrower will come back for the lock.
             return Ok(());
         }
-        if is_dirty && matches!(job, Job::Load(_)) {
+        if is_dirty && matches!(job, Job::Load) {
             tracing::warn!(%page, "a copy of a page is damaged, and will be repaired");
             self.context.runtime.probe("pages: a damaged copy was repaired");
             self.context.counters.repaired_pages.add(1);
@@ -147,13 +152,15 @@ impl Loader {
     fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {
         let copy = || PageCopy::new(page, loaded.version, loaded.body);
         match job {
-            Job::Load(_) => self.locks.finish_load(page, Ok(loaded)),
+            Job::Load => self.locks.finish_load(page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
                 if redo.replay(self.apply, &mut copy) {
                     self.context.counters.rebuilt_pages.add(1);
                     // Dirty even if nothing was replayed: its owner may have died between mirrors.
-                    let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty: true };
+                    // But zeros may be damage, which must not replace a copy that is away.
+                    let is_dirty = copy.version > Version(0);
+                    let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty };
                     self.locks.finish_load(page, Ok(loaded));
                 } else {
                     self.context.spawn(self.clone().rebuild_from_newest_copy(page, job, copy));
@@ -197,6 +204,22 @@ impl Loader {
         Ok(())
     }
 
+    /// The page is damaged here, and may be whole on a disk that is away.
+    async fn refuse_for_now(&self, page: PageId) -> Result<(), Error> {
+        tracing::error!(%page, "a page is sound on no disk that is online");
+        self.context.runtime.sleep(RETRY_PAUSE).await;
+        self.locks.finish_load(page, Err(Error::Unavailable));
+        Ok(())
+    }
+
+    /// Whether a copy is set aside, and no other could pass for the page once its redo has gone.
+    async fn is_only_set_aside(&self, page: PageId) -> bool {
+        self.file.copies_of(page).await.is_ok_and(|copies| {
+            let blocks = Vec::from_iter(copies.of_block(0).map(|copy| Block::parse(page, copy)));
+            copies.complete && blocks.contains(&Block::SetAside) && Block::best(&blocks).is_none()
+        })
+    }
+
     async fn fail(
         self: Arc<Self>,
         page: PageId,
@@ -209,7 +232,7 @@ impl Loader {
         }
         tracing::error!(%page, %error, "a page cannot be read");
         self.context.runtime.probe("pages: a page has no sound copy");
-        if matches!(job, Job::Rebuild(_)) {
+        if matches!(job, Job::Rebuild(_)) && !self.is_only_set_aside(page).await {
             // Its redo is about to go, and then an old copy would pass for the current one.
             let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
             self.file.condemn(&remains).await?;
@@ -217,4 +240,10 @@ impl Loader {
         self.locks.finish_load(page, Err(error));
         Ok(())
     }
+}
+
+/// The block at `index`, if every copy has the same. A disk may have lost a write.
+fn agreed(copies: &Copies, index: usize) -> Option<&[u8]> {
+    let mut blocks = copies.of_block(index);
+    blocks.next().filter(|first| blocks.all(|block| block == *first))
 }

@@ -16,7 +16,6 @@ use crate::cache::Round;
 use crate::error::Error;
 use crate::file::offset_of;
 use crate::instance::Pages;
-use crate::locks::Source;
 use crate::page::{Block, Mode, PageId, Version};
 
 const READ_PAGES: u64 = 256;
@@ -93,12 +92,12 @@ impl Suspect {
     fn among(page: PageId, copies: &[&[u8]], blocks: &[Block]) -> Option<Self> {
         let flaw = match Block::best(blocks) {
             None => Flaw::NoSoundCopy,
-            Some(_) if blocks.contains(&Block::Damaged) => Flaw::DamagedCopy,
+            Some(_) if blocks.iter().any(Block::is_damaged) => Flaw::DamagedCopy,
             Some(_) if copies.iter().any(|copy| *copy != copies[0]) => Flaw::MirrorsDiffer,
             Some(_) => return None,
         };
         let rank = |&index: &usize| match blocks[index] {
-            Block::Damaged => None,
+            Block::Damaged | Block::SetAside => None,
             Block::Zeros => Some(Version(0)),
             Block::Sound(version, _) => Some(version),
         };
@@ -225,9 +224,13 @@ impl Pages {
     async fn repair(&self, page: PageId) -> Result<bool, Error> {
         let batches = Arc::new(Semaphore::new(1));
         for _ in 0..REPAIR_ATTEMPTS {
-            let mut claim = self.0.locks.claim_from(Source::BestCopy);
+            let mut claim = self.0.locks.claim(self.0.locks.age_now());
             match claim.acquire(&[(page, Mode::Exclusive)]).await {
                 Err(Error::Corrupt(_)) => return Ok(false),
+                // Its good copy may be on a disk that is away.
+                Err(Error::Unavailable) if !self.0.file.copies_of(page).await?.complete => {
+                    return Ok(false);
+                }
                 other => other?,
             }
             self.mark_for_repair(page).await?;
@@ -248,7 +251,11 @@ impl Pages {
             latch.contents.version = version;
             *latch.contents.body_mut() = *body;
         }
-        latch.frame.mark_dirty(Round::BEFORE_ALL);
+        // Blank is only a guess, which must not replace a copy that is away or set aside.
+        let is_surely_blank = copies.complete && Block::best(&blocks).is_some();
+        if latch.version() > Version(0) || is_surely_blank {
+            latch.frame.mark_dirty(Round::BEFORE_ALL);
+        }
         Ok(())
     }
 }

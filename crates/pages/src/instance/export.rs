@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use conclave_redo::Redo;
+use conclave_redo::{Lsn, Redo};
 use conclave_storage::{File, Priority};
 use conclave_types::BLOCK_SIZE;
 
@@ -26,31 +26,31 @@ impl Pages {
         Ok(self.0.file.blocks().refresh().await? / BLOCK_SIZE as u64)
     }
 
+    /// Whether a page that reads as blank may have contents on a disk that is away. It cannot if no
+    /// log has ever held a record.
+    pub async fn may_be_elsewhere(&self, page: PageId) -> Result<bool, Error> {
+        if self.0.file.copies_of(page).await?.complete {
+            return Ok(false);
+        }
+        let lives = self.0.redo.lives().await?;
+        Ok(lives.iter().any(|life| life.end.unwrap_or(life.start) > Lsn::default()))
+    }
+
     /// Images of those of `pages` that were ever written, in order. Each has a durable version, and
     /// lacks no change that had been cut from the logs when the call began.
     pub async fn export(&self, pages: Range<u64>) -> Result<Vec<u8>, Error> {
         let (file, priority) = (self.0.file.blocks(), Priority::Background);
         let offset = offset_of(PageId(pages.start));
         let length = (offset_of(PageId(pages.end)) - offset) as usize;
-        let mut copies = vec![file.read(offset, length, priority).await?];
-        let (mut entries, mut has_all_copies) = (Vec::with_capacity(length), false);
+        let copies = file.read_copies(offset, length, priority).await?;
+        let mut entries = Vec::with_capacity(length);
         for (index, page) in pages.map(PageId).enumerate() {
-            let place = index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE;
-            if !has_all_copies {
-                if let Block::Sound(version, body) = Block::parse(page, &copies[0][place.clone()]) {
-                    append_image(&mut entries, page, version, body);
-                    continue;
-                }
-                copies = file.read_copies(offset, length, priority).await?.current;
-                has_all_copies = true;
-            }
-            let blocks = copies.iter().map(|copy| Block::parse(page, &copy[place.clone()]));
-            let blocks: Vec<_> = blocks.collect();
+            let blocks = Vec::from_iter(copies.of_block(index).map(|it| Block::parse(page, it)));
             match Block::best(&blocks) {
                 Some((version, body)) if version > Version(0) => {
                     append_image(&mut entries, page, version, body);
                 }
-                _ if blocks.iter().all(|block| *block != Block::Damaged) => {}
+                _ if !blocks.iter().any(Block::is_damaged) => {}
                 // A cache or the logs may have what the disks have not.
                 _ => {
                     self.0

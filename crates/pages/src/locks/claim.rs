@@ -90,7 +90,7 @@ impl Locks {
         Claim { locks, age, claimant: None, is_first_call: true, kept, last_delay }
     }
 
-    pub fn claim_from(self: &Arc<Self>, source: Source) -> Claim {
+    fn claim_from(self: &Arc<Self>, source: Source) -> Claim {
         let mut claim = self.claim(self.age_now());
         claim.claimant = Some(claim.new_claimant(source));
         claim
@@ -157,7 +157,7 @@ impl Claim {
     }
 
     async fn fetch(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
-        let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::AnyCopy));
+        let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::Disk));
         self.claimant = Some(claimant.clone());
         self.note_kept(wanted);
         let (locks, runtime) = (&self.locks, &self.locks.context.runtime);

@@ -9,16 +9,14 @@ use crate::replay::LostRedo;
 /// Where a page comes from if no cache has it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Source {
-    AnyCopy,
+    Disk,
     /// Nowhere: it is known never to have been changed.
     Blank,
-    /// The copies are known to differ.
-    BestCopy,
 }
 
 pub(crate) enum Job {
     /// Fill the page's frame.
-    Load(Source),
+    Load,
     /// Fill it after applying these entries from the logs.
     Rebuild(LostRedo),
     Borrow(oneshot::Sender<PageCopy>),

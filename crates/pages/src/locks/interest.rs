@@ -161,7 +161,7 @@ impl Interests {
     }
 
     pub fn source(&self) -> Source {
-        self.iter().map(|interest| interest.claimant.source).max().unwrap_or(Source::AnyCopy)
+        self.iter().map(|interest| interest.claimant.source).max().unwrap_or(Source::Disk)
     }
 
     pub fn grant_turns(&mut self) {

@@ -13,27 +13,28 @@ use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change, quiet};
 
-const PAGE: PageId = PageId(32);
+pub const PAGE: PageId = PageId(32);
 
 /// One mirror of `PAGE`, and what it held at version 1.
-struct Mirror {
-    drive: Drive,
-    offset: u64,
-    old: Bytes,
+pub struct Mirror {
+    pub disk: u16,
+    pub drive: Drive,
+    pub offset: u64,
+    pub old: Bytes,
 }
 
 /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
-async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
+pub async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
     let rig = quiet(world, Setup::small(100)).await;
     change(&rig, 1, PAGE).await.unwrap();
     checkpoint(&rig).await;
     let identity = [PAGE.0, 1].map(u64::to_le_bytes).concat();
     let mut mirrors = Vec::new();
-    for drive in (1..=4).map(|disk| rig.cluster.drive(disk)) {
+    for (disk, drive) in (1..=4).map(|disk| (disk, rig.cluster.drive(disk))) {
         for offset in drive.used_blocks() {
             let old = drive.peek(offset, BLOCK_SIZE);
             if old[4..8] == 1u32.to_le_bytes() && old[8..24] == identity {
-                mirrors.push(Mirror { drive: drive.clone(), offset, old });
+                mirrors.push(Mirror { disk, drive: drive.clone(), offset, old });
             }
         }
     }
@@ -44,11 +45,11 @@ async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
     (rig, mirrors)
 }
 
-async fn checkpoint(rig: &Rig) {
+pub async fn checkpoint(rig: &Rig) {
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
 }
 
-async fn restart_all(rig: &Rig) {
+pub async fn restart_all(rig: &Rig) {
     rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
     rig.cluster.whole().await;
 }
@@ -91,7 +92,7 @@ fn the_check_keeps_the_newer_of_two_sound_copies() {
     for which in [0, 1] {
         simulate(0..2, |world| async move {
             let (rig, mirrors) = prepare(&world).await;
-            let Mirror { drive, offset, old } = &mirrors[which];
+            let Mirror { drive, offset, old, .. } = &mirrors[which];
             drive.poke(*offset, old);
             let report = check(&rig, true).await;
             assert_eq!(flaws(&report), [(PAGE, Flaw::MirrorsDiffer)]);
@@ -108,7 +109,7 @@ fn recovery_uses_the_mirror_of_a_damaged_or_old_copy() {
         simulate(0..2, |world| async move {
             let (rig, mirrors) = prepare(&world).await;
             change(&rig, 3, PAGE).await.unwrap();
-            let Mirror { drive, offset, old } = &mirrors[which];
+            let Mirror { drive, offset, old, .. } = &mirrors[which];
             if is_old {
                 drive.poke(*offset, old)
             } else {

@@ -4,6 +4,8 @@
 mod common;
 mod damage;
 mod faults;
+mod last_copy;
+mod one_bad_disk;
 mod rig;
 mod scenarios;
 mod standbys;

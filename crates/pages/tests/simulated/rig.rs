@@ -132,7 +132,7 @@ impl Rig {
     }
 
     /// Waits out evictions that the faults have earned but not yet received.
-    async fn settled(&self) {
+    pub async fn settled(&self) {
         loop {
             let before = self.cluster.whole().await.epoch;
             self.world.sleep(3 * SECOND).await;

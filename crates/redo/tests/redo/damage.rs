@@ -10,12 +10,12 @@ use crate::{Cluster, SECOND, commit, read_all, restart, start};
 const RECORDS: usize = 40;
 
 /// For tests that count and damage every copy of a block, which must then have none in a hedge log.
-fn ring_of(capacity_bytes: u64) -> Settings {
+pub fn ring_of(capacity_bytes: u64) -> Settings {
     Settings { hedged_writes: false, ..crate::ring_of(capacity_bytes) }
 }
 
 /// Commits records on node 2, each in a block of its own.
-async fn fill(cluster: &Cluster) -> Vec<(Lsn, Vec<u8>)> {
+pub async fn fill(cluster: &Cluster) -> Vec<(Lsn, Vec<u8>)> {
     let redo = cluster.next_life(2).await.layers.redo;
     let mut written = Vec::new();
     for number in 0..RECORDS {
@@ -39,7 +39,7 @@ pub fn copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
     copies
 }
 
-fn both_copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
+pub fn both_copies_of(cluster: &Cluster, record: &[u8]) -> Vec<(Drive, u64)> {
     let copies = copies_of(cluster, record);
     assert_eq!(copies.len(), 2);
     copies
@@ -158,15 +158,13 @@ fn even_the_last_block_is_missed_if_every_copy_of_it_has_rotted() {
 }
 
 #[test]
-fn rot_just_beyond_the_end_of_a_log_is_no_error() {
+fn rot_of_one_copy_just_beyond_the_end_of_a_log_is_no_error() {
     simulate(0..4, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;
-        // On one copy, or the same on both, as a resync would spread it.
         let copies = both_copies_of(&cluster, &written[RECORDS - 1].1);
-        for (drive, offset) in &copies[..=world.seed() as usize % 2] {
-            drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
-        }
+        let (drive, offset) = &copies[world.seed() as usize % 2];
+        drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
         let redo = restart(&cluster, 2).await.layers.redo;
         let span = redo.sealed_logs().await.unwrap()[0];
         assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);

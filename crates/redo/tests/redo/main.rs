@@ -1,6 +1,7 @@
 //! The redo log over whole clusters.
 
 mod damage;
+mod ends;
 mod faults;
 mod hedge_logs;
 mod space;

@@ -1,19 +1,21 @@
 //! Creating, extending, truncating and deleting files.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
 use conclave_types::{BLOCK_SIZE, codec};
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Control, persist};
 use crate::headroom::leave_headroom;
-use crate::metadata::catalog::{Catalog, Record, RequestId};
-use crate::metadata::map::{ExtentMap, FileId, Kind, Options, Run};
+use crate::metadata::catalog::{Catalog, NewExtents, Record, RequestId};
+use crate::metadata::map::{FileId, Kind, Options, Run};
+use crate::metadata::sums;
 use crate::mirror::{Payload, Put};
 use crate::protocol::{FileChange, FileState, MemberRequest};
-use crate::{Error, File, Purpose};
+use crate::{Error, File, FileMap, Purpose};
 
 const NAME_LENGTH_MAX: usize = 255;
 
@@ -91,8 +93,7 @@ impl Control {
                 if size < file.size {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
-                let count = size.div_ceil(self.node.root.extent_size) - file.extents.len();
-                let extents = self.allocate(count, file.options.copies, 0, purpose).await?;
+                let extents = self.allocate(file.size..size, file.options, 0, purpose).await?;
                 self.commit(Record::Extend { request, file: file.id, size, extents }).await?;
                 self.node.tell_all(
                     &self.node.disks.view()?,
@@ -125,26 +126,39 @@ impl Control {
         if !(2..=3).contains(&options.copies) {
             return Err(Error::BadCopies(options.copies));
         }
-        let count = size.div_ceil(self.node.root.extent_size);
-        let extents = self.allocate(count, options.copies, name.len(), purpose).await?;
+        let extents = self.allocate(0..size, options, name.len(), purpose).await?;
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
     }
 
-    /// Finds and zeroes `count` extents. They stay free until a record says otherwise, so a crash
-    /// leaves nothing to undo. The catalog must have room for them, and for `name_length` more.
+    /// Finds and zeroes the extents for a file's new `bytes`. They stay free until a record says otherwise, so
+    /// a crash leaves nothing to undo. The catalog must have room for them, and for `name_length` more.
     async fn allocate(
         &self,
-        count: u64,
-        copies: u8,
+        bytes: Range<u64>,
+        Options { copies, kind, .. }: Options,
         name_length: usize,
         purpose: Purpose,
-    ) -> Result<ExtentMap, Error> {
+    ) -> Result<NewExtents, Error> {
         let geometry = self.geometry_to_fill()?;
-        let extents = self.catalog.read(|catalog| {
-            let extents = catalog.space().plan(&geometry, count, copies)?;
-            leave_headroom(catalog, &geometry, (count, copies), purpose)?;
+        let gained = |old: u64, new: u64| {
+            new.div_ceil(geometry.extent_size) - old.div_ceil(geometry.extent_size)
+        };
+        let data_count = gained(bytes.start, bytes.end);
+        let sums_count = match kind {
+            Kind::Plain => gained(sums::size_for(bytes.start), sums::size_for(bytes.end)),
+            Kind::Database => 0,
+        };
+        let mut extents = self.catalog.read(|catalog| {
+            let data = catalog.space().plan(&geometry, data_count, copies)?;
+            let mut extents = NewExtents { data, ..NewExtents::default() };
+            if sums_count > 0 {
+                let mut left = catalog.space().clone();
+                left.take(&extents.data.runs_from(0)).expect("they were free");
+                extents.sums = left.plan(&geometry, sums_count, copies)?;
+            }
+            leave_headroom(catalog, &geometry, (data_count + sums_count, copies), purpose)?;
             let needed = codec::encode(&(catalog.contents(), &extents)).len() + name_length;
             if needed <= self.contents_limit { Ok(extents) } else { Err(Error::MetadataFull) }
         })?;
@@ -153,12 +167,13 @@ impl Control {
             offset: u64::from(extents.start) * geometry.extent_size,
             payload: Payload::Zeros(extents.len() as u64 * geometry.extent_size),
         };
-        let puts: Vec<Put> = extents.runs_from(0).into_iter().map(zeros).collect();
+        let runs = [&extents.data, &extents.sums].into_iter().flat_map(|it| it.runs_from(0));
+        let puts: Vec<Put> = runs.map(zeros).collect();
         if !puts.is_empty() {
             self.node.disks.write(&puts, Priority::Read).await?;
             self.node.runtime.probe("storage: step zeroed");
             // A disk rolled back to before the zeros would show another file's data.
-            self.node.stamps.raise().await?;
+            extents.stamp = self.node.stamps.raise().await?;
         }
         Ok(extents)
     }
@@ -175,7 +190,15 @@ impl Control {
     }
 
     /// Frees what `file` has lost, once no member can write there.
-    pub(super) async fn end_quarantine(self: Arc<Self>, file: FileId) -> Result<(), Error> {
+    pub(super) fn end_quarantine(
+        self: Arc<Self>,
+        file: FileId,
+    ) -> BoxFuture<'static, Result<(), Error>> {
+        // Boxed, since the checksums of a plain file have a quarantine within the file's.
+        Box::pin(self.drain_and_release(file))
+    }
+
+    async fn drain_and_release(self: Arc<Self>, file: FileId) -> Result<(), Error> {
         let node = &self.node;
         // A member admitted after this view can only be given the shorter map.
         let (view, news) = (node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
@@ -186,13 +209,38 @@ impl Control {
         }
         node.runtime.probe("storage: step members told");
         let state = self.find_id(file);
-        if state.map.as_ref().is_some_and(|map| !map.size.is_multiple_of(node.root.extent_size)) {
+        let size = state.map.as_ref().map(|map| map.size);
+        let has_tail = |map: &Arc<FileMap>| {
+            !map.size.is_multiple_of(node.root.extent_size)
+                || map.options.kind == Kind::Plain && map.size > 0
+        };
+        if state.map.as_ref().is_some_and(has_tail) {
             let file = File::from_state(node, state).await?;
             persist(node, || file.clear_tail()).await?;
             node.stamps.raise().await?;
         }
+        self.shrink_sums(file, size).await?;
         node.runtime.probe("storage: step ready to release");
         self.commit(Record::Release { file }).await
+    }
+
+    /// Fits the checksums of `file`, if it has any, to its `size`. It is in quarantine, so this is
+    /// done again after a takeover, and before it can grow.
+    async fn shrink_sums(self: &Arc<Self>, file: FileId, size: Option<u64>) -> Result<(), Error> {
+        let sums = self.catalog.read(|catalog| catalog.sums_of(file).cloned());
+        let change = match (&sums, size.map(sums::size_for)) {
+            (Some(_), None) => Some(FileChange::Delete),
+            (Some(sums), Some(size)) if size < sums.size => Some(FileChange::Truncate { size }),
+            _ => None,
+        };
+        if let Some(change) = change {
+            let request = self.node.open_request();
+            self.make_change(request.id, &sums::name_for(file), change).await?;
+        }
+        if sums.is_some() {
+            self.after_quarantine(file.next()).await;
+        }
+        Ok(())
     }
 }
 

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use super::moves::SWITCH_TURN;
 use super::{Control, persist};
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
+use crate::metadata::map::Sequence;
 use crate::{Error, File};
 
 impl Control {
-    pub async fn begin_write(&self, intent: Intent) -> Result<(), Error> {
+    /// Returns how far the catalog had come by its turn.
+    pub async fn begin_write(&self, intent: Intent) -> Result<Sequence, Error> {
         if !self.catalog.read(|catalog| catalog.has_intent(intent.request)) {
             self.commit(Record::BeginWrite(intent.clone())).await?;
         }
-        self.catalog.wait_for(|catalog| catalog.is_turn_of(&intent).then_some(())).await;
-        Ok(())
+        let turn = |it: &Catalog| it.is_turn_of(&intent).then(|| it.contents().sequence);
+        Ok(self.catalog.wait_for(turn).await)
     }
 
     pub async fn end_write(&self, request: RequestId) -> Result<(), Error> {
@@ -47,7 +49,8 @@ impl Control {
             };
             node.runtime.probe("storage: a dead writer's mirrors were made equal");
             let file = File::from_id(node, intent.file).await?;
-            persist(node, || file.make_equal(intent.bytes.clone())).await?;
+            let turn = self.catalog.read(|catalog| catalog.contents().sequence);
+            persist(node, || file.make_equal(intent.bytes.clone(), turn)).await?;
             node.stamps.raise().await?;
             self.end_write(intent.request).await?;
         }

@@ -4,6 +4,9 @@
 //! records follow; the next checkpoint goes to the start of the other half. One frame is written at
 //! a time, so only the last can be torn. A checkpoint holds nothing that the log before it does
 //! not, so a torn one is simply passed over.
+//!
+//! Damage must not pass for either. So the place after a frame holds a filler before the frame is
+//! written, and once a checkpoint is durable a filler strikes out the one in the other half.
 
 use std::sync::Arc;
 
@@ -20,6 +23,10 @@ use crate::{Error, File};
 /// How much is read at a time, and how far past its end a log is searched for signs of damage.
 const READ_STEP: usize = 256 << 10;
 
+/// How far beyond a frame fillers are written, when it needs some.
+const FILLERS_AHEAD: u64 = 16 * BLOCK;
+const BLOCK: u64 = BLOCK_SIZE as u64;
+
 pub(crate) struct Log {
     file: File,
     salt: u32,
@@ -28,6 +35,8 @@ pub(crate) struct Log {
     /// Where in its half the checkpoint ends, and where the log does.
     checkpoint_end: u64,
     end: u64,
+    /// The places from `end` up to here hold fillers.
+    filled: u64,
 }
 
 /// What the disks hold.
@@ -44,7 +53,15 @@ impl Log {
     fn new(node: &Arc<Node>, checkpoint: CheckpointNumber) -> Self {
         let (file, salt) = (File::metadata(node), node.root.salt);
         let checkpoint_after_bytes = node.settings.checkpoint_after_bytes.min(file.size() / 8);
-        Self { file, salt, checkpoint_after_bytes, checkpoint, checkpoint_end: 0, end: 0 }
+        Self {
+            file,
+            salt,
+            checkpoint_after_bytes,
+            checkpoint,
+            checkpoint_end: 0,
+            end: 0,
+            filled: 0,
+        }
     }
 
     pub async fn format(node: &Arc<Node>) -> Result<(), Error> {
@@ -54,12 +71,16 @@ impl Log {
 
     /// Reads the log and makes its copies equal. The last control node must have been fenced.
     pub(super) async fn recover(node: &Arc<Node>) -> Result<(Self, Catalog), Error> {
-        let Found { log, catalog, rewrite, .. } = Self::read(node).await?;
+        let Found { mut log, catalog, rewrite, .. } = Self::read(node).await?;
         node.runtime.probe("storage: step log read");
+        // A torn frame may lie there, or damage on some copy.
+        log.filled = log.end;
+        log.fill_beyond(log.end).await?;
         if let Some(frames) = rewrite {
             node.runtime.probe("storage: the copies of the metadata log were made equal");
             log.file.write(log.start(), frames, Priority::Redo).await?;
         }
+        log.strike_out_other_half().await?;
         Ok((log, catalog))
     }
 
@@ -108,9 +129,11 @@ impl Log {
         after: Sequence,
         records: &[Record],
     ) -> Result<(), Error> {
+        let start = self.end;
         self.write_frame(&codec::encode(&(after, records))).await?;
         // The loss of the last frame cannot always be noticed, so a change to a file is never that.
-        if records.iter().any(Record::changes_a_file) {
+        // Nor is a frame of several blocks, whose damage looks like a tear.
+        if records.iter().any(Record::changes_a_file) || self.end - start > BLOCK {
             let last = Sequence(after.0 + records.len() as u64);
             self.write_frame(&codec::encode(&(last, &records[..0]))).await?;
         }
@@ -135,9 +158,26 @@ impl Log {
     }
 
     async fn write_checkpoint(&mut self, contents: Vec<u8>) -> Result<(), Error> {
-        self.end = 0;
+        (self.end, self.filled) = (0, frame::frame_size(contents.len()) as u64);
         self.write_frame(&contents).await?;
         self.checkpoint_end = self.end;
+        self.strike_out_other_half().await
+    }
+
+    async fn strike_out_other_half(&self) -> Result<(), Error> {
+        let start = self.half_size() - self.start();
+        self.file.write(start, frame::filler(self.salt), Priority::Redo).await
+    }
+
+    /// Sees to it that every place up to and including `end` holds a filler or a frame.
+    async fn fill_beyond(&mut self, end: u64) -> Result<(), Error> {
+        let wanted = self.half_size().min(end + FILLERS_AHEAD);
+        if self.filled <= end && self.filled < wanted {
+            let fillers =
+                frame::filler(self.salt).repeat(((wanted - self.filled) / BLOCK) as usize);
+            self.file.write(self.start() + self.filled, fillers.into(), Priority::Redo).await?;
+            self.filled = wanted;
+        }
         Ok(())
     }
 
@@ -145,14 +185,14 @@ impl Log {
         let frame = frame::encode(self.salt, self.checkpoint, payload);
         let end = self.end + frame.len() as u64;
         assert!(end <= self.half_size(), "the metadata log has outgrown its half");
+        self.fill_beyond(end).await?;
         self.file.write(self.start() + self.end, frame, Priority::Redo).await?;
         self.end = end;
         Ok(())
     }
 
     fn half_size(&self) -> u64 {
-        let block = BLOCK_SIZE as u64;
-        self.file.size() / block / 2 * block
+        self.file.size() / BLOCK / 2 * BLOCK
     }
 
     fn start(&self) -> u64 {
@@ -196,8 +236,18 @@ impl Half {
         Ok(())
     }
 
-    fn headers_at(&self, offset: usize) -> impl Iterator<Item = Header> {
+    fn headers_and_fillers_at(&self, offset: usize) -> impl Iterator<Item = Header> {
         self.copies.iter().filter_map(move |copy| Header::parse(self.log.salt, copy.get(offset..)?))
+    }
+
+    fn headers_at(&self, offset: usize) -> impl Iterator<Item = Header> {
+        self.headers_and_fillers_at(offset).filter(|header| !header.is_filler())
+    }
+
+    /// Whether some copy shows that no frame was ever written at `offset`.
+    fn is_unwritten(&self, offset: usize) -> bool {
+        offset as u64 >= self.log.half_size()
+            || self.headers_and_fillers_at(offset).any(|header| header.is_filler())
     }
 
     fn has_header_from(&self, start: usize, wanted: impl Fn(&Header) -> bool) -> bool {
@@ -238,14 +288,15 @@ impl Half {
         Ok(None)
     }
 
-    /// Fails if the log ends at a frame that was damaged, not torn: one that another follows, or
-    /// one of a single block, which cannot tear.
+    /// Fails unless the log ends at a filler, or at a torn frame that a filler follows.
     async fn check_end(&mut self) -> Result<(), Error> {
-        let end = self.log.end as usize;
-        self.read_up_to(end + READ_STEP).await?;
-        let ours = |header: &Header| header.checkpoint == self.log.checkpoint;
-        let cannot_tear = |header: Header| ours(&header) && header.frame_size() == BLOCK_SIZE;
-        if self.headers_at(end).any(cannot_tear) || self.has_header_from(end + BLOCK_SIZE, ours) {
+        let (end, checkpoint) = (self.log.end as usize, self.log.checkpoint);
+        let ours = |header: &Header| header.checkpoint == checkpoint;
+        let torn = self.headers_at(end).find(ours).map(|header| header.frame_size());
+        self.read_up_to(end + torn.unwrap_or(0) + READ_STEP).await?;
+        // A single block cannot tear.
+        let is_end = torn != Some(BLOCK_SIZE) && self.is_unwritten(end + torn.unwrap_or(0));
+        if !is_end || self.has_header_from(end + BLOCK_SIZE, ours) {
             return Err(Error::Damaged(format!("no copy of the log is whole at byte {end}")));
         }
         Ok(())

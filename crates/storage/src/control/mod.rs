@@ -24,6 +24,7 @@ use crate::headroom::{headroom_bytes, is_tight};
 use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
+use crate::metadata::sums;
 use crate::node::Node;
 use crate::protocol::FileState;
 use crate::{DiskUsage, Error, FileMap, Obstacle, Problem, ResyncProgress, Status};
@@ -159,6 +160,10 @@ impl Control {
             self.catalog.read(|catalog| catalog.contents().files.values().cloned().collect());
         files.sort_by(|one, other| one.name.cmp(&other.name));
         files
+    }
+
+    pub fn list_visible(&self) -> Vec<Arc<FileMap>> {
+        self.list().into_iter().filter(|file| !sums::is_hidden(file)).collect()
     }
 
     pub fn names(&self, prefix: &str) -> Vec<String> {

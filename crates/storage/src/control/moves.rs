@@ -270,8 +270,8 @@ impl Mover<'_> {
         Ok(pieces)
     }
 
-    /// The old copies, starting with the one that `target` replaces. Taking that one keeps each copy
-    /// as it was, where taking its mirror would make two of any damage.
+    /// The old copies, starting with the one that `target` replaces. Where no checksum decides, that
+    /// keeps each copy as it was, while taking its mirror would make two of any damage.
     fn sources(&self, target: Location, row: u32) -> Mirrors {
         let replaced =
             self.planned.gained().zip(self.planned.lost()).find(|(new, _)| *new == target);
@@ -309,13 +309,15 @@ impl Mover<'_> {
     ) -> Result<bool, Error> {
         let disks = &self.control.node.disks;
         // Like any other I/O, this keeps the extents from going to another file.
-        let Some(_access) = self.file.access().await.filter(|it| self.is_move_of(&it.map)) else {
+        let Some(access) = self.file.access().await.filter(|it| self.is_move_of(&it.map)) else {
             return Ok(false);
         };
-        let span =
-            |bytes| Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
-        let spans = Vec::from_iter(disks.grain.pieces(chunks).into_iter().map(span));
-        let copies = spans.iter().map(|span| disks.fill(target.plus(row), span, priority));
+        let index = self.planned.rows.first + u64::from(row) * self.planned.rows.step;
+        let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
+            let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
+            let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
+            disks.fill(target.plus(row), (&span, &verifier), priority).await
+        });
         Ok(!join_all(copies).await.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
     }
 
@@ -338,7 +340,7 @@ impl Mover<'_> {
         let Control { node, catalog, changing, .. } = self.control;
         let file = self.file.id();
         // A disk that is rolled back to before the copy must not pass for one that has it.
-        node.stamps.raise().await?;
+        let stamp = node.stamps.raise().await?;
         node.runtime.probe("storage: step move copied");
         if self.file.kind() == Kind::Plain {
             // Members that read different copies must not both see a write that is under way.
@@ -352,7 +354,7 @@ impl Mover<'_> {
         if !map.is_some_and(|map| self.is_move_of(&map)) || !self.is_undisturbed().await? {
             return Ok(false);
         }
-        self.control.commit(Record::SwitchMove { file }).await?;
+        self.control.commit(Record::SwitchMove { file, stamp }).await?;
         node.runtime.probe("storage: step move switched");
         Ok(true)
     }

@@ -166,6 +166,9 @@ impl Control {
         }
         let next = distribution.next(|disk| view.is_online(disk));
         if let Some((file, planned)) = next.and_then(|shift| self.plan_move(&geometry, &shift)) {
+            if let Some(disk) = may_hold_a_last_copy(&view, &goal, &planned) {
+                return Err(Obstacle::Away(disk).into());
+            }
             drop(reshaping);
             *self.obstacle.lock() = None;
             let moved = match file.id {
@@ -222,8 +225,9 @@ impl Control {
     /// Finds extents for as much of `shift` as lies in one lane, and fits in one gap of each disk.
     fn plan_move(&self, geometry: &Geometry, shift: &Shift) -> Option<(Arc<FileMap>, Move)> {
         // Moving part of a lane makes its map longer.
-        let may_split =
-            self.catalog.read(|it| codec::encode(it.contents()).len()) < 2 * self.contents_limit;
+        // The list of all files must also fit in one message.
+        let limit = (2 * self.contents_limit).min(conclave_mesh::MESSAGE_BYTES_MAX / 32 * 31);
+        let may_split = self.catalog.read(|it| codec::encode(it.contents()).len()) < limit;
         let gap = |disk: DiskId, wanted: u32| {
             self.catalog.read(|it| it.space().gap_for(disk, geometry.disks[&disk].extents, wanted))
         };
@@ -249,6 +253,13 @@ impl Control {
         let to = shift.to.iter().map(place).collect();
         (rows.count > 0).then_some((file, Move { rows, from, to, has_switched: false }))
     }
+}
+
+/// A disk whose copy `planned` would free unread. It is waited for, unless it is offline and the
+/// operator has asked for its removal, which leaves its contents as they are.
+fn may_hold_a_last_copy(view: &View, goal: &Goal, planned: &Move) -> Option<DiskId> {
+    let is_given_up = |disk: &DiskId| goal.leaving.contains(disk) && !view.disks[disk].in_group();
+    planned.lost().map(|copy| copy.disk).find(|disk| !view.is_online(*disk) && !is_given_up(disk))
 }
 
 /// What must change in the epoch record before data can move, if anything.

@@ -4,6 +4,7 @@
 //! is not is copied, under a `watch`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +18,8 @@ use serde::de::DeserializeOwned;
 
 use super::Control;
 use super::watch::RACES_BEFORE_HOLD;
-use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{Location, Mirrors};
-use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span};
+use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span, Verifier};
 use crate::protocol::MemberRequest;
 use crate::{Error, File, FileMap, ResyncProgress};
 
@@ -104,6 +104,7 @@ impl Resync<'_> {
             false => "storage: a disk was compared only where it was written",
         });
         let mut suspects = self.suspects(&changes).await?;
+        self.rewrite_metadata().await?;
         if let Some(epoch) = changes.mirrored_since {
             node.runtime.probe("storage: mirrors told where a dead member had written");
             suspects = self.with_writes_since(epoch, suspects).await?;
@@ -173,14 +174,10 @@ impl Resync<'_> {
         let Control { node, changing, .. } = self.control;
         // Extents that were zeroed without the disk are in the catalog once this lock is free.
         drop(changing.lock().await);
-        let mut maps: Vec<Arc<FileMap>> = self.control.list();
-        maps.push(node.maps.metadata_map());
         let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
         let mut suspects = Vec::new();
-        for map in maps {
-            // A dead control node may have left a record on this disk alone, beyond the log's end.
-            let is_in_full = changes.anywhere || map.id == METADATA_FILE;
-            let everything = if is_in_full { node.disks.grain.whole_extent() } else { 0 };
+        let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
+        for map in self.control.list() {
             let found: Vec<_> = (map.extents.on_disk(self.disk))
                 .map(|(index, extent)| (index, extent, everything | changes.chunks.of(extent)))
                 .filter(|(_, _, chunks)| *chunks != 0 || changes.mirrored_since.is_some())
@@ -192,12 +189,22 @@ impl Resync<'_> {
                     index,
                     extent,
                     chunks,
-                    blocks: if is_in_full { all.clone() } else { written.clone() },
+                    blocks: if changes.anywhere { all.clone() } else { written.clone() },
                     races: 0,
                 }));
             }
         }
         Ok(suspects)
+    }
+
+    /// Memory is a better source than any disk. The checkpoint also supersedes a record that a dead
+    /// control node may have left on this disk alone, beyond the log's end.
+    async fn rewrite_metadata(&self) -> Result<(), Stop> {
+        let mut log = self.control.log.lock().await;
+        if self.control.node.maps.metadata_map().extents.on_disk(self.disk).next().is_some() {
+            self.control.checkpoint(&mut log).await?;
+        }
+        Ok(())
     }
 
     /// Adds what the mirrors remember, and leaves out the extents that nobody has written.
@@ -321,12 +328,16 @@ impl Resync<'_> {
         // Like any other write, this one keeps the extent from going to another file.
         let Some(access) = suspect.file.access().await else { return Ok(()) };
         let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
-        let spans = disks.grain.pieces(suspect.chunks).into_iter();
-        let spans: Vec<Span> = spans
-            .map(|bytes| Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes })
-            .collect();
-        let copy = |span| disks.copy_to(self.disk, span, &suspect.blocks, priority);
-        for copied in join_all(spans.iter().map(copy)).await {
+        let (access, mirrors) = (&access, &mirrors);
+        let behind = self.view()?.disks[&self.disk].behind.expect("it is being resynced");
+        let may_be_foreign = access.map.tenure.may_be_foreign(suspect.index, &behind);
+        let copy = async |bytes: Range<u64>| {
+            let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
+            let verifier = Verifier { may_be_foreign, ..verifier };
+            let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
+            disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, priority).await
+        };
+        for copied in join_all(disks.grain.pieces(suspect.chunks).into_iter().map(copy)).await {
             if !copied? {
                 return Err(Stop::Interrupted);
             }

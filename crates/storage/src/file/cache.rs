@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use conclave_types::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::sync::{OnceCell, RwLock, RwLockReadGuard};
 
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind, Sequence};
@@ -30,14 +30,16 @@ pub(super) struct CachedFile {
     /// both alone therefore waits for all I/O by older maps, while new I/O takes the other.
     gates: [RwLock<()>; 2],
     open_gate: AtomicUsize,
+    /// The checksums of a plain file, once they have been needed.
+    pub sums: OnceCell<Arc<CachedFile>>,
 }
 
 impl CachedFile {
     fn new(id: FileId, map: Option<Arc<FileMap>>) -> Arc<Self> {
         let name = map.as_ref().map_or_else(|| format!("file {id}"), |map| map.name.clone());
         let kind = map.as_ref().map_or(Kind::Plain, |map| map.options.kind);
-        let (gates, open_gate) = Default::default();
-        Arc::new(Self { id, name, kind, map: Mutex::new(map), gates, open_gate })
+        let (gates, open_gate, sums) = Default::default();
+        Arc::new(Self { id, name, kind, map: Mutex::new(map), gates, open_gate, sums })
     }
 
     pub async fn enter(&self) -> RwLockReadGuard<'_, ()> {

@@ -16,14 +16,13 @@ use tokio::sync::RwLockReadGuard;
 
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
-pub(crate) use self::plain::Repair;
 use self::unstoppable::unstoppable;
-use crate::Error;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind};
-use crate::mirror::{Payload, Put, Span};
+use crate::mirror::{Payload, Put, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
+use crate::{BlockFormat, Error};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -40,7 +39,7 @@ pub struct File {
 /// The same bytes, read from each of their copies.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Copies {
-    /// At least one.
+    /// At least one. A block that its disk cannot read comes as garbage.
     pub current: Vec<Bytes>,
     /// Whether every copy could be read.
     pub complete: bool,
@@ -49,6 +48,11 @@ pub struct Copies {
 }
 
 impl Copies {
+    /// The copies of the block at `index` among those that were read.
+    pub fn of_block(&self, index: usize) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
+        self.current.iter().map(move |copy| &copy[index * BLOCK_SIZE..][..BLOCK_SIZE])
+    }
+
     /// Whether all copies are known to be equal. Whoever tidies up after a dead writer must write
     /// the bytes again unless they are: a copy that is away may hold what the others never got, and
     /// only a write tells its resync to look there. What a fenced writer left equal is also durable
@@ -138,17 +142,18 @@ impl File {
     }
 
     /// Reads `length` bytes. They may share their memory with other reads, so copy what is kept.
+    /// Those of a plain file are verified. Those of a database file are for its owner to verify.
     pub async fn read(
         &self,
         offset: u64,
         length: usize,
         priority: Priority,
     ) -> Result<Bytes, Error> {
+        if self.cached.kind == Kind::Plain {
+            return Box::pin(self.read_plain(offset, length, priority)).await;
+        }
         let access = self.access_to(offset, length).await?;
-        let blocks = blocks_of(&(offset..offset + length as u64));
-        let data = self.read_blocks(&access, blocks, priority).await?;
-        let skipped = (offset % BLOCK) as usize;
-        Ok(if data.len() == length { data } else { data.slice(skipped..skipped + length) })
+        self.read_blocks(&access, offset..offset + length as u64, priority).await
     }
 
     /// Reads whole blocks from any copy, for a caller who knows that the copies are equal or does
@@ -254,9 +259,28 @@ impl File {
 
     async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
         let access = self.access_to(offset, data.len()).await?;
-        let mut puts = SmallVec::<[Put; 3]>::new();
+        let (blocks, mut puts) = (offset..offset + data.len() as u64, SmallVec::<[Put; 3]>::new());
         self.for_each_put(&access, offset, data, |_, put| puts.push(put));
-        self.node.disks.write(&puts, priority).await
+        let was_alone = self.is_last_copy_of_a_log(&access, &blocks)?;
+        self.node.disks.write(&puts, priority).await?;
+        if was_alone || self.is_last_copy_of_a_log(&access, &blocks)? {
+            drop(access);
+            self.node.runtime.probe("storage: a write to the last copy of a log was stamped");
+            self.node.stamps.raise().await?;
+        }
+        Ok(())
+    }
+
+    /// Then no other disk could show that this one has gone back to before a write.
+    fn is_last_copy_of_a_log(&self, access: &Access, blocks: &Range<u64>) -> Result<bool, Error> {
+        if matches!(access.map.options.format, BlockFormat::Log { .. }) {
+            for span in access.spans(blocks.clone()) {
+                if self.node.disks.online_among(&span.mirrors)? < 2 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Lists what writing some whole blocks takes, with the place of each copy among its mirrors.
@@ -271,6 +295,28 @@ impl File {
             let puts = self.node.disks.puts(&span, Payload::Data(data.split_to(span.len())));
             puts.enumerate().for_each(|(place, put)| each(place, put));
         }
+    }
+
+    /// For some `bytes` of the file's extent `index`, which a resync or a move is about to copy.
+    pub(crate) async fn verifier<'a>(
+        &self,
+        access: &'a Access<'_>,
+        (index, bytes): (u64, &Range<u64>),
+        priority: Priority,
+    ) -> Result<Verifier<'a>, Error> {
+        let [start, end] = [bytes.start, bytes.end].map(|it| index * access.extent_size + it);
+        let sums = match self.cached.kind {
+            Kind::Plain => Some(self.read_sums(access, &(start..end), priority).await?),
+            Kind::Database => None,
+        };
+        let FileMap { name, options, .. } = &*access.map;
+        Ok(Verifier {
+            file: name,
+            format: options.format,
+            sums,
+            first: start / BLOCK,
+            may_be_foreign: false,
+        })
     }
 
     /// The cached map, unless the file has been deleted.

@@ -1,77 +1,137 @@
-//! Writing plain files: any bytes, from any member, with mirrors that end up equal whatever happens.
+//! Plain files: any bytes, from any member, verified by checksums (`metadata::sums`), with mirrors that
+//! end up equal whatever happens.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
 use conclave_types::BLOCK_SIZE;
+use futures::future::try_join;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
 use crate::metadata::catalog::Intent;
+use crate::metadata::map::Sequence;
+use crate::metadata::sums::{self, Entry, GROUP_BLOCKS, GROUP_BYTES, Group, Sums, groups_of};
 use crate::mirror::{Payload, Put};
 use crate::protocol::ControlRequest;
-use crate::{Copies, Error};
+use crate::{Error, Extent};
 
-/// How far to go in making the copies of a plain file equal. No checksum says which is right.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Repair {
-    Never,
-    ByMajority,
-    /// Without a majority, to the first copy.
-    Always,
+/// What the copies of some blocks hold.
+struct Survey {
+    sums: Sums,
+    blocks: Vec<Finding>,
 }
 
-/// How much of a dead writer's range is made equal at a time.
-const REPAIR_STEP: usize = 4 << 20;
+struct Finding {
+    place: u64,
+    /// `None` if no copy is sound.
+    right: Option<Bytes>,
+    is_on_every_copy: bool,
+    /// Whether a copy could not be read, and may be better.
+    has_copy_away: bool,
+}
+
+impl Survey {
+    fn is_sound(&self) -> bool {
+        self.blocks.iter().all(|block| block.is_on_every_copy)
+            && self.sums.0.iter().all(|group| !group.is_damaged)
+    }
+}
+
+/// One member's turn at some blocks, by a map that it holds on to.
+struct Turn<'a> {
+    file: &'a File,
+    access: Access<'a>,
+    began_at: Sequence,
+    priority: Priority,
+}
 
 impl File {
-    /// Like [`File::read`], but a copy of a plain file that has rotted is outvoted by two others,
-    /// or else is an error. This reads every copy.
-    pub async fn read_verified(
+    pub(super) async fn read_plain(
         &self,
         offset: u64,
         length: usize,
         priority: Priority,
     ) -> Result<Bytes, Error> {
-        let file = self.clone();
-        let read = async move {
-            match file.read_by_vote(offset, length, false, priority).await {
-                // It may be no more than a write under way.
-                Err(Error::CopiesDiffer { .. }) => {
-                    let blocks = blocks_of(&(offset..offset + length as u64));
-                    file.in_turn(blocks, file.read_by_vote(offset, length, true, priority)).await
-                }
-                outcome => outcome,
-            }
+        let read = async move |file: &File| {
+            let access = file.access_to(offset, length).await?;
+            let blocks = blocks_of(&(offset..offset + length as u64));
+            let data = file.contents(file.survey(&access, blocks, priority).await?)?;
+            Ok(data.slice((offset % BLOCK) as usize..).slice(..length))
         };
-        unstoppable(&self.node.runtime, read).await
+        match read(self).await {
+            // It may be no more than a write between the reads of the checksums and of the data.
+            Err(Error::Rotten { .. }) => {
+                let (file, blocks) = (self.clone(), blocks_of(&(offset..offset + length as u64)));
+                let again = async move { file.in_turn(blocks, |_| read(&file)).await };
+                unstoppable(&self.node.runtime, again).await
+            }
+            outcome => outcome,
+        }
     }
 
-    /// A majority counts only if the blocks are at rest: a write reaches the first copy last.
-    async fn read_by_vote(
-        &self,
-        offset: u64,
-        length: usize,
-        is_at_rest: bool,
-        priority: Priority,
-    ) -> Result<Bytes, Error> {
-        let access = self.access_to(offset, length).await?;
-        let blocks = blocks_of(&(offset..offset + length as u64));
-        let mut data = Vec::with_capacity((blocks.end - blocks.start) as usize);
-        for copies in self.node.disks.read_copies(&access.spans(blocks.clone()), priority).await? {
-            for start in (0..copies.current[0].len()).step_by(BLOCK_SIZE) {
-                let offset = blocks.start + data.len() as u64;
-                let differ = || Error::CopiesDiffer { name: self.name().to_owned(), offset };
-                let agreed = match vote(&copies, start) {
-                    Vote::Unanimous(block) => block,
-                    Vote::Majority(block) if is_at_rest => block,
-                    Vote::Majority(_) | Vote::Split => return Err(differ()),
-                };
-                data.extend_from_slice(agreed);
-            }
+    fn contents(&self, survey: Survey) -> Result<Bytes, Error> {
+        let mut data = Vec::with_capacity(survey.blocks.len() * BLOCK_SIZE);
+        for Finding { place, right, .. } in survey.blocks {
+            data.extend_from_slice(&right.ok_or_else(|| self.rotten(place))?);
         }
-        let skipped = (offset % BLOCK) as usize;
-        Ok(Bytes::from(data).slice(skipped..skipped + length))
+        Ok(data.into())
+    }
+
+    fn rotten(&self, place: u64) -> Error {
+        Error::Rotten { name: self.name().to_owned(), offset: place * BLOCK }
+    }
+
+    async fn sums_file(&self) -> Result<File, Error> {
+        let open =
+            async || Ok::<_, Error>(File::from_id(&self.node, self.cached.id.next()).await?.cached);
+        let cached = self.cached.sums.get_or_try_init(open).await?.clone();
+        Ok(File { node: self.node.clone(), cached })
+    }
+
+    /// The checksums of some `bytes`, as far as the file reaches. They shrink only once `access` ends.
+    pub(super) async fn read_sums(
+        &self,
+        access: &Access<'_>,
+        bytes: &Range<u64>,
+        priority: Priority,
+    ) -> Result<Sums, Error> {
+        let mut groups = groups_of(bytes);
+        groups.end = groups.end.min(sums::size_for(access.map.size) / BLOCK);
+        if groups.is_empty() {
+            return Ok(Sums(Vec::new()));
+        }
+        let (offset, length) = (groups.start * BLOCK, (groups.end - groups.start) * BLOCK);
+        let copies = self.sums_file().await?.read_copies(offset, length as usize, priority).await?;
+        Ok(Sums(
+            groups.zip(0..).map(|(number, index)| Group::parse(number, &copies, index)).collect(),
+        ))
+    }
+
+    /// Reads every online copy of some whole `blocks` within the file.
+    async fn survey(
+        &self,
+        access: &Access<'_>,
+        blocks: Range<u64>,
+        priority: Priority,
+    ) -> Result<Survey, Error> {
+        let spans = access.spans(blocks.clone());
+        let read = self.node.disks.read_copies(&spans, priority);
+        let (sums, pieces) = try_join(self.read_sums(access, &blocks, priority), read).await?;
+        let indexes = pieces.iter().flat_map(|copies| {
+            (0..copies.current[0].len() / BLOCK_SIZE).map(move |index| (copies, index))
+        });
+        let blocks = (blocks.start / BLOCK..).zip(indexes).map(|(place, (copies, index))| {
+            let right = sums.pick(place, copies, index);
+            Finding {
+                place,
+                right: right.map(Bytes::copy_from_slice),
+                is_on_every_copy: copies.of_block(index).all(|copy| Some(copy) == right),
+                has_copy_away: !copies.complete,
+            }
+        });
+        let blocks = blocks.collect();
+        Ok(Survey { sums, blocks })
     }
 
     pub(super) async fn write_plain(
@@ -84,68 +144,45 @@ impl File {
         if data.is_empty() {
             return Ok(());
         }
-        let blocks = blocks_of(&(offset..offset + data.len() as u64));
-        self.in_turn(blocks, async {
-            let access = self.access_to(offset, data.len()).await?;
-            self.overwrite(&access, offset, data, priority).await
+        let (file, blocks) = (&self, blocks_of(&(offset..offset + data.len() as u64)));
+        self.in_turn(blocks, |began_at| async move {
+            let access = file.access_to(offset, data.len()).await?;
+            Turn { file, access, began_at, priority }.overwrite(offset, data).await
         })
         .await
     }
 
     /// Runs `work` while no other member writes `blocks`. If this member dies meanwhile, the control
     /// node makes their copies equal. This future must not be dropped, or the turn never ends.
-    async fn in_turn<T>(
+    async fn in_turn<T, F: Future<Output = Result<T, Error>>>(
         &self,
         blocks: Range<u64>,
-        work: impl Future<Output = Result<T, Error>>,
+        work: impl FnOnce(Sequence) -> F,
     ) -> Result<T, Error> {
         let node = &self.node;
         let _room = node.plain_writes.acquire().await.expect("it is never closed");
         let request = node.open_request();
         let intent = Intent { request: request.id, file: self.cached.id, bytes: blocks };
-        node.ask_control::<()>(ControlRequest::BeginWrite(intent)).await?;
-        let outcome = work.await;
+        let outcome = work(node.ask_control(ControlRequest::BeginWrite(intent)).await?).await;
         // There is no log to redo this write from, should a disk be rolled back to before it.
         node.stamps.raise().await?;
         node.ask_control::<()>(ControlRequest::EndWrite(request.id)).await?;
         outcome
     }
 
-    /// Writes `data`, keeping the rest of its first and last block, to one copy after another. The
-    /// copy that is read comes last, so whatever a reader has seen survives the loss of that copy.
-    async fn overwrite(
-        &self,
-        access: &Access<'_>,
-        offset: u64,
-        mut data: Bytes,
-        priority: Priority,
-    ) -> Result<(), Error> {
-        let bytes = offset..offset + data.len() as u64;
-        let blocks = blocks_of(&bytes);
-        if blocks != bytes {
-            let first = self.read_blocks(access, blocks.start..blocks.start + BLOCK, priority);
-            let last = self.read_blocks(access, blocks.end - BLOCK..blocks.end, priority);
-            let (first, last) = futures::future::try_join(first, last).await?;
-            let before = &first[..(bytes.start - blocks.start) as usize];
-            let after = &last[(BLOCK - (blocks.end - bytes.end)) as usize..];
-            data = [before, &data, after].concat().into();
-        }
-        let mut steps = vec![Vec::new(); 2 * usize::from(access.map.options.copies)];
-        self.for_each_put(access, blocks.start, data, |place, put| steps[place].push(put));
-        steps.retain(|step| !step.is_empty());
-        steps.reverse();
-        self.node.disks.write_in_steps(&steps, priority).await
+    /// `None` if the file has been deleted.
+    async fn turn(&self, began_at: Sequence) -> Option<Turn<'_>> {
+        Some(Turn { file: self, access: self.access().await?, began_at, priority: Priority::Read })
     }
 
     /// Makes all copies of `blocks` equal to the one that is read. The turn must be a dead member's.
-    pub(crate) async fn make_equal(&self, blocks: Range<u64>) -> Result<(), Error> {
-        for start in blocks.clone().step_by(REPAIR_STEP) {
-            let Some(access) = self.access().await else { break };
-            let end = blocks.end.min(start + REPAIR_STEP as u64);
-            let end = end.min(access.map.size.next_multiple_of(BLOCK));
-            if start < end {
-                let data = self.read_blocks(&access, start..end, Priority::Read).await?;
-                self.overwrite(&access, start, data, Priority::Read).await?;
+    pub(crate) async fn make_equal(&self, blocks: Range<u64>, now: Sequence) -> Result<(), Error> {
+        for group in groups_of(&blocks) {
+            let Some(turn) = self.turn(now).await else { break };
+            let start = blocks.start.max(group * GROUP_BYTES);
+            let blocks = turn.access.within(start..blocks.end.min((group + 1) * GROUP_BYTES));
+            if !blocks.is_empty() {
+                turn.mend(blocks, |_| true).await.map_err(wait_if_rotten)?;
             }
         }
         Ok(())
@@ -154,84 +191,177 @@ impl File {
     /// Zeroes the last extent from the end of the file on, for when the file grows again.
     pub(crate) async fn clear_tail(&self) -> Result<(), Error> {
         let size = self.size();
-        let last_block = blocks_of(&(size..size));
-        if !last_block.is_empty() {
-            let clear = async {
-                let access = self.access_to(size, 0).await?;
-                let zeros = vec![0; (last_block.end - size) as usize];
-                self.overwrite(&access, size, zeros.into(), Priority::Read).await
+        if self.cached.kind == crate::Kind::Plain {
+            let clear = |began_at| async move {
+                let Some(turn) = self.turn(began_at).await else { return Ok(()) };
+                turn.forget_from(size).await.map_err(wait_if_rotten)
             };
-            self.in_turn(last_block.clone(), clear).await?;
+            self.in_turn(blocks_of(&(size - 1..size)), clear).await?;
         }
         let Some(access) = self.access().await else { return Ok(()) };
         let disks = &self.node.disks;
-        let spans = access.spans(last_block.end..size.next_multiple_of(access.extent_size));
+        let spans =
+            access.spans(size.next_multiple_of(BLOCK)..size.next_multiple_of(access.extent_size));
         let puts =
             spans.iter().flat_map(|span| disks.puts(span, Payload::Zeros(span.len() as u64)));
         disks.write(&puts.collect::<Vec<Put>>(), Priority::Read).await
     }
 
-    /// `None` unless the online copies of some `blocks` of one span differ, and not just because a
-    /// write is under way. Otherwise, whether `repair` allowed them to be made equal.
-    pub(crate) async fn differs(
-        &self,
-        blocks: Range<u64>,
-        repair: Repair,
-    ) -> Result<Option<bool>, Error> {
-        if self.verdict(&blocks).await?.is_none() {
-            return Ok(None);
+    /// Verifies every online copy of some `blocks`. With `repair`, mends what has a sound copy.
+    pub(crate) async fn check(&self, blocks: Range<u64>, repair: bool) -> Result<Extent, Error> {
+        if self.is_sound(&blocks).await? {
+            return Ok(Extent::Equal);
         }
+        // It may be no more than a write under way.
         let file = self.clone();
         let look_again = async move {
-            let look = async {
-                let Some((right, needed)) = file.verdict(&blocks).await? else { return Ok(None) };
-                if repair >= needed {
-                    let access = file.access().await.ok_or_else(|| file.not_found())?;
-                    // The file may have shrunk since the look.
-                    let kept = access.map.size.next_multiple_of(BLOCK).saturating_sub(blocks.start);
-                    let right = right.slice(..right.len().min(kept as usize));
-                    file.overwrite(&access, blocks.start, right, Priority::Read).await?;
+            let (file, blocks) = (&file, &blocks);
+            let look = |began_at| async move {
+                if file.is_sound(blocks).await? {
+                    return Ok(Extent::Equal);
                 }
-                Ok(Some(repair >= needed))
+                if repair && let Some(turn) = file.turn(began_at).await {
+                    match turn
+                        .mend(turn.access.within(blocks.clone()), |it| !it.is_on_every_copy)
+                        .await
+                    {
+                        Ok(()) | Err(Error::Rotten { .. }) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                Ok(if repair && file.is_sound(blocks).await? {
+                    Extent::Repaired
+                } else {
+                    Extent::Unequal
+                })
             };
             file.in_turn(blocks.clone(), look).await
         };
         unstoppable(&self.node.runtime, look_again).await
     }
 
-    /// What the copies of `blocks` should hold if they differ, and how sure that is.
-    async fn verdict(&self, blocks: &Range<u64>) -> Result<Option<(Bytes, Repair)>, Error> {
-        let Some(access) = self.access().await else { return Ok(None) };
-        let end = blocks.end.min(access.map.size.next_multiple_of(BLOCK));
-        let spans = access.spans(blocks.start..end);
-        let copies = self.node.disks.read_copies(&spans, Priority::Background).await?;
-        let differ = |copies: &&Copies| copies.current.iter().any(|it| *it != copies.current[0]);
-        let Some(copies) = copies.first().filter(differ) else { return Ok(None) };
-        let (mut right, mut needed) = (copies.current[0].to_vec(), Repair::ByMajority);
-        for (start, block) in (0..).step_by(BLOCK_SIZE).zip(right.chunks_mut(BLOCK_SIZE)) {
-            match vote(copies, start) {
-                Vote::Unanimous(_) => {}
-                Vote::Majority(agreed) => block.copy_from_slice(agreed),
-                Vote::Split => needed = Repair::Always,
-            }
-        }
-        Ok(Some((right.into(), needed)))
+    async fn is_sound(&self, blocks: &Range<u64>) -> Result<bool, Error> {
+        let Some(access) = self.access().await else { return Ok(true) };
+        let blocks = access.within(blocks.clone());
+        Ok(blocks.is_empty()
+            || self.survey(&access, blocks, Priority::Background).await?.is_sound())
     }
 }
 
-enum Vote<'a> {
-    Unanimous(&'a [u8]),
-    Majority(&'a [u8]),
-    Split,
+/// The control node's duties wait for a copy that is away.
+fn wait_if_rotten(error: Error) -> Error {
+    if matches!(error, Error::Rotten { .. }) { Error::Unreadable } else { error }
 }
 
-/// What the copies say of the block at `start`.
-fn vote(copies: &Copies, start: usize) -> Vote<'_> {
-    let blocks = || copies.current.iter().map(|copy| &copy[start..start + BLOCK_SIZE]);
-    let votes = |block: &[u8]| blocks().filter(|other| *other == block).count();
-    match blocks().map(|block| (block, votes(block))).find(|it| 2 * it.1 > copies.current.len()) {
-        Some((block, votes)) if votes == copies.current.len() => Vote::Unanimous(block),
-        Some((block, _)) => Vote::Majority(block),
-        None => Vote::Split,
+impl Access<'_> {
+    /// Those of some whole `blocks` that the file has.
+    fn within(&self, blocks: Range<u64>) -> Range<u64> {
+        let end = blocks.end.min(self.map.size.next_multiple_of(BLOCK));
+        blocks.start.min(end)..end
+    }
+}
+
+impl Turn<'_> {
+    async fn survey(&self, blocks: Range<u64>) -> Result<Survey, Error> {
+        self.file.survey(&self.access, blocks, self.priority).await
+    }
+
+    /// Writes `data`, keeping the rest of its first and last block.
+    async fn overwrite(&self, offset: u64, mut data: Bytes) -> Result<(), Error> {
+        let bytes = offset..offset + data.len() as u64;
+        let blocks = blocks_of(&bytes);
+        if blocks != bytes {
+            let around = async |bytes: Range<u64>| {
+                let (skipped, length) = (bytes.start % BLOCK, bytes.end - bytes.start);
+                if length == 0 {
+                    return Ok(Bytes::new());
+                }
+                let block = self.file.contents(self.survey(blocks_of(&bytes)).await?)?;
+                Ok::<_, Error>(block.slice(skipped as usize..(skipped + length) as usize))
+            };
+            let (before, after) =
+                try_join(around(blocks.start..bytes.start), around(bytes.end..blocks.end)).await?;
+            data = [before, data, after].concat().into();
+        }
+        let mut sums = self.sums_to_change(&blocks).await?;
+        let entries = || (blocks.start / BLOCK..).zip(data.chunks(BLOCK_SIZE).map(Entry::of));
+        entries().for_each(|(place, entry)| sums.set(place, sums.entry(place).or(entry)));
+        self.write_sums(&mut sums).await?;
+        self.write_copies([(blocks.start, data.clone())]).await?;
+        entries().for_each(|(place, entry)| sums.set(place, entry));
+        self.write_sums(&mut sums).await
+    }
+
+    /// Writes the right contents of those of `blocks` that are `chosen` to every copy. One that has
+    /// no sound copy is left as it is.
+    async fn mend(&self, blocks: Range<u64>, chosen: fn(&Finding) -> bool) -> Result<(), Error> {
+        let (mut sums, mut writes) = (self.sums_to_change(&blocks).await?, Vec::new());
+        for block in self.survey(blocks).await?.blocks.into_iter().filter(chosen) {
+            let Some(right) = block.right else { continue };
+            sums.set(block.place, Entry::of(&right));
+            writes.push((block.place, right));
+        }
+        let runs = writes.chunk_by(|(one, _), (next, _)| one + 1 == *next).map(|run| {
+            let data = run.iter().flat_map(|(_, block)| block.iter().copied());
+            (run[0].0 * BLOCK, Bytes::from_iter(data))
+        });
+        self.write_copies(Vec::from_iter(runs)).await?;
+        self.write_sums(&mut sums).await
+    }
+
+    /// Zeroes the rest of the block in which the file now ends, and the checksums of all later ones.
+    async fn forget_from(&self, size: u64) -> Result<(), Error> {
+        let last = blocks_of(&(size - 1..size));
+        if size < last.end {
+            let Finding { right, has_copy_away, .. } =
+                self.survey(last.clone()).await?.blocks.remove(0);
+            // A block that is lost for good stays an error.
+            if right.is_some() || has_copy_away {
+                self.overwrite(size, vec![0; (last.end - size) as usize].into()).await?;
+            }
+        }
+        let (mut sums, end) = (self.sums_to_change(&last).await?, last.end / BLOCK);
+        (end..end.next_multiple_of(GROUP_BLOCKS)).for_each(|it| sums.set(it, Entry::default()));
+        self.write_sums(&mut sums).await
+    }
+
+    /// The checksums of `blocks`. Those that are lost are worked out anew from the data, if that
+    /// overwrites nothing that a disk which is away may know better.
+    async fn sums_to_change(&self, blocks: &Range<u64>) -> Result<Sums, Error> {
+        let mut sums = self.file.read_sums(&self.access, blocks, self.priority).await?;
+        for group in sums.0.iter_mut().filter(|group| group.is_in_doubt) {
+            group.entries.fill(Entry::default());
+            let found = self.survey(self.access.within(group.bytes())).await?.blocks;
+            for (entry, block) in group.entries.iter_mut().zip(found) {
+                *entry = match block.right {
+                    Some(right) => Entry::of(&right),
+                    None if block.has_copy_away => return Err(self.file.rotten(block.place)),
+                    None => Entry::LOST,
+                };
+            }
+        }
+        Ok(sums)
+    }
+
+    async fn write_sums(&self, sums: &mut Sums) -> Result<(), Error> {
+        let Some(offset) = sums.0.first().map(|group| group.number * BLOCK) else { return Ok(()) };
+        let blocks = Vec::from_iter(sums.0.iter_mut().map(|it| it.encode_next(self.began_at)));
+        let file = self.file.sums_file().await?;
+        file.write_blocks(offset, blocks.concat().into(), self.priority).await
+    }
+
+    /// Writes one copy after another. The copy that is read comes last, so whatever a reader has seen
+    /// survives the loss of that copy.
+    async fn write_copies(
+        &self,
+        writes: impl IntoIterator<Item = (u64, Bytes)>,
+    ) -> Result<(), Error> {
+        let mut steps = vec![Vec::new(); 2 * usize::from(self.access.map.options.copies)];
+        for (offset, data) in writes {
+            self.file.for_each_put(&self.access, offset, data, |place, put| steps[place].push(put));
+        }
+        steps.retain(|step| !step.is_empty());
+        steps.reverse();
+        self.file.node.disks.write_in_steps(&steps, self.priority).await
     }
 }

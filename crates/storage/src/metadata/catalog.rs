@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use conclave_cluster::Stamp;
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::layout::METADATA_FILE;
-use super::map::{ExtentMap, FileId, FileMap, Move, Options, Run, Sequence};
+use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
 use super::space::Space;
+use super::sums::{self, groups_of};
 use crate::Error;
 use crate::reshape::Goal;
 
@@ -33,10 +35,20 @@ pub(crate) struct Intent {
 
 impl Intent {
     fn overlaps(&self, other: &Intent) -> bool {
-        self.file == other.file
-            && self.bytes.start < other.bytes.end
-            && other.bytes.start < self.bytes.end
+        // The blocks of a group share one block of checksums.
+        let (ours, theirs) = (groups_of(&self.bytes), groups_of(&other.bytes));
+        self.file == other.file && ours.start < theirs.end && theirs.start < ours.end
     }
+}
+
+/// What a file gains as it grows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NewExtents {
+    pub data: ExtentMap,
+    /// For the checksums of a plain file.
+    pub sums: ExtentMap,
+    /// It followed their zeroing.
+    pub stamp: Stamp,
 }
 
 /// One change, whole. It was checked before it was made, so applying it cannot fail.
@@ -47,13 +59,13 @@ pub(crate) enum Record {
         name: String,
         options: Options,
         size: u64,
-        extents: ExtentMap,
+        extents: NewExtents,
     },
     Extend {
         request: RequestId,
         file: FileId,
         size: u64,
-        extents: ExtentMap,
+        extents: NewExtents,
     },
     Truncate {
         request: RequestId,
@@ -79,6 +91,8 @@ pub(crate) enum Record {
     },
     SwitchMove {
         file: FileId,
+        /// It followed the copying.
+        stamp: Stamp,
     },
     EndMove {
         file: FileId,
@@ -172,6 +186,11 @@ impl Catalog {
         self.file(*self.names.get(name)?)
     }
 
+    /// The checksums of a plain file. They are deleted in its quarantine.
+    pub fn sums_of(&self, file: FileId) -> Option<&Arc<FileMap>> {
+        self.file(file.next()).filter(|next| sums::is_hidden(next))
+    }
+
     pub fn names(&self, prefix: &str) -> impl Iterator<Item = &String> {
         let names = self.names.range(prefix.to_owned()..).map(|(name, _)| name);
         names.take_while(move |name| name.starts_with(prefix))
@@ -207,11 +226,14 @@ impl Catalog {
         match record {
             Record::Create { request, name, options, size, extents } => {
                 let file = self.create(name, *options);
-                self.extend(file, *size, extents);
+                if options.kind == Kind::Plain {
+                    self.create(&sums::name_for(file), sums::options_for(*options));
+                }
+                self.grow(file, *size, extents);
                 self.note_receipt(*request, file);
             }
             Record::Extend { request, file, size, extents } => {
-                self.extend(*file, *size, extents);
+                self.grow(*file, *size, extents);
                 self.note_receipt(*request, *file);
             }
             Record::Truncate { request, file, size } => {
@@ -241,8 +263,9 @@ impl Catalog {
                 self.take(*file, &planned.shadow_runs());
                 self.remap(*file).moving = Some(planned.clone());
             }
-            Record::SwitchMove { file } => {
-                let FileMap { extents, moving, .. } = self.remap(*file);
+            Record::SwitchMove { file, stamp } => {
+                let FileMap { extents, moving, tenure, .. } = self.remap(*file);
+                tenure.note_move(*stamp);
                 let moving = moving.as_mut().expect("a switch follows a beginning");
                 assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
                 extents.relocate(moving.rows, &moving.to);
@@ -289,15 +312,26 @@ impl Catalog {
             size: 0,
             extents,
             moving: None,
+            tenure: Default::default(),
         };
         self.contents.files.insert(id, Arc::new(file));
         id
     }
 
-    fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap) {
+    fn grow(&mut self, file: FileId, size: u64, extents: &NewExtents) {
+        self.extend(file, size, &extents.data, extents.stamp);
+        if self.sums_of(file).is_some() {
+            self.extend(file.next(), sums::size_for(size), &extents.sums, extents.stamp);
+        }
+    }
+
+    fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap, stamp: Stamp) {
         self.take(file, &extents.runs_from(0));
         let count = size.div_ceil(self.extent_size);
         let file = self.resize(file, size);
+        if file.options.format.is_labelled() && extents.len() > 0 {
+            file.tenure.note_growth(file.extents.len(), stamp);
+        }
         file.extents.append(extents);
         assert_eq!(file.extents.len(), count, "a file has the extents that its size needs");
     }

@@ -8,7 +8,7 @@
 //! | 16..20 | CRC-32C of the payload                                             |
 //!
 //! The header has a checksum of its own so that a frame that was torn or damaged still tells its
-//! length, and is told apart from space that was never written.
+//! length, and is told apart from space that was never written. A frame without a payload is a *filler*.
 
 use bytes::Bytes;
 use conclave_types::{BLOCK_SIZE, number_type};
@@ -44,6 +44,10 @@ impl Header {
         })
     }
 
+    pub fn is_filler(&self) -> bool {
+        self.payload_length == 0
+    }
+
     /// The size of the whole frame.
     pub fn frame_size(&self) -> usize {
         frame_size(self.payload_length as usize)
@@ -58,6 +62,10 @@ impl Header {
 
 pub(crate) fn frame_size(payload_length: usize) -> usize {
     (HEADER_SIZE + payload_length).next_multiple_of(BLOCK_SIZE)
+}
+
+pub(crate) fn filler(salt: u32) -> Bytes {
+    encode(salt, CheckpointNumber(0), &[])
 }
 
 pub(crate) fn encode(salt: u32, checkpoint: CheckpointNumber, payload: &[u8]) -> Bytes {

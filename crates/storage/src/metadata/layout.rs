@@ -6,12 +6,12 @@ use conclave_cluster::View;
 use conclave_types::{BLOCK_SIZE, DiskId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::map::{ExtentMap, FileId, FileMap, Kind, Options, Sequence};
+use super::map::{ExtentMap, FileId, FileMap, Options, Sequence};
 use super::space::{Space, disks_of};
 use crate::{Error, Settings};
 
 /// The version of every format of this crate: the root, the frames of the log and what they hold.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// Leaves room for some hundreds of files even in the smallest disk group.
 const METADATA_SIZE_MIN: u64 = 256 << 10;
@@ -68,10 +68,11 @@ impl Root {
             id: METADATA_FILE,
             generation: Sequence(0),
             name: "(metadata)".to_owned(),
-            options: Options { copies: extents.mirrors(0).len() as u8, kind: Kind::Database },
+            options: Options { copies: extents.mirrors(0).len() as u8, ..Options::database() },
             size: extents.len() * self.extent_size,
             extents,
             moving: None,
+            tenure: Default::default(),
         }
     }
 }

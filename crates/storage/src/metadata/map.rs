@@ -9,6 +9,9 @@ use conclave_types::{DiskId, number_type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::tenure::Tenure;
+use crate::BlockFormat;
+
 number_type! {
     /// Names a file for life. It is never used for another.
     FileId(u64)
@@ -60,17 +63,23 @@ pub struct Options {
     /// 2 or 3, each in a different failure group.
     pub copies: u8,
     pub kind: Kind,
+    pub format: BlockFormat,
 }
 
 impl Options {
     /// A plain file with two copies.
     pub const fn plain() -> Self {
-        Self { copies: 2, kind: Kind::Plain }
+        Self { copies: 2, kind: Kind::Plain, format: BlockFormat::Opaque }
+    }
+
+    /// A database file with two copies, whose blocks only its owner can judge.
+    pub const fn database() -> Self {
+        Self::database_of(BlockFormat::Opaque)
     }
 
     /// A database file with two copies.
-    pub const fn database() -> Self {
-        Self { copies: 2, kind: Kind::Database }
+    pub const fn database_of(format: BlockFormat) -> Self {
+        Self { copies: 2, kind: Kind::Database, format }
     }
 }
 
@@ -85,6 +94,8 @@ pub struct FileMap {
     pub size: u64,
     pub(crate) extents: ExtentMap,
     pub(crate) moving: Option<Move>,
+    /// Kept only for labelled blocks. Those of another file pass for no others.
+    pub(crate) tenure: Tenure,
 }
 
 /// Neighbouring extents of one lane.

@@ -5,3 +5,5 @@ pub(crate) mod frame;
 pub(crate) mod layout;
 pub(crate) mod map;
 pub(crate) mod space;
+pub(crate) mod sums;
+pub(crate) mod tenure;

@@ -180,6 +180,37 @@ mod tests {
 
     use super::*;
 
+    /// Compaction replaces runs of some gigabytes in any order, while small ones come and go.
+    #[test]
+    fn the_maps_of_24_terabytes_of_runs_fit_in_the_catalog() {
+        const RUNS: usize = 6000;
+        const NAME_AND_OPTIONS_BYTES: usize = 80;
+        let settings = crate::Settings::default();
+        let groups = Vec::from_iter((0..24).map(|disk| disk % 4));
+        let geometry =
+            Geometry::example(&groups, (3_200_000_000_000 / settings.extent_size) as u32);
+        let mean = 24_000_000_000_000 / settings.extent_size / RUNS as u64;
+        let (mut space, mut files) = (Space::default(), vec![ExtentMap::default(); RUNS + 200]);
+        let below = |limit: u64, step: usize| {
+            let hash = crc32c::crc32c(&(step as u64 * limit).to_le_bytes());
+            (u64::from(hash.wrapping_mul(0x9e37_79b9)) * limit) >> 32
+        };
+        for step in 0..5 * RUNS {
+            let (slot, count) = match step.checked_sub(RUNS).map(|_| step % 2) {
+                None => (step, mean / 2 + below(mean, step)),
+                Some(0) => (below(RUNS as u64, step) as usize, mean / 2 + below(mean, step)),
+                Some(_) => (RUNS + below(200, step) as usize, 1 + below(64, step)),
+            };
+            let new = space.plan(&geometry, count, 2).unwrap();
+            space.take(&new.runs_from(0)).unwrap();
+            space.give_back(&std::mem::replace(&mut files[slot], new).runs_from(0));
+        }
+        let bytes =
+            conclave_types::codec::encode(&files).len() + files.len() * NAME_AND_OPTIONS_BYTES;
+        println!("{bytes} bytes");
+        assert!(bytes as u64 <= settings.metadata_size_max / 8, "{bytes} bytes");
+    }
+
     #[test]
     fn a_file_is_spread_evenly_over_all_disks() {
         for disks in [3, 4, 5, 24] {

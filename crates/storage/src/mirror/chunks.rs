@@ -82,6 +82,11 @@ impl Chunks {
         self.0.is_empty()
     }
 
+    /// Whether it has outgrown about 4 MiB of memory, and of a message.
+    pub fn is_too_large(&self) -> bool {
+        self.0.len() > 250_000
+    }
+
     pub fn of(&self, extent: u32) -> ChunkMask {
         self.0.get(&extent).copied().unwrap_or(0)
     }

@@ -1,26 +1,120 @@
-//! Giving a returning disk the blocks that it lacks, without spreading the rot of their source.
+//! Giving a disk the blocks that it lacks, and taking from it none that may be the last good one.
 //!
-//! That the disk's block is sound and the source's is not is no reason to keep it: it may be out of
-//! date, and would then be served in place of an error. It is kept only if it is known to be current.
+//! That the disk's block is sound and the source's is not does not make it current: it would be
+//! served in place of an error. It stays in use only if it is known to be, and is otherwise set aside.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_disk::Priority;
+use conclave_disk::{Error as DiskError, Priority};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
-use crate::{Error, Location};
+use crate::blocks::{Quality, UNREADABLE, invert_checksum, is_same_write};
+use crate::metadata::sums::Sums;
+use crate::{BlockFormat, Copies, Error, Location};
+
+static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+/// Judges the blocks of one span of a file.
+pub(crate) struct Verifier<'a> {
+    pub file: &'a str,
+    pub format: BlockFormat,
+    /// For a plain file. A block that matches them is not just sound, but current.
+    pub sums: Option<Sums>,
+    /// The place in the file of the span's first block.
+    pub first: u64,
+    /// The disk that is being resynced may hold there what another file left; see `metadata::tenure`.
+    pub may_be_foreign: bool,
+}
+
+impl Verifier<'_> {
+    fn quality(&self, index: usize, block: &[u8]) -> Quality {
+        let place = self.first + index as u64;
+        match &self.sums {
+            Some(sums) if sums.entry(place).admits(block) => Quality::Sound(0, 0),
+            Some(_) => Quality::Junk,
+            None => self.format.quality(place, block),
+        }
+    }
+
+    /// The best copy of a block. Of equally good ones, the first that most copies agree on.
+    fn best<'a>(&self, copies: &'a Copies, index: usize) -> (&'a [u8], Quality) {
+        let votes = |block: &[u8]| copies.of_block(index).filter(|other| *other == block).count();
+        let judged = copies.of_block(index).map(|block| (block, self.quality(index, block)));
+        judged.rev().max_by_key(|(block, quality)| (*quality, votes(block))).expect("there is one")
+    }
+
+    /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
+    /// the block without the disk.
+    fn remedy<'a>(
+        &self,
+        index: usize,
+        (found, sources): (&'a [u8], &'a Copies),
+        is_suspect: bool,
+    ) -> Cow<'a, [u8]> {
+        if sources.of_block(index).all(|source| source == found) {
+            return found.into();
+        }
+        if is_suspect && self.may_be_foreign {
+            return self.for_new_copy(sources, index).into();
+        }
+        let ((best, offered), held) = (self.best(sources, index), self.quality(index, found));
+        let is_vouched_for = sources.of_block(index).any(|source| source == found);
+        match (held.is_sound(), offered.is_sound()) {
+            (true, true) if offered > held => best.into(),
+            (true, true) if offered == held && is_suspect && !is_vouched_for => best.into(),
+            (true, true) => found.into(),
+            (true, false) if is_suspect && self.sums.is_none() => self.doubt(index, found, sources),
+            (true, false) => found.into(),
+            (false, _) => {
+                self.report_if_lost(index, offered.max(held), best);
+                if offered > held { best.into() } else { found.into() }
+            }
+        }
+    }
+
+    /// What becomes of `found`, which is the last sound copy and may be out of date.
+    fn doubt<'a>(&self, index: usize, found: &'a [u8], sources: &Copies) -> Cow<'a, [u8]> {
+        let kept = match self.format {
+            BlockFormat::WriteOnce { .. } => return found.into(),
+            BlockFormat::Opaque => UNREADABLE[..].into(),
+            _ if sources.of_block(index).any(|it| is_same_write(it, found)) => return found.into(),
+            BlockFormat::Versioned { .. } | BlockFormat::Log { .. } => {
+                invert_checksum(found).into()
+            }
+        };
+        let (file, block) = (self.file, self.first + index as u64);
+        tracing::warn!(file, block, "a block is sound only on a disk where it may be out of date");
+        kept
+    }
+
+    /// What a new copy of a block should hold.
+    fn for_new_copy<'a>(&self, sources: &'a Copies, index: usize) -> &'a [u8] {
+        let (best, quality) = self.best(sources, index);
+        self.report_if_lost(index, quality, best);
+        // Only the owner knows whether the place was ever written, and it tells that by the zeros.
+        if best == UNREADABLE && self.format != BlockFormat::Opaque { &ZEROS } else { best }
+    }
+
+    fn report_if_lost(&self, index: usize, quality: Quality, source: &[u8]) {
+        if !quality.is_sound() && source != ZEROS {
+            let (file, block) = (self.file, self.first + index as u64);
+            tracing::error!(file, block, "a block is sound on no copy; the others are copied");
+        }
+    }
+}
 
 impl Disks {
-    /// Brings those blocks of `span` on `disk` up to date that are among `suspects`, unless a write
-    /// races with that. Returns whether it could: one attempt is made, and the disk may be gone again.
+    /// Brings `span` on `disk` up to date, unless a write races with that. Only `suspects` have been
+    /// written without it. Returns whether it could: one attempt is made, and the disk may be gone again.
     pub async fn copy_to(
         &self,
         disk: DiskId,
-        span: &Span,
+        (span, verifier): (&Span, &Verifier<'_>),
         suspects: &Blocks,
         priority: Priority,
     ) -> Result<bool, Error> {
@@ -29,36 +123,55 @@ impl Disks {
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
         let offset = self.offset(*copy, span.bytes.start);
         let found = client.read(offset, span.len(), priority);
-        let wanted = self.read(span, priority).await?;
-        let runs = match found.await {
-            Ok(found) if found == wanted => return Ok(true),
-            Ok(found) => {
-                let sources = self.sources(span, &wanted, priority).await?;
-                outdated(&found, &wanted, &sources, |at| suspects.contains(offset + at as u64))
+        let sources = self.sources(span, priority).await?;
+        let found = match self.finish_read(client, (offset, span.len()), found, priority).await {
+            Ok(found) => found,
+            // What it holds may be the last good copy, so it is not overwritten unseen.
+            Err(error) => {
+                if !matches!(error, DiskError::Overloaded) {
+                    self.report_failed_write(&routes, client, &error);
+                }
+                return Ok(false);
             }
-            Err(_) => std::iter::once(0..wanted.len()).collect(),
         };
+        let remedy = |(index, found)| {
+            let is_suspect = suspects.contains(offset + (index * BLOCK_SIZE) as u64);
+            verifier.remedy(index, (found, &sources), is_suspect)
+        };
+        let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
         let write = |run: Range<usize>| {
-            let (offset, payload) = (offset + run.start as u64, payload_of(wanted.slice(run)));
+            let offset = offset + (run.start * BLOCK_SIZE) as u64;
+            let payload = payload_of(wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
-        let written: Result<(), _> =
-            join_all(runs.into_iter().map(write)).await.into_iter().collect();
+        let writes = Vec::from_iter(differing_runs(&found, &wanted).into_iter().map(write));
+        let written: Result<(), _> = join_all(writes).await.into_iter().collect();
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
-    /// Makes `copy`, which is new, equal to the first online mirror of `span`, unless a write races
-    /// with that. Returns whether it could, as [`Disks::copy_to`] does.
+    /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with
+    /// that. Returns whether it could, as [`Disks::copy_to`] does.
     pub async fn fill(
         &self,
         copy: Location,
-        span: &Span,
+        (span, verifier): (&Span, &Verifier<'_>),
         priority: Priority,
     ) -> Result<bool, Error> {
-        let payload = payload_of(self.read(span, priority).await?);
+        let sources = self.sources(span, priority).await?;
+        let data = match sources.current.iter().all(|copy| *copy == sources.current[0])
+            && sources.current[0].chunks(BLOCK_SIZE).all(|block| block != UNREADABLE)
+        {
+            true => sources.current[0].clone(),
+            false => {
+                let blocks =
+                    (0..span.len() / BLOCK_SIZE).map(|it| verifier.for_new_copy(&sources, it));
+                Vec::from_iter(blocks).concat().into()
+            }
+        };
         let routes = self.routes()?;
         let Some(client) = routes.client(copy.disk) else { return Ok(false) };
-        let put = Put { disk: copy.disk, offset: self.offset(copy, span.bytes.start), payload };
+        let (offset, payload) = (self.offset(copy, span.bytes.start), payload_of(data));
+        let put = Put { disk: copy.disk, offset, payload };
         let written = put.send(client, Durability::Durable, priority).await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
@@ -71,17 +184,8 @@ impl Disks {
         Ok(flushed.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
-    /// Every online copy of `span`, of which `first` is one.
-    async fn sources(
-        &self,
-        span: &Span,
-        first: &Bytes,
-        priority: Priority,
-    ) -> Result<Vec<Bytes>, Error> {
-        if span.mirrors.len() == 2 {
-            return Ok(vec![first.clone()]);
-        }
-        Ok(self.read_copies(std::slice::from_ref(span), priority).await?.remove(0).current)
+    async fn sources(&self, span: &Span, priority: Priority) -> Result<Copies, Error> {
+        Ok(self.read_copies(std::slice::from_ref(span), priority).await?.remove(0))
     }
 }
 
@@ -93,33 +197,10 @@ fn payload_of(data: Bytes) -> Payload {
     }
 }
 
-/// The runs of blocks to write so that `found` is as good as `wanted`, which is one of `sources`.
-fn outdated(
-    found: &[u8],
-    wanted: &[u8],
-    sources: &[Bytes],
-    is_suspect: impl Fn(usize) -> bool,
-) -> Vec<Range<usize>> {
-    let differs = |at: usize| block(found, at) != block(wanted, at);
-    let is_vouched_for = |at: usize| {
-        sources.iter().any(|source| block(source, at) == block(found, at))
-            || is_decayed_copy(block(wanted, at), block(found, at))
-    };
-    let may_write = |&at: &usize| is_suspect(at) && !(differs(at) && is_vouched_for(at));
-    let starts: Vec<usize> = (0..found.len()).step_by(BLOCK_SIZE).filter(may_write).collect();
-    let runs = starts.chunk_by(|one, next| one + BLOCK_SIZE == *next);
-    let runs = runs.filter(|run| run.iter().copied().any(differs));
-    runs.map(|run| run[0]..run[run.len() - 1] + BLOCK_SIZE).collect()
-}
-
-fn block(blocks: &[u8], at: usize) -> &[u8] {
-    &blocks[at..at + BLOCK_SIZE]
-}
-
-/// Pages and redo begin each block with a CRC-32C of the rest. If `sound` passes that test, and
-/// `other` has either the same checksum or the same rest, the two were once the same write.
-fn is_decayed_copy(other: &[u8], sound: &[u8]) -> bool {
-    let ((checksum, rest), (other_checksum, other_rest)) = (sound.split_at(4), other.split_at(4));
-    (checksum == other_checksum || rest == other_rest)
-        && checksum == crc32c::crc32c(rest).to_le_bytes()
+/// The runs of blocks to write so that `found` becomes `wanted`.
+fn differing_runs(found: &[u8], wanted: &[Cow<[u8]>]) -> Vec<Range<usize>> {
+    let differs = |index: &usize| found[index * BLOCK_SIZE..][..BLOCK_SIZE] != *wanted[*index];
+    let indexes = Vec::from_iter((0..wanted.len()).filter(differs));
+    let runs = indexes.chunk_by(|one, next| one + 1 == *next);
+    runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
 }

@@ -12,13 +12,14 @@ use bytes::Bytes;
 use conclave_cluster::Change;
 use conclave_disk::{DataClient, Error as DiskError, Pending, Priority};
 use conclave_runtime::Durability;
-use conclave_types::DiskId;
+use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::Disks;
 use super::routes::Routes;
 use super::tracker::TrackedWrite;
+use crate::blocks::UNREADABLE;
 use crate::metadata::map::{Location, Mirrors};
 use crate::{Copies, Error};
 
@@ -98,11 +99,10 @@ impl Disks {
         self.ios.fetch_add(count as u64, Relaxed);
     }
 
-    /// Reads the first copy that is online.
+    /// Reads the first copy that is online, and the others for any block that it cannot read.
     pub async fn read(&self, span: &Span, priority: Priority) -> Result<Bytes, Error> {
         'again: loop {
             let routes = self.routes()?;
-            let mut unreadable = false;
             for copy in &span.mirrors {
                 let Some(client) = routes.online(copy.disk) else { continue };
                 self.count_ios(1);
@@ -110,8 +110,7 @@ impl Disks {
                 {
                     Ok(data) => return Ok(data),
                     Err(DiskError::Device(_)) => {
-                        self.distrust(&routes, client);
-                        unreadable = true;
+                        return Box::pin(self.piece_together(span, priority)).await;
                     }
                     Err(error) => {
                         self.runtime.probe("storage: a read had to be sent again");
@@ -120,11 +119,19 @@ impl Disks {
                     }
                 }
             }
-            if unreadable {
-                return Err(Error::Unreadable);
-            }
             self.before_retry(&routes, None).await?;
         }
+    }
+
+    /// Takes each block from the first copy that can read it.
+    async fn piece_together(&self, span: &Span, priority: Priority) -> Result<Bytes, Error> {
+        let copies = self.read_copies(std::slice::from_ref(span), priority).await?.remove(0);
+        let mut data = Vec::with_capacity(span.len());
+        for index in 0..span.len() / BLOCK_SIZE {
+            let readable = copies.of_block(index).find(|block| *block != UNREADABLE);
+            data.extend_from_slice(readable.unwrap_or(&UNREADABLE));
+        }
+        Ok(data.into())
     }
 
     /// Reads every copy that is online, of all `spans` by the same routes.
@@ -142,15 +149,15 @@ impl Disks {
                     let (client, offset) =
                         (routes.online(copy.disk)?, self.offset(*copy, span.bytes.start));
                     self.count_ios(1);
-                    Some((client, client.read(offset, span.len(), priority)))
+                    Some((client, offset, client.read(offset, span.len(), priority)))
                 };
                 span.mirrors.iter().filter_map(read).collect()
             };
             let mut all = Vec::new();
             for (span, reads) in spans.iter().zip(spans.iter().map(send).collect::<Vec<_>>()) {
                 let mut current = Vec::new();
-                for (client, read) in reads {
-                    match read.await {
+                for (client, offset, read) in reads {
+                    match self.finish_read(client, (offset, span.len()), read, priority).await {
                         Ok(data) => current.push(data),
                         Err(DiskError::Device(_)) => self.distrust(&routes, client),
                         Err(error) => {
@@ -166,6 +173,22 @@ impl Disks {
                 all.push(Copies { current, complete, is_shadowed: !span.shadows.is_empty() });
             }
             return Ok(all);
+        }
+    }
+
+    /// Waits for `read`, which is of these `bytes`, and lets no bad sector fail it.
+    pub(super) async fn finish_read(
+        &self,
+        client: &DataClient,
+        bytes: (u64, usize),
+        read: Pending<Bytes>,
+        priority: Priority,
+    ) -> Result<Bytes, DiskError> {
+        match read.await {
+            Err(DiskError::Device(_)) => {
+                Box::pin(self.read_round_bad_sectors(client, bytes, priority)).await
+            }
+            outcome => outcome,
         }
     }
 
@@ -290,10 +313,16 @@ impl Disks {
         }
     }
 
-    /// A full resync rewrites whatever a disk cannot read, which is how bad sectors heal.
+    /// For a disk that can read nothing. It is compared in full before it is read again.
     fn distrust(&self, routes: &Routes, client: &DataClient) {
         let (disk, boot) = (client.disk(), client.boot());
         self.complain(routes, disk, Change::Distrust { disk, boot });
+    }
+
+    /// How many of these copies are online.
+    pub fn online_among(&self, mirrors: &Mirrors) -> Result<usize, Error> {
+        let routes = self.routes()?;
+        Ok(mirrors.iter().filter(|copy| routes.online(copy.disk).is_some()).count())
     }
 
     /// Whether every copy of an extent that is not offline is known to be all zeros.

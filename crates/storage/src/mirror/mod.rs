@@ -7,11 +7,13 @@ mod copy;
 mod hedge;
 mod io;
 mod routes;
+mod sectors;
 mod stamps;
 mod tracker;
 
 pub(crate) use bequests::{Bequest, Bequests};
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
+pub(crate) use copy::Verifier;
 pub(crate) use io::{Payload, Put, Span};
 pub(crate) use routes::Disks;
 pub(crate) use stamps::Stamps;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use conclave_cluster::{DiskState, Membership};
+use conclave_cluster::{DiskState, Membership, Stamp};
 use conclave_runtime::Watched;
 
 use super::Disks;
@@ -19,18 +19,20 @@ struct Rounds {
     requested: u64,
     /// Every request up to this one has been served by a round that began after it.
     served: u64,
+    /// What that round raised.
+    latest: Stamp,
     evicted: bool,
 }
 
 impl Stamps {
     /// Asks for a round that begins after this call. It runs whether or not this is awaited.
-    pub fn raise(&self) -> impl Future<Output = Result<(), Error>> {
+    pub fn raise(&self) -> impl Future<Output = Result<Stamp, Error>> {
         let request = self.0.update(|rounds| {
             rounds.requested += 1;
             rounds.requested
         });
         self.0.wait_for(move |rounds| match rounds.served >= request {
-            true => Some(Ok(())),
+            true => Some(Ok(rounds.latest)),
             false => rounds.evicted.then_some(Err(Error::Evicted)),
         })
     }
@@ -63,7 +65,7 @@ impl Stamps {
                     link.tracker.after_stamp(stamp);
                 }
             }
-            self.0.update(|rounds| rounds.served = requested);
+            self.0.update(|rounds| (rounds.served, rounds.latest) = (requested, stamp));
         }
     }
 }

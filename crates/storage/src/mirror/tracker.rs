@@ -32,11 +32,20 @@ impl Changes {
         self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
         self.mirrored_since = self.mirrored_since.into_iter().chain(other.mirrored_since).min();
+        self.keep_within_bounds();
     }
 
     fn add(&mut self, grain: Grain, bytes: Range<u64>) {
         self.chunks.add(grain.touched(bytes.clone()));
         self.blocks.add(bytes);
+        self.keep_within_bounds();
+    }
+
+    /// It has to fit in a message, however large the disk is.
+    fn keep_within_bounds(&mut self) {
+        if self.chunks.is_too_large() {
+            *self = Self { anywhere: true, ..Self::default() };
+        }
     }
 
     fn is_empty(&self) -> bool {
@@ -232,5 +241,19 @@ impl Drop for TrackedWrite {
                 written.add(chunks.among(state.grain.touched(bytes)));
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn the_changes_to_a_disk_of_any_size_fit_in_a_message() {
+        let mut changes = Changes::default();
+        changes.add(Grain::new(4 << 20), 0..4 << 40);
+        assert!(changes.anywhere && codec::encode(&changes).len() < 8 << 20);
     }
 }

@@ -5,6 +5,7 @@ mod mayhem;
 mod metadata;
 mod mirrors;
 mod moves;
+mod plain;
 mod quarantine;
 mod reshape;
 mod rollbacks;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::DiskState;
+use conclave_cluster::{Disk, DiskState};
 use conclave_simulator::{Mayhem, World, simulate};
 use conclave_storage::{Error, Kind, Options};
+use conclave_types::DiskId;
 use parking_lot::Mutex;
 
 use crate::*;
@@ -89,7 +90,18 @@ async fn swap_a_disk(world: &World, cluster: &Cluster) {
     world.within(PATIENCE, cluster.whole()).await;
     world.sleep(world.random_duration(Duration::ZERO..Duration::from_secs(1))).await;
     let life = cluster.next_life(1).await;
-    if life.membership.view().disks.values().all(|disk| disk.state == DiskState::Online) {
+    let seen = conclave_cluster::observe(&world.runtime(), &cluster.shape.config()).await.unwrap();
+    // The view may not have heard yet that a mirror has restarted.
+    let has_kept_running = |(id, disk): (&DiskId, &Disk)| {
+        let is_same_boot = seen.disks[id].as_ref().is_ok_and(|header| header.boot == disk.boot);
+        disk.state == DiskState::Online && is_same_boot
+    };
+    // These files have no log to redo their writes from. Without a witness they need a stamp.
+    let group = life.layers.clone();
+    let can_be_noticed = life.membership.view().disks.iter().all(has_kept_running)
+        || life.run(async move { group.raise_stamp().await }).await == Some(Ok(()));
+    let view = life.membership.view();
+    if can_be_noticed && view.disks.values().all(|disk| disk.state == DiskState::Online) {
         cluster.disk(disk).kill();
         if world.chance(0.5) {
             cluster.drive(disk).wipe()

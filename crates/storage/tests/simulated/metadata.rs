@@ -36,8 +36,12 @@ async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
 
 /// Makes three files, and returns where the copies of the record of the one named "second" are.
 async fn files_named(world: &World, names: [&str; 3]) -> (Cluster, Vec<(DiskId, u64)>) {
+    files_on(world, 4, names).await
+}
+
+async fn files_on(world: &World, disks: u16, names: [&str; 3]) -> (Cluster, Vec<(DiskId, u64)>) {
     world.configure(|settings| settings.buggify = false);
-    let cluster = Cluster::small(world, 2, 4).await;
+    let cluster = Cluster::small(world, 2, disks).await;
     let copies = Arc::new(Mutex::new(Vec::new()));
     let found = copies.clone();
     world.observe(move |_, event: &Event| {
@@ -51,7 +55,7 @@ async fn files_named(world: &World, names: [&str; 3]) -> (Cluster, Vec<(DiskId, 
         cluster.group(1).await.create(name, BLOCK, Options::plain()).await.unwrap();
     }
     let copies = copies.lock().clone();
-    assert_eq!(copies.len(), 3);
+    assert_eq!(copies.len(), usize::from(disks.min(3)));
     (cluster, copies)
 }
 
@@ -110,17 +114,7 @@ fn damage_every_copy(names: [&'static str; 3]) {
         };
         let original = cluster.drive(copies[0].0.0).peek(copies[0].1 + within, 4);
         poke(&[0xa5; 4]);
-        cluster.disks().iter().for_each(|disk| drop(disk.restart()));
-        let (newcomer, mut config) = (world.process("node9"), cluster.shape.config());
-        let addresses = NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
-        config.nodes.insert(NodeId(9), addresses);
-        let runtime = newcomer.boot();
-        let open = runtime.clone().spawn_owned(async move {
-            let membership = conclave_cluster::join(&runtime, &config, NodeId(9)).await.unwrap();
-            DiskGroup::open(&runtime, &membership, testing::settings()).await.err()
-        });
-        let refusal = world.within(PATIENCE, open).await.unwrap().expect("the damage is noticed");
-        newcomer.kill();
+        let refusal = refusal_to_open(&cluster).await.expect("the damage is noticed");
         assert!(matches!(refusal, Error::Damaged(_)), "{refusal}");
 
         // Nothing was changed, so whoever can mend the record has lost nothing.
@@ -128,5 +122,72 @@ fn damage_every_copy(names: [&'static str; 3]) {
         poke(&original);
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         assert_eq!(cluster.group(1).await.list().await.unwrap().len(), 3);
+    });
+}
+
+/// Starts the disks of a cluster that has stopped, and has a new node try them.
+async fn refusal_to_open(cluster: &Cluster) -> Option<Error> {
+    cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+    let (newcomer, mut config) = (cluster.world.process("node9"), cluster.shape.config());
+    let addresses = NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
+    config.nodes.insert(NodeId(9), addresses);
+    let runtime = newcomer.boot();
+    let open = runtime.clone().spawn_owned(async move {
+        let membership = conclave_cluster::join(&runtime, &config, NodeId(9)).await.unwrap();
+        DiskGroup::open(&runtime, &membership, testing::settings()).await.err()
+    });
+    let refusal = cluster.world.within(PATIENCE, open).await.unwrap();
+    newcomer.kill();
+    refusal
+}
+
+#[test]
+fn garbage_or_zeros_over_the_last_frames_are_an_error_and_not_the_end() {
+    simulate(0..2, |world| async move {
+        let (cluster, copies) = files_named(&world, ["first", "third", "second"]).await;
+        cluster.stop_everything();
+        for (disk, offset) in copies {
+            let byte = [0, 0xa5][world.seed() as usize % 2];
+            cluster.drive(disk.0).poke(offset, &[byte; 2 * BLOCK_SIZE]);
+        }
+        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
+    });
+}
+
+#[test]
+fn the_loss_of_a_whole_half_does_not_bring_back_the_one_before() {
+    simulate(0..1, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = Cluster::small(&world, 2, 3).await;
+        let mut number = 0;
+        while world.probe_count("storage: a metadata checkpoint was written") == 0 {
+            number += 1;
+            let (group, name) = (cluster.group(1).await, format!("file-{number}"));
+            group.create(&name, 0, Options::plain()).await.unwrap();
+        }
+        cluster.stop_everything();
+        // The frames of checkpoint 1 carry its number behind their checksum.
+        for drive in (1..=3).map(|disk| cluster.drive(disk)) {
+            let is_newest = |at: &u64| {
+                *at >= RESERVED_BYTES && drive.peek(at + 4, 8)[..] == 1_u64.to_le_bytes()
+            };
+            let newest = Vec::from_iter(drive.used_blocks().into_iter().filter(is_newest));
+            newest.iter().for_each(|at| drive.poke(*at, &[0xa5; BLOCK_SIZE]));
+        }
+        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
+    });
+}
+
+#[test]
+fn a_resync_does_not_copy_garbage_over_the_other_copy_of_the_metadata() {
+    simulate(0..4, |world| async move {
+        // Disk 1 is the only one that votes.
+        let (cluster, copies) = files_on(&world, 2, ["first", "second", "third"]).await;
+        let (_, offset) = copies.iter().find(|(disk, _)| disk.0 == 1).unwrap();
+        cluster.drive(1).poke(*offset, &[0xa5; 16 * BLOCK_SIZE]);
+        crate::rot::while_away(&cluster, 2, async {}).await;
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
     });
 }

@@ -225,9 +225,39 @@ fn no_write_is_lost_and_no_read_is_stale_whoever_fails_at_whichever_step() {
 
 #[test]
 fn a_move_that_ignores_races_or_ends_early_is_caught() {
-    for bug in [Bug::MoveIgnoresRaces, Bug::MoveEndsEarly] {
-        let failure = catch_bug(bug, 0..200, late_reader);
-        assert!(failure.contains("stale"), "{bug:?} caused: {failure}");
+    for failure in [
+        catch_bug(Bug::MoveIgnoresRaces, 0..200, racing_writer),
+        catch_bug(Bug::MoveEndsEarly, 0..200, late_reader),
+    ] {
+        assert!(failure.contains("stale"), "{failure}");
+    }
+}
+
+#[test]
+fn a_move_loses_no_write_that_races_with_it() {
+    simulate(0..16, racing_writer);
+}
+
+/// The writer stops after the first copy, so that no later write hides what that has lost.
+async fn racing_writer(world: World) {
+    const BLOCKS: u64 = 16;
+    let cluster = start(&world, 3, 3).await;
+    let group = cluster.group(2).await;
+    let file = group.create("file", BLOCKS * BLOCK, Options::database()).await.unwrap();
+    let write = async |block| {
+        let mut value = 0;
+        while world.probe_count("storage: step move copied some") == 0 {
+            value += 1;
+            write_block(&file, block, value).await;
+        }
+        value
+    };
+    cluster.start_disk(4);
+    let (writes, request) = (futures::future::join_all((0..BLOCKS).map(write)), replace(1, 4));
+    let (written, ()) = tokio::join!(biased; writes, cluster.carry_out(&request));
+    for (block, value) in (0..).zip(written) {
+        let copies = file.read_copies(block * BLOCK, BLOCK_SIZE, Priority::Read).await.unwrap();
+        assert!(copies.current.iter().all(|copy| value_of(copy) == value), "a stale copy");
     }
 }
 

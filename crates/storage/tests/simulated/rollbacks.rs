@@ -173,7 +173,9 @@ fn a_record_that_reached_only_a_late_disk_never_takes_effect_afterwards() {
         let mut copies = copies.get();
         let (late, _) = copies.remove(world.seed() as usize % 3);
         for (disk, offset) in copies {
-            drives[usize::from(disk.0) - 1].poke(offset, &[0; BLOCK_SIZE]);
+            // It gets back the filler that it held before, like the place after it.
+            let drive = &drives[usize::from(disk.0) - 1];
+            drive.poke(offset, &drive.peek(offset + BLOCK, BLOCK_SIZE));
         }
 
         let others = [cluster.nodes(), cluster.disks()].concat();

@@ -2,7 +2,7 @@
 
 use conclave_cluster::DiskState;
 use conclave_simulator::simulate;
-use conclave_storage::Options;
+use conclave_storage::{BlockFormat, Options};
 
 use crate::mirrors::until_state;
 use crate::*;
@@ -12,14 +12,17 @@ fn settings() -> Settings {
     Settings { extent_size: 1 << 20, ..testing::settings() }
 }
 
+/// The format of a [`sealed_block`] of a small value.
+const LABELLED: Options = Options::database_of(BlockFormat::Log { writer: 0 });
+
 /// A block that begins with a checksum of the rest, as pages and redo do.
-fn sealed_block(value: u64) -> Bytes {
+pub fn sealed_block(value: u64) -> Bytes {
     let rest = &block_of(value)[4..];
     [&crc32c::crc32c(rest).to_le_bytes(), rest].concat().into()
 }
 
 /// A file of one extent whose first two blocks are at 1, and its copies.
-async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<(u16, u64)>) {
+pub async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<(u16, u64)>) {
     let cluster = Cluster::start(world, Shape::new(2, 4), settings()).await;
     let group = cluster.group(1).await;
     let file = group.create("file", 1 << 20, options).await.unwrap();
@@ -30,7 +33,7 @@ async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<(u16, u
     (cluster, file, copies)
 }
 
-async fn while_away(cluster: &Cluster, disk: u16, work: impl Future<Output = ()>) {
+pub async fn while_away(cluster: &Cluster, disk: u16, work: impl Future<Output = ()>) {
     cluster.disk(disk).kill();
     until_state(cluster, disk, DiskState::Offline, PATIENCE).await;
     work.await;
@@ -56,7 +59,7 @@ fn a_resync_leaves_alone_the_neighbours_of_the_blocks_that_were_written() {
 #[test]
 fn a_full_resync_keeps_a_block_whose_source_has_rotted_but_never_an_older_one() {
     simulate(0..8, |world| async move {
-        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let (cluster, file, copies) = prepare(&world, LABELLED).await;
         let [(away, target), (present, source)] = copies[..] else { panic!("two copies") };
         let old = cluster.drive(away).snapshot();
         while_away(&cluster, away, async {
@@ -113,18 +116,15 @@ fn no_stale_block_is_read_from_a_disk_that_was_rolled_back_under_its_server() {
 }
 
 #[test]
-fn a_rotten_copy_of_a_plain_file_is_outvoted_or_is_an_error() {
+fn a_rotten_copy_of_a_plain_file_is_passed_over() {
     simulate(0..6, |world| async move {
         let options = Options { copies: 2 + world.seed() as u8 % 2, ..Options::plain() };
         let (cluster, file, copies) = prepare(&world, options).await;
         let (disk, offset) = copies[world.seed() as usize / 2 % copies.len()];
         cluster.drive(disk).corrupt(offset + BLOCK);
-        assert_eq!(file.read_verified(0, BLOCK_SIZE, Priority::Read).await, Ok(sealed_block(1)));
-        let expected = match copies.len() {
-            2 => Err(Error::CopiesDiffer { name: "file".into(), offset: BLOCK }),
-            _ => Ok(sealed_block(1).slice(7..)),
-        };
-        assert_eq!(file.read_verified(BLOCK + 7, BLOCK_SIZE - 7, Priority::Read).await, expected);
+        assert_eq!(file.read(0, BLOCK_SIZE, Priority::Read).await, Ok(sealed_block(1)));
+        let expected = Ok(sealed_block(1).slice(7..));
+        assert_eq!(file.read(BLOCK + 7, BLOCK_SIZE - 7, Priority::Read).await, expected);
     });
 }
 
@@ -141,11 +141,92 @@ fn a_write_under_way_is_not_taken_for_rot() {
         let read = async {
             let mut seen = 0;
             while seen < 29 {
-                let block = file.read_verified(5 * BLOCK, BLOCK_SIZE, Priority::Read).await;
+                let block = file.read(5 * BLOCK, BLOCK_SIZE, Priority::Read).await;
                 let value = value_of(&block.unwrap());
                 assert!(std::mem::replace(&mut seen, value) <= value);
             }
         };
         tokio::join!(biased; write, read);
+    });
+}
+
+#[test]
+fn a_resync_takes_no_new_block_for_a_rotten_copy_of_the_old() {
+    simulate(0..2, |world| async move {
+        let options = [Options::plain(), Options::database()][world.seed() as usize % 2];
+        let (cluster, file, copies) = prepare(&world, options).await;
+        let new = Bytes::from([&sealed_block(1)[..4], &block_of(2)[4..]].concat());
+        let write = async { file.write(0, new.clone(), Priority::Read).await.unwrap() };
+        while_away(&cluster, copies[0].0, write).await;
+        assert!(cluster.drive(copies[0].0).peek(copies[0].1, BLOCK_SIZE) == new);
+    });
+}
+
+#[test]
+fn a_bad_sector_on_each_mirror_costs_neither_a_disk_nor_a_read() {
+    simulate(0..4, |world| async move {
+        let options = [Options::plain(), Options::database()][world.seed() as usize % 2];
+        let (cluster, file, copies) = prepare(&world, options).await;
+        for (block, (disk, offset)) in (0..).zip(&copies) {
+            cluster.drive(*disk).spoil_sector(offset + block * BLOCK);
+        }
+        let epoch = cluster.whole().await.epoch;
+        for _ in 0..3 {
+            let read = file.read(0, 2 * BLOCK_SIZE, Priority::Read).await;
+            assert!(read == Ok(sealed_block(1).repeat(2).into()));
+            world.sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(world.within(PATIENCE, cluster.whole()).await.epoch, epoch);
+    });
+}
+
+#[test]
+fn a_rebuild_goes_on_past_a_bad_sector_of_its_source() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let [(dead, _), (present, source)] = copies[..] else { panic!("two copies") };
+        cluster.drive(present).spoil_sector(source + BLOCK);
+        if world.seed() % 2 == 0 {
+            while_away(&cluster, dead, async { cluster.drive(dead).wipe() }).await;
+        } else {
+            cluster.disk(dead).kill();
+            until_state(&cluster, dead, DiskState::Offline, PATIENCE).await;
+            cluster.start_disk(11);
+            world.within(PATIENCE, cluster.carry_out(&crate::reshape::replace(dead, 11))).await;
+        }
+        let copies = file.read_copies(0, 2 * BLOCK_SIZE, Priority::Read).await.unwrap();
+        assert!(copies.complete);
+        for copy in copies.current {
+            assert!(copy[..BLOCK_SIZE] == sealed_block(1));
+            assert!(copy[BLOCK_SIZE..] != [0; BLOCK_SIZE], "a lost block passes for unwritten");
+        }
+    });
+}
+
+#[test]
+fn what_an_earlier_database_left_on_a_disk_does_not_pass_for_newer() {
+    simulate(0..4, |world| async move {
+        let cluster = Cluster::start(&world, Shape::new(2, 4), settings()).await;
+        let group = cluster.group(1).await;
+        let create = async || {
+            let file = group.create("file", 1 << 20, LABELLED).await.unwrap();
+            file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+            let copy = map_of(&group, "file").await.unwrap().extents().next().unwrap()[0];
+            (file, copy)
+        };
+        let (_, copy) = create().await;
+        let (drive, offset) = (cluster.drive(copy.disk.0), device_offset(&group, copy));
+        let leave_old_blocks = || drive.poke(offset, &sealed_block(9).repeat(2));
+        while_away(&cluster, copy.disk.0, async {
+            if world.seed() % 2 == 0 {
+                drive.wipe();
+            } else {
+                group.delete("file").await.unwrap();
+                assert_eq!(create().await.1, copy);
+            }
+            leave_old_blocks();
+        })
+        .await;
+        assert!(drive.peek(offset, 2 * BLOCK_SIZE) == [sealed_block(1), block_of(0)].concat());
     });
 }

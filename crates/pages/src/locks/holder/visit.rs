@@ -106,9 +106,9 @@ impl<'a> Visit<'a> {
     fn begin_load(&self, activity: &mut Activity) {
         match activity.interests.source() {
             Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
-            source => {
+            Source::Disk => {
                 activity.is_loading = true;
-                self.locks.disk_work.load(self.page, Job::Load(source));
+                self.locks.disk_work.load(self.page, Job::Load);
             }
         }
     }

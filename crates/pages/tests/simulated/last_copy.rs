@@ -1,0 +1,183 @@
+//! One disk has the only good copy of a page, and routine events follow.
+
+use conclave_cluster::DiskState;
+use conclave_pages::testing::PATIENCE;
+use conclave_pages::{Error, export};
+use conclave_simulator::simulate;
+use conclave_types::{BLOCK_SIZE, DiskId};
+
+use crate::damage::{Mirror, PAGE, checkpoint, prepare, restart_all};
+use crate::rig::Rig;
+use crate::scenarios::change;
+
+impl Mirror {
+    fn block(&self) -> Vec<u8> {
+        self.drive.peek(self.offset, BLOCK_SIZE).to_vec()
+    }
+}
+
+/// The good and the bad mirror, which take turns by the seed.
+fn roles<'a>(rig: &Rig, mirrors: &'a [Mirror]) -> [&'a Mirror; 2] {
+    [0, 1].map(|index| &mirrors[(index + rig.cluster.world.seed() as usize) % 2])
+}
+
+async fn stop(rig: &Rig, disk: u16) {
+    rig.cluster.disk(disk).kill();
+    let state = || rig.life(1).membership.view().disks[&DiskId(disk)].state;
+    rig.cluster.world.until(PATIENCE, || state() == DiskState::Offline).await;
+}
+
+/// Brings a disk back once nobody remembers what was written without it.
+async fn resync_in_full(rig: &Rig, disk: u16) {
+    rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    rig.cluster.members(1..=3).await;
+    rig.cluster.disk(disk).restart();
+    rig.cluster.world.within(PATIENCE, rig.cluster.whole()).await;
+}
+
+#[test]
+fn a_write_that_one_disk_lost_is_neither_served_nor_exported() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        bad.drive.poke(bad.offset, &bad.old);
+        let export = rig.on(2, |pages, _| async move { pages.export(PAGE.0..PAGE.0 + 1).await });
+        let entries = export.await.unwrap();
+        assert_eq!(Vec::from_iter(export::changes(&entries).map(|it| it.version.0)), [2]);
+        rig.verify_on(1).await;
+        checkpoint(&rig).await;
+        assert!(bad.block() == good.block(), "the old copy is mended");
+    });
+}
+
+#[test]
+fn a_resync_keeps_a_page_that_is_newer_than_its_source_or_that_has_rotted_there() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        match world.seed() / 2 % 2 {
+            0 => bad.drive.poke(bad.offset, &bad.old),
+            _ => bad.drive.corrupt(bad.offset),
+        }
+        resync_in_full(&rig, good.disk).await;
+        rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn a_page_that_may_be_stale_is_neither_served_nor_overwritten() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, bad] = roles(&rig, &mirrors);
+        let kept = away.block();
+        stop(&rig, away.disk).await;
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        bad.drive.poke(bad.offset, &[[0, 0xa5][world.seed() as usize / 2 % 2]; BLOCK_SIZE]);
+        resync_in_full(&rig, away.disk).await;
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        let report = rig.on(2, |pages, _| async move { pages.check(true).await }).await;
+        assert!(!report.unwrap().is_sound());
+        assert!(away.block()[4..] == kept[4..]);
+    });
+}
+
+#[test]
+fn a_page_is_not_reported_lost_while_its_good_copy_is_away() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Unavailable));
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn a_resync_brings_a_page_whose_checksum_equals_that_of_its_old_version() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, present] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        let twin = with_checksum_of(&present.block(), &away.old);
+        away.drive.poke(away.offset, &twin);
+        resync_in_full(&rig, away.disk).await;
+        assert!(away.block() == present.block());
+        restart_all(&rig).await;
+        rig.verify_on(1).await;
+    });
+}
+
+/// `block`, with its last four bytes chosen so that it is sound under the checksum of `other`.
+fn with_checksum_of(other: &[u8], block: &[u8]) -> Vec<u8> {
+    let unshift =
+        |crc: u32, _| if crc >> 31 == 1 { (crc ^ 0x82F6_3B78) << 1 | 1 } else { crc << 1 };
+    let (wanted, kept) = (u32::from_le_bytes(*other.first_chunk().unwrap()), &block[4..4092]);
+    let patch = (0..32).fold(!wanted, unshift) ^ !crc32c::crc32c(kept);
+    let twin = [&other[..4], kept, &patch.to_le_bytes()].concat();
+    assert_eq!(crc32c::crc32c(&twin[4..]), wanted);
+    twin
+}
+
+#[test]
+fn a_bad_sector_is_mended_where_it_is() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([good, bad], epoch) = (roles(&rig, &mirrors), rig.cluster.whole().await.epoch);
+        bad.drive.spoil_sector(bad.offset);
+        rig.verify_on(1).await;
+        checkpoint(&rig).await;
+        assert!(bad.block() == good.block());
+        assert_eq!(rig.cluster.whole().await.epoch, epoch);
+    });
+}
+
+#[test]
+fn recovery_waits_for_the_good_copy_of_a_page_and_then_loses_nothing() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        change(&rig, 3, PAGE).await.unwrap();
+        stop(&rig, good.disk).await;
+        bad.drive.corrupt(bad.offset);
+        rig.cluster.node(3).kill();
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Unavailable));
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        rig.verify_on(1).await;
+        checkpoint(&rig).await;
+    });
+}
+
+/// Nothing but the page itself knows its version.
+#[test]
+#[should_panic(expected = "an old version was served")]
+fn known_issue_a_write_that_the_only_online_copy_lost_goes_unnoticed() {
+    simulate(0..1, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        bad.drive.poke(bad.offset, &bad.old);
+        let copy = rig.on(1, |pages, _| async move { pages.borrow(PAGE).await }).await;
+        assert!(
+            copy.is_err() || copy.is_ok_and(|it| it.version().0 == 2),
+            "an old version was served"
+        );
+    });
+}
+
+/// Its good copy is set aside, since nobody remembers that it was not written meanwhile.
+#[test]
+#[should_panic(expected = "a page with a good copy is an error")]
+fn known_issue_garbage_on_the_only_online_copy_outlasts_the_return_of_its_mirror() {
+    simulate(0..1, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        resync_in_full(&rig, good.disk).await;
+        assert!(change(&rig, 1, PAGE).await.is_ok(), "a page with a good copy is an error");
+    });
+}

@@ -1,0 +1,104 @@
+//! Damage to plain files, and to their checksums.
+
+use conclave_cluster::DiskState;
+use conclave_simulator::{Drive, simulate};
+use conclave_storage::Options;
+
+use crate::mirrors::until_state;
+use crate::rot::{prepare, sealed_block, while_away};
+use crate::*;
+
+async fn first_block(file: &File) -> Result<Bytes, Error> {
+    file.read(0, BLOCK_SIZE, Priority::Read).await
+}
+
+/// Rot, zeros, or a bad sector.
+fn damage(world: &World, drive: &Drive, offset: u64) {
+    match world.random_in(0..3) {
+        0 => drive.poke(offset + 100, b"rot"),
+        1 => drive.poke(offset, &[0; BLOCK_SIZE]),
+        _ => drive.spoil_sector(offset),
+    }
+}
+
+/// Has `disk` compared in full, though it lacks no write.
+async fn resync_in_full(cluster: &Cluster, disk: u16) {
+    let old = cluster.drive(disk).snapshot();
+    cluster.group(1).await.raise_stamp().await.unwrap();
+    while_away(cluster, disk, async { cluster.drive(disk).restore(old) }).await;
+}
+
+#[test]
+fn nothing_spreads_the_rot_of_one_copy() {
+    simulate(0..20, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::plain()).await;
+        let [bad, good] = [0, 1].map(|index| copies[(index + world.seed() as usize) % 2]);
+        let group = cluster.group(1).await;
+        damage(&world, &cluster.drive(bad.0), bad.1);
+        match world.seed() / 2 % 5 {
+            0 => file.write(3000, sealed_block(1).slice(3000..3001), Priority::Read).await.unwrap(),
+            1 => group.truncate("file", 3000).await.unwrap(),
+            2 => assert!(group.check(true).await.unwrap().is_sound()),
+            3 => resync_in_full(&cluster, good.0).await,
+            _ => {
+                cluster.start_disk(11);
+                cluster.carry_out(&crate::reshape::replace(good.0, 11)).await;
+            }
+        }
+        assert!(file.read(0, 3000, Priority::Read).await == Ok(sealed_block(1).slice(..3000)));
+        assert!(group.check(true).await.unwrap().is_sound());
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::plain()).await;
+        let [(away, _), (present, offset)] = copies[..] else { panic!("two copies") };
+        file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+        cluster.disk(away).kill();
+        until_state(&cluster, away, DiskState::Offline, PATIENCE).await;
+        match world.seed() % 2 {
+            0 => damage(&world, &cluster.drive(present), offset),
+            _ => cluster.drive(present).poke(offset, &sealed_block(1)),
+        }
+        assert!(first_block(&file).await.is_err());
+        assert!(file.write(7, Bytes::from_static(b"x"), Priority::Read).await.is_err());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(first_block(&file).await == Ok(sealed_block(2)));
+    });
+}
+
+#[test]
+fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::plain()).await;
+        copies.iter().for_each(|(disk, offset)| damage(&world, &cluster.drive(*disk), *offset));
+        assert!(!cluster.group(2).await.check(true).await.unwrap().is_sound());
+        assert!(first_block(&file).await.unwrap_err().to_string().contains("at offset 0"));
+        assert!(file.read(BLOCK, BLOCK_SIZE, Priority::Read).await == Ok(sealed_block(1)));
+        write_block(&file, 0, 5).await;
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn damage_to_the_checksums_loses_nothing() {
+    simulate(0..12, |world| async move {
+        let (cluster, file, _) = prepare(&world, Options::plain()).await;
+        let on_disk = |disk| {
+            let drive = cluster.drive(disk);
+            let mut blocks = drive.used_blocks().into_iter();
+            blocks.find(|at| drive.peek(at + 4, 4) == b"sum1"[..]).map(|at| (disk, at))
+        };
+        let sums = Vec::from_iter((1..=4).filter_map(on_disk));
+        let [bad, good] = [0, 1].map(|index| sums[(index + world.seed() as usize) % 2]);
+        damage(&world, &cluster.drive(bad.0), bad.1);
+        resync_in_full(&cluster, good.0).await;
+        assert!(first_block(&file).await == Ok(sealed_block(1)));
+        write_block(&file, 1, 5).await;
+        assert!(first_block(&file).await == Ok(sealed_block(1)));
+        assert_sound(&cluster).await;
+    });
+}
