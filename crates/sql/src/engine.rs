@@ -54,7 +54,7 @@ pub struct Settings {
     pub last_round: Duration,
     /// How long a writer waits for a table that is being loaded or indexed.
     pub hold_wait_limit: Duration,
-    /// The same, for one that may itself be keeping the other waiting.
+    /// How long a session waits for a table or an advisory lock before it looks for a deadlock.
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
@@ -87,7 +87,7 @@ impl Default for Settings {
             replay_bytes: 32 << 20,
             last_round: Duration::from_millis(25),
             hold_wait_limit: Duration::from_secs(3600),
-            deadlock_timeout: Duration::from_secs(30),
+            deadlock_timeout: Duration::from_millis(800),
             holder_silence_limit: Duration::from_secs(120),
             lent_hold_limit: Duration::from_secs(2),
             remote_idle_limit: Duration::from_secs(600),

@@ -48,6 +48,23 @@
 //!     object but the one with the given oid, or to give a name or an oid a second owner.
 //! 12. **A stored text means what it meant when it was made.** Every statement that changes the schema
 //!     binds again the texts that name what it changed (`define::meanings`).
+//! 13. **A client cannot tell that its transaction ran twice, but for gaps in a sequence.** This is all that
+//!     a statement can touch outside its transaction, and why that holds for each:
+//!     - *Answers, notices and the data of a `COPY`:* invariants 1 and 2; the data is kept on the tape.
+//!     - *Settings, `currval` and held cursors:* each run starts from the session's, and changes a copy.
+//!     - *Prepared statements and portals' names* are resolved once, before the first run.
+//!     - *`now()` and random numbers* say nothing about other transactions, and are simply repeated.
+//!     - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
+//!       and all that led up to them is the same (`execute::order`).
+//!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
+//!     - *`setval`* takes effect with the commit or the confirmed rollback. In a small transaction that stays
+//!       open it does so at once, and every later run must call it just so (`execute::place`).
+//!     - *Advisory locks:* when answers leave, the session has just those that the run claims
+//!       (`execute::advisory`).
+//!     - *Holds and places in row queues* only make others wait, and end with the transaction.
+//!     - *New trees and kept loads* are private until the commit, and used again only for the same.
+//!     - *Signals* are sent once, after the reads that chose their target have been confirmed.
+//!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither.
 
 mod activity;
 mod answers;

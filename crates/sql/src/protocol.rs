@@ -157,4 +157,9 @@ pub trait Client: Send {
 
     /// Waits for the next message of a copy, passing over `Flush` and `Sync`.
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>>;
+
+    /// Whether the connection is known to be closed. It is asked while a statement waits for a lock.
+    fn has_gone(&mut self) -> bool {
+        false
+    }
 }

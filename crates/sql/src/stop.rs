@@ -14,6 +14,8 @@ pub(crate) enum Stop {
     Error(SqlError),
     /// The transaction must be run again from its start.
     Conflict,
+    /// The same, but by its own doing, so that it does not count as a run that was lost.
+    Again,
     /// Run again, it did not give the answers that its client has already seen.
     Diverged,
     /// An error that a second run could not repeat. A savepoint survives it, but no handler sees it.
@@ -81,7 +83,7 @@ impl Stop {
     pub fn into_error(self) -> SqlError {
         match self {
             Self::Error(error) | Self::Interrupted(error) | Self::Lost(error) => error,
-            Self::Conflict | Self::Barred(_) | Self::Diverged => {
+            Self::Conflict | Self::Again | Self::Barred(_) | Self::Diverged => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }
             Self::Long | Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)

@@ -129,11 +129,18 @@ impl Socket {
 
     /// Takes in what the client has sent so far, and returns how many bytes are yet to be looked at.
     pub fn backlog(&mut self) -> usize {
+        _ = self.read_ahead();
+        self.input.len()
+    }
+
+    fn read_ahead(&mut self) -> Result<(), End> {
         let limit = BACKLOG_BATCHES_MAX * self.shared.settings.batch_bytes_max;
         while self.input.len() < limit
-            && let Some(Ok(())) = self.fill(self.input.len() + 1).now_or_never()
-        {}
-        self.input.len()
+            && let Some(filled) = self.fill(self.input.len() + 1).now_or_never()
+        {
+            filled?;
+        }
+        Ok(())
     }
 
     /// The whole size of the next frame, whose length stands at `offset`.
@@ -307,6 +314,10 @@ impl Client for Socket {
 
     fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
         Box::pin(self.write_out())
+    }
+
+    fn has_gone(&mut self) -> bool {
+        self.read_ahead().is_err()
     }
 
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {

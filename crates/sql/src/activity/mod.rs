@@ -4,6 +4,7 @@
 //! else takes unless somebody is looking. Everything else is worked out by the one who looks: it
 //! asks each member for its records and its row queues (`survey`).
 
+mod deadlock;
 mod progress;
 mod survey;
 
@@ -16,6 +17,7 @@ use conclave_types::{Member, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::deadlock::{Cycle, find_cycle};
 pub(crate) use self::progress::Meter;
 pub use self::progress::{Progress, Stage};
 pub(crate) use self::survey::{Signal, blocking_pids, is_hold_awaited, send_signal, serve, survey};
@@ -39,7 +41,10 @@ pub enum Blockage {
     Row,
     /// For the table that has a hold with this token.
     Table(u64),
-    Advisory(Pid),
+    /// If it is for its turn, only earlier waiters are in its way.
+    Advisory {
+        is_for_turn: bool,
+    },
     Sleep,
     /// For the client to read results, or to send the data of a `COPY`.
     Client,
@@ -89,6 +94,10 @@ struct State {
     status: TransactionStatus,
     statement: Vec<u8>,
     blockage: Option<Blockage>,
+    /// Those in its way, if it waits for an advisory lock.
+    rivals: Vec<Pid>,
+    /// Counts its waits.
+    waits: u64,
     hold: Option<u64>,
     connected_at: Instant,
     transaction_at: Instant,
@@ -130,8 +139,15 @@ impl Activity {
         (state.is_running, state.status, state.changed_at) = (false, status, now);
     }
 
-    pub fn note_hold(&self, token: u64) {
-        self.state.lock().hold = Some(token);
+    pub fn note_hold(&self, token: Option<u64>) {
+        self.state.lock().hold = token;
+    }
+
+    /// Within a wait for an advisory lock.
+    pub fn note_rivals(&self, rivals: &[Pid], is_for_turn: bool) {
+        let mut state = self.state.lock();
+        state.blockage = Some(Blockage::Advisory { is_for_turn });
+        rivals.clone_into(&mut state.rivals);
     }
 
     /// Until the result is dropped. An outer wait is the reason for an inner one, and so stays.
@@ -139,6 +155,10 @@ impl Activity {
         let mut state = self.state.lock();
         let outer = state.blockage;
         state.blockage = outer.or(Some(blockage));
+        if outer.is_none() {
+            state.waits += 1;
+            state.rivals.clear();
+        }
         scopeguard::guard((), move |()| self.state.lock().blockage = outer)
     }
 
@@ -156,7 +176,7 @@ impl Activity {
             idle: (!state.is_running).then_some(state.status),
             statement: statement.replace('\0', ""),
             blockage: state.blockage,
-            blocked_by: Vec::new(),
+            blocked_by: state.blockage.map(|_| state.rivals.clone()).unwrap_or_default(),
             progress: self.meter.read(),
             hold: state.hold.filter(|_| is_in_transaction),
             session_age: now.duration_since(state.connected_at),
@@ -173,6 +193,7 @@ pub(crate) struct Sessions {
     listed: Mutex<Listed>,
     /// One survey at a time, so that no client can fill the links with them.
     asking: tokio::sync::Mutex<()>,
+    last_survey: deadlock::LastSurvey,
 }
 
 #[derive(Default)]
@@ -249,8 +270,6 @@ impl Report {
                 (report.blockage, report.blocked_by) = (Some(Blockage::Row), vec![holder]);
             } else if let Some(Blockage::Table(token)) = report.blockage {
                 report.blocked_by.extend(holders.get(&token));
-            } else if let Some(Blockage::Advisory(holder)) = report.blockage {
-                report.blocked_by.push(holder);
             }
         }
     }
@@ -270,7 +289,7 @@ impl Report {
         Some(match self.blockage.or(self.idle.map(|_| Blockage::Client))? {
             Blockage::Row => ("Lock", "transactionid"),
             Blockage::Table(_) => ("Lock", "relation"),
-            Blockage::Advisory(_) => ("Lock", "advisory"),
+            Blockage::Advisory { .. } => ("Lock", "advisory"),
             Blockage::Sleep => ("Timeout", "PgSleep"),
             Blockage::Client => ("Client", "ClientRead"),
         })

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::deadlock::Waits;
 use super::{Activity, Blockage, Pid, Report};
 use crate::catalog::Rights;
 use crate::execute::Executor;
@@ -30,6 +31,7 @@ pub(crate) enum Signal {
 #[derive(Serialize, Deserialize)]
 enum Question {
     Report,
+    Waits,
     /// The sender is a role, or else an administrator.
     Signal {
         pid: Pid,
@@ -43,6 +45,7 @@ enum Question {
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Report(Vec<Report>, Vec<(Pid, Pid)>),
+    Waits(Waits),
     NoSuchSession,
     Denied,
     Signalled,
@@ -65,6 +68,9 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
         let listed = Vec::from_iter(engine.sessions().listed.lock().by_pid.values().cloned());
         let waits = |it: Arc<Activity>| it.state.lock().blockage == Some(Blockage::Table(token));
         return Answer::Awaited(listed.iter().filter_map(Weak::upgrade).any(waits));
+    }
+    if let Question::Waits = question {
+        return Answer::Waits(Waits::of(engine));
     }
     let Question::Signal { pid, signal, sender } = question else {
         return Answer::Report(engine.reports(), engine.row_waits());
@@ -125,6 +131,22 @@ pub(crate) async fn is_hold_awaited(engine: &Engine, token: u64) -> bool {
     replies.any(|reply| matches!(codec::decode(&reply), Ok(Answer::Awaited(true))))
 }
 
+/// Who waits for whom, on the members that answer soon. A cycle through another is found later.
+pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
+    let (membership, question) = (engine.database().membership(), codec::encode(&Question::Waits));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let ask = async |&member| {
+        if member == membership.me() {
+            return Some(Waits::of(engine));
+        }
+        mesh.room(member, Channel::Sessions).now_or_never()?;
+        let reply = mesh.call(member, Channel::Sessions, &question);
+        let reply = engine.runtime().timeout(PATIENCE / 4, reply).await.ok()?.ok()?;
+        if let Ok(Answer::Waits(waits)) = codec::decode(&reply) { Some(waits) } else { None }
+    };
+    join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect()
+}
+
 /// All sessions of the cluster.
 pub(crate) async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     let (now, statement) = (executor.engine.runtime().now(), executor.work.statement);
@@ -173,11 +195,10 @@ pub(crate) async fn send_signal(
                 INSUFFICIENT_PRIVILEGE,
                 "must be a superuser, or the role whose session is being signalled"
             ),
-            Answer::NoSuchSession | Answer::Report(..) | Answer::Awaited(_) => {}
+            Answer::NoSuchSession | Answer::Report(..) | Answer::Awaited(_) | Answer::Waits(_) => {}
         }
     }
-    let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
-    executor.notice(Severity::Warning, warning).map(|()| false)
+    Ok(false)
 }
 
 #[cfg(test)]

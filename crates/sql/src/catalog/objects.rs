@@ -377,7 +377,7 @@ pub(crate) struct Sequence {
     pub tree: TreeId,
     pub base: Type,
     pub start: i64,
-    /// `start`, unless `setval` said otherwise. Wide, because it may lie just beyond the limits.
+    /// `start`, unless it has been restarted or set. Wide, because in older catalogs it may lie just beyond the limits.
     pub first: i128,
     pub increment: i64,
     pub minimum: i64,

@@ -176,6 +176,9 @@ impl Settled {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");
             return Ok(false);
         }
+        if !executor.work.check_guards(Some(transaction)).await? {
+            return Ok(false);
+        }
         transaction.adopt(&executor.work.transaction).await?;
         catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.

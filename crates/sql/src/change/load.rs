@@ -254,6 +254,7 @@ impl Changer<'_, '_> {
     }
 
     async fn install(&mut self, modify: &Modify, built: Built) -> Flow<()> {
+        self.executor.work.note_bulk();
         let trees = match built {
             Built::Patches(patches) => return self.apply_patches(modify, &patches).await,
             Built::Trees(trees) => trees,

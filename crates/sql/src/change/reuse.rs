@@ -46,7 +46,9 @@ impl<'a> Recipe<'a> {
         let fits = |load: &&Load| {
             let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
             (load.statement, load.recipe) == (statement, recipe)
-                && drawn_from.all(|tree| work.catalog.sequences().any(|own| own.tree == tree))
+                && drawn_from.all(|tree| {
+                    work.catalog.sequences().any(|own| work.tape.draws.tree_of(own) == tree)
+                })
         };
         let Some(load) = work.tape.loads.iter().find(fits).cloned() else { return Ok(None) };
         work.tape.draws.skip_to(&load.positions);

@@ -113,6 +113,7 @@ impl Changer<'_, '_> {
             assert!(new.is_none_or(|row| !row.contains(&Value::text("panic"))), "as requested");
         }
         new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
+        new.or(old).inspect(|row| self.executor.work.note_row(table, row));
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
         let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Language, ParameterMode, Privilege};
-use conclave_transaction::Allowance;
 use conclave_value::Type;
 
 use super::Definer;
@@ -37,8 +36,8 @@ impl Definer<'_, '_> {
             grants: Grants::default(),
         };
         self.apply_options(&mut sequence, options, true)?;
-        sequence.first = options.restart.flatten().unwrap_or(sequence.start).into();
-        self.executor.put_sequence(sequence, Allowance::Ordinary).await
+        let first = options.restart.flatten().unwrap_or(sequence.start);
+        self.executor.create_sequence(sequence, first).await
     }
 
     fn apply_options(
@@ -114,16 +113,10 @@ impl Definer<'_, '_> {
         }
         let mut new = Sequence::clone(&old);
         self.apply_options(&mut new, options, false)?;
-        let steps = |it: &Sequence| (it.start, it.increment, it.minimum, it.maximum);
-        let first = match options.restart {
-            Some(value) => value.unwrap_or(new.start).into(),
-            None if steps(&new) == steps(&old) => {
-                return self.executor.work.put_object(Object::Sequence(Arc::new(new))).await;
-            }
-            // Instances must drop the values that they have in stock, which a restart sees to.
-            None => self.executor.value_after_last(&old, new.increment).await?,
-        };
-        self.executor.restart_sequence(&new, first).await
+        match options.restart {
+            Some(value) => self.executor.restart_sequence(&new, value.unwrap_or(new.start)).await,
+            None => self.executor.redefine_sequence(&old, new).await,
+        }
     }
 
     pub(super) async fn create_view(

@@ -250,7 +250,7 @@ impl Definer<'_, '_> {
             table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
             self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
             for sequence in self.sequences_of(&table.name, |_| restart_identity) {
-                self.executor.restart_sequence(&sequence, sequence.start.into()).await?;
+                self.executor.restart_sequence(&sequence, sequence.start).await?;
             }
         }
         let mut changer = self.changer();

@@ -1,12 +1,30 @@
 //! Reads and locks single rows.
 
+use std::time::Duration;
+
 use conclave_transaction::{
     self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, Transaction, TreeId,
 };
 
-use super::{Executor, interruptible};
+use super::{Executor, interruptible, timed_out};
 use crate::catalog::Table;
+use crate::configuration::Configuration;
 use crate::stop::{Flow, Stop, error};
+
+/// How long a statement may wait for a lock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Patience {
+    limit: Option<Duration>,
+    is_of_statement: bool,
+}
+
+impl Patience {
+    pub fn of(configuration: &Configuration) -> Self {
+        let Configuration { lock_timeout, statement_timeout, .. } = *configuration;
+        let limit = lock_timeout.into_iter().chain(statement_timeout).min();
+        Self { limit, is_of_statement: limit == statement_timeout }
+    }
+}
 
 impl Executor<'_> {
     /// Looks a key up in one of the table's trees.
@@ -69,16 +87,17 @@ impl Executor<'_> {
 
     /// When a wait for another transaction that begins now must end.
     pub fn lock_deadline(&self) -> Option<conclave_runtime::Instant> {
-        let own =
-            self.work.configuration.lock_timeout.map(|span| self.engine.runtime().now() + span);
+        let span = self.replay_patience.map_or(self.work.configuration.lock_timeout, |it| it.limit);
+        let own = span.map(|span| self.engine.runtime().now() + span);
         own.into_iter().chain(self.deadline).min()
     }
 
     pub fn lock_timeout(&self) -> Stop {
-        let timeout = || {
-            Stop::Interrupted(error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
+        let timeout = || match self.replay_patience {
+            Some(Patience { limit: Some(_), is_of_statement: true }) => timed_out(),
+            _ => error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"),
         };
-        self.check_interrupts().err().unwrap_or_else(timeout)
+        self.check_interrupts().err().unwrap_or_else(|| Stop::Interrupted(timeout()))
     }
 }
 

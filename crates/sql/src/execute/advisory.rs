@@ -1,18 +1,24 @@
 //! Advisory locks, which hold across the cluster.
 //!
-//! A lock is a row of the root tree that lists its holders, changed in a transaction of its own.
+//! A lock is a row of the root tree that lists its holders and waiters, changed in a transaction of its own.
 //! A holder whose instance has been evicted counts for nothing: its session is closed, and it can commit
 //! nothing more, because a session that has a lock sends no work to the hub, which no fence would stop.
-//! Waiters poll, so there is no queue, and deadlocks end only by a timeout.
+//! Waiters poll, and are served in the order of the list.
+//!
+//! What a run takes the session to have are its [`Claims`], and every run begins with the same. A lock is
+//! granted before it is claimed. One that the client knows of is released only when the answers of a run that
+//! does not claim it leave, and so are those that lost runs have left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use conclave_runtime::Bug;
 use conclave_transaction::{Cursor, Direction, Error, Intent, TreeId};
 use conclave_types::{Member, codec};
 use conclave_value::{Type, Value};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 
 use super::Executor;
@@ -24,6 +30,8 @@ use crate::{Engine, Severity};
 /// Beside the catalog's prefixes.
 const KEY_PREFIX: u8 = 3;
 const LOCKS_PER_SESSION_MAX: usize = 4096;
+/// So many of those in a waiter's way are looked at for a deadlock.
+const RIVALS_MAX: usize = 256;
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(100);
 
 /// What one of the functions `pg_advisory_…` and `pg_try_advisory_…` asks for.
@@ -81,6 +89,7 @@ struct Holder {
     /// Tells the times apart that one session has taken the lock.
     token: u64,
     is_shared: bool,
+    is_waiting: bool,
 }
 
 #[derive(Clone)]
@@ -88,12 +97,69 @@ struct Grant {
     engine: Engine,
     key: Vec<u8>,
     holder: Holder,
-    ends_with_transaction: bool,
 }
 
-/// Those that one session has, or may have. Dropping this releases them.
+/// A lock's key, and whether it is shared.
+type Lock = (Vec<u8>, bool);
+
+#[derive(Clone, Default)]
+pub(crate) struct Claims {
+    /// With how often each was taken.
+    of_session: RedBlackTreeMapSync<Lock, u64>,
+    of_transaction: RedBlackTreeSetSync<Lock>,
+}
+
+/// Those that one session has. Dropping this releases them.
 #[derive(Default)]
-pub(crate) struct AdvisoryLocks(Mutex<Vec<Grant>>);
+pub(crate) struct AdvisoryLocks(Mutex<Belongings>);
+
+#[derive(Default)]
+struct Belongings {
+    grants: BTreeMap<Lock, Grant>,
+    /// What each run of the transaction begins with.
+    at_start: Claims,
+    /// Those of the last run whose answers have left.
+    told: Claims,
+}
+
+/// Who keeps a session from a lock.
+struct Obstacle {
+    rivals: Vec<Pid>,
+    /// They are only waiting themselves.
+    is_for_turn: bool,
+    /// How many entries are before the session's.
+    position: usize,
+}
+
+impl Claims {
+    fn contains(&self, lock: &Lock) -> bool {
+        self.of_session.contains_key(lock) || self.of_transaction.contains(lock)
+    }
+
+    fn add(&mut self, lock: Lock, ends_with_transaction: bool) {
+        if ends_with_transaction {
+            return self.of_transaction.insert_mut(lock);
+        }
+        let count = self.of_session.get(&lock).map_or(1, |count| count + 1);
+        self.of_session.insert_mut(lock, count);
+    }
+
+    /// Returns whether the session had it.
+    fn remove(&mut self, lock: &Lock) -> bool {
+        match self.of_session.get(lock).copied() {
+            None => false,
+            Some(1) => self.of_session.remove_mut(lock),
+            Some(count) => {
+                self.of_session.insert_mut(lock.clone(), count - 1);
+                true
+            }
+        }
+    }
+
+    pub fn roll_back_to(&mut self, earlier: Option<&Self>) {
+        self.of_transaction = earlier.map(|it| it.of_transaction.clone()).unwrap_or_default();
+    }
+}
 
 /// Commits what `change` makes of a lock's holders, and returns its result.
 async fn change_holders<T>(
@@ -104,7 +170,7 @@ async fn change_holders<T>(
     let mut transaction = engine.database().begin();
     loop {
         let attempt = async {
-            let stored = transaction.get(TreeId::ROOT, key, Intent::Write).await?;
+            let stored = transaction.get(TreeId::ROOT, key, Intent::Read).await?;
             let before: Vec<Holder> =
                 stored.and_then(|it| codec::decode(it).ok()).unwrap_or_default();
             let mut holders = before.clone();
@@ -158,7 +224,11 @@ pub(crate) async fn advisory_locks(engine: &Engine) -> Flow<BTreeSet<HeldLock>> 
                         is_shared: it.is_shared,
                     };
                     locks.extend(
-                        holders.filter(|it| !engine.database().has_evicted(it.member)).map(held),
+                        holders
+                            .filter(|it| {
+                                !it.is_waiting && !engine.database().has_evicted(it.member)
+                            })
+                            .map(held),
                     );
                 }
             }
@@ -179,7 +249,7 @@ impl Grant {
             (self.engine.runtime().clone(), self.engine.settings().request_limit);
         runtime.spawn(async move {
             let (Self { engine, key, holder, .. }, _done) = (self, done);
-            while change_holders(&engine, &key, |holders| holders.retain(|it| *it != holder))
+            while change_holders(&engine, &key, |holders| holders.retain(|it| !it.is(holder)))
                 .await
                 .is_err()
                 && !engine.database().has_evicted(holder.member)
@@ -191,23 +261,82 @@ impl Grant {
     }
 }
 
-impl AdvisoryLocks {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+impl Holder {
+    fn is(self, other: Self) -> bool {
+        (self.member, self.pid, self.token) == (other.member, other.pid, other.token)
     }
 
-    /// Gives up the transaction's locks, or the session's. There is nothing to await if it has none.
-    pub fn release(&self, of_transaction: bool) -> Option<impl Future<Output = Vec<()>> + use<>> {
-        let mut grants = self.0.lock();
-        let released = grants.extract_if(.., |grant| grant.ends_with_transaction == of_transaction);
-        let waits: Vec<_> = released.map(Grant::release).collect();
-        (!waits.is_empty()).then(|| futures::future::join_all(waits))
+    /// Takes the lock, or else a place in its queue if it `is_waiting`.
+    fn enter(self, engine: &Engine, list: &mut Vec<Self>, may_overtake: bool) -> Option<Obstacle> {
+        let is_mine = |it: &Self| (it.member, it.pid) == (self.member, self.pid);
+        let excludes = |it: &&Self| {
+            let is_seen =
+                it.member == self.member || !engine.runtime().planted(Bug::AdvisoryLocksAreLocal);
+            is_seen && !is_mine(it) && !(it.is_shared && self.is_shared)
+        };
+        let position = list.iter().position(|it| it.is(self)).unwrap_or(list.len());
+        let pids = |entries: &[Self], is_waiting| {
+            let rivals = entries.iter().filter(|it| it.is_waiting == is_waiting).filter(excludes);
+            Vec::from_iter(rivals.map(|it| it.pid).take(RIVALS_MAX))
+        };
+        let mut obstacle = Obstacle { rivals: pids(list, false), is_for_turn: false, position };
+        // Those who wait may be waiting for what the session has already.
+        let is_holder = list.iter().any(|it| is_mine(it) && !it.is_waiting);
+        if obstacle.rivals.is_empty() && !is_holder && !may_overtake {
+            (obstacle.rivals, obstacle.is_for_turn) = (pids(&list[..position], true), true);
+        }
+        let is_blocked = !obstacle.rivals.is_empty();
+        if position == list.len() && (self.is_waiting || !is_blocked) {
+            list.push(self);
+        }
+        list.get_mut(position).into_iter().for_each(|own| own.is_waiting = is_blocked);
+        is_blocked.then_some(obstacle)
+    }
+}
+
+impl Belongings {
+    /// There is nothing to await if all are kept.
+    fn release_unless<F: Fn(&Lock, &Claims) -> bool>(
+        &mut self,
+        is_kept: F,
+    ) -> Option<futures::future::BoxFuture<'static, Vec<()>>> {
+        let released = self.grants.extract_if(.., |lock, _| !is_kept(lock, &self.told));
+        let waits: Vec<_> = released.map(|(_, grant)| grant.release()).collect();
+        (!waits.is_empty()).then(|| Box::pin(futures::future::join_all(waits)) as _)
+    }
+}
+
+impl AdvisoryLocks {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().grants.is_empty()
+    }
+
+    /// Makes the session have just what a run claims, whose answers are about to leave.
+    pub fn settle(&self, claims: &Option<Claims>) -> Option<impl Future + use<>> {
+        let own = &mut *self.0.lock();
+        if own.grants.is_empty() {
+            return None;
+        }
+        own.told = claims.as_ref().unwrap_or(&own.at_start).clone();
+        own.release_unless(|lock, told| told.contains(lock))
+    }
+
+    /// Leaves the session what its client knows that it has.
+    pub fn end_transaction(&self) -> Option<impl Future + use<>> {
+        let own = &mut *self.0.lock();
+        if own.grants.is_empty() && own.at_start.of_session.is_empty() {
+            return None;
+        }
+        own.told.roll_back_to(None);
+        own.at_start = own.told.clone();
+        own.release_unless(|lock, told| told.contains(lock))
     }
 
     /// For a session whose incarnation has ended. Returns whether it believes that it has a lock.
     pub fn forfeit(&self) -> bool {
-        std::mem::take(&mut *self.0.lock()).iter().any(|grant| {
-            !grant.ends_with_transaction
+        let Belongings { grants, told, .. } = std::mem::take(&mut *self.0.lock());
+        grants.iter().any(|(lock, grant)| {
+            told.of_session.contains_key(lock)
                 && !grant.engine.runtime().planted(Bug::SessionsOutliveTheirLocks)
         })
     }
@@ -215,34 +344,68 @@ impl AdvisoryLocks {
 
 impl Drop for AdvisoryLocks {
     fn drop(&mut self) {
-        self.0.get_mut().drain(..).for_each(|grant| drop(grant.release()));
+        drop(self.0.get_mut().release_unless(|_, _| false));
     }
 }
 
 impl Executor<'_> {
-    /// No rollback undoes it, so a second run of the transaction does not repeat it.
+    fn claims(&mut self) -> Flow<&mut Claims> {
+        let locks = &self.identity()?.locks;
+        Ok(self.work.effects.locks.get_or_insert_with(|| locks.0.lock().at_start.clone()))
+    }
+
+    /// A replay may claim a lock that has been released since, but must have given it up by now.
+    pub(super) fn require_locks(&self) -> Flow<()> {
+        let Some(origin) = &self.origin else { return Ok(()) };
+        let own = origin.identity.locks.0.lock();
+        let claims = self.work.effects.locks.as_ref().unwrap_or(&own.at_start);
+        let mut claimed = claims.of_session.keys().chain(claims.of_transaction.iter());
+        if claimed.all(|lock| own.grants.contains_key(lock)) { Ok(()) } else { Err(Stop::Diverged) }
+    }
+
+    /// Keeps nobody waiting for what only a lost run has taken. If this run itself `has_waited_long`, neither
+    /// for what it has given up, although a later one that does not would then have to fail.
+    pub(super) async fn release_unclaimed_locks(&mut self, has_waited_long: bool) -> Flow<()> {
+        let locks = &self.identity()?.locks;
+        if locks.is_empty()
+            || self.work.has_pending_setval()
+            || self.work.tape.draws.owes_a_setting()
+        {
+            return Ok(());
+        }
+        let claims = self.claims()?.clone();
+        let released = {
+            let own = &mut *locks.0.lock();
+            if has_waited_long && !self.work.answers.is_replaying() {
+                let given_up = own.grants.keys().filter(|lock| !claims.contains(lock));
+                for lock in given_up {
+                    own.told.of_session.remove_mut(lock);
+                    own.told.of_transaction.remove_mut(lock);
+                }
+            }
+            own.release_unless(|lock, told| told.contains(lock) || claims.contains(lock))
+        };
+        OptionFuture::from(released).await;
+        Ok(())
+    }
+
     pub(crate) async fn advisory_lock(
         &mut self,
         request: LockRequest,
         arguments: &[Value],
     ) -> Flow<Value> {
-        let (locks, mut key) = (&self.identity()?.locks, vec![KEY_PREFIX, arguments.len() as u8]);
+        let mut key = vec![KEY_PREFIX, arguments.len() as u8];
         arguments.iter().for_each(|part| conclave_value::key::encode(part, &mut key));
-        let numbers = [0, 1].map(|at| arguments.get(at).and_then(Value::as_int));
-        let source = Source::Lock(request, numbers);
-        let has_succeeded = match self.work.tape.draws.repeat(source) {
-            Some(has_succeeded) => has_succeeded != 0,
-            None => {
-                // The key may rest on reads, and no page is kept from others meanwhile.
-                self.work.transaction.confirm().await?;
-                let has_succeeded = match request.verb {
-                    Verb::Lock | Verb::Try => self.take_lock(request, key).await?,
-                    Verb::Unlock => self.unlock(request, &key).await?,
-                    Verb::UnlockAll => {
-                        futures::future::OptionFuture::from(locks.release(false)).await.is_some()
-                    }
-                };
-                self.work.tape.draws.record(source, has_succeeded.into()) != 0
+        let lock = (key, request.is_shared);
+        let has_succeeded = match request.verb {
+            Verb::Lock | Verb::Try => {
+                let numbers = [0, 1].map(|at| arguments.get(at).and_then(Value::as_int));
+                self.claim(request, lock, Source::Lock(request, numbers)).await?
+            }
+            Verb::Unlock => self.unlock(&lock).await?,
+            Verb::UnlockAll => {
+                self.claims()?.of_session = Default::default();
+                true
             }
         };
         Ok(if request.result() == Type::Bool {
@@ -252,65 +415,91 @@ impl Executor<'_> {
         })
     }
 
-    async fn take_lock(&mut self, request: LockRequest, key: Vec<u8>) -> Flow<bool> {
-        let (engine, identity) = (self.engine, self.identity()?);
-        if identity.locks.0.lock().len() >= LOCKS_PER_SESSION_MAX {
+    async fn claim(&mut self, request: LockRequest, lock: Lock, source: Source) -> Flow<bool> {
+        let claims = self.claims()?;
+        if claims.of_session.size() + claims.of_transaction.size() >= LOCKS_PER_SESSION_MAX {
             fail!(
                 OUT_OF_MEMORY,
                 "a session can have at most {LOCKS_PER_SESSION_MAX} advisory locks"
             );
         }
-        let LockRequest { is_shared, ends_with_transaction, .. } = request;
-        let (member, pid, token) =
-            (engine.database().me(), identity.pid(), engine.runtime().random());
-        let holder = Holder { member, pid, token, is_shared };
-        let take = |holders: &mut Vec<Holder>| {
-            let excludes =
-                |it: &&Holder| (it.member, it.pid) != (member, pid) && !(it.is_shared && is_shared);
-            let is_seen = |it: &&Holder| {
-                it.member == member || !engine.runtime().planted(Bug::AdvisoryLocksAreLocal)
-            };
-            let rival = holders.iter().filter(is_seen).find(excludes).map(|it| it.pid);
-            holders.extend(rival.is_none().then_some(holder));
-            rival
-        };
-        // If this fails or is dropped, the row may have been written all the same.
-        let grant =
-            Grant { engine: engine.clone(), key: key.clone(), holder, ends_with_transaction };
-        let grant = scopeguard::guard(grant, |grant| drop(grant.release()));
-        let (started, deadline) = (engine.runtime().now(), self.lock_deadline());
-        while let Some(rival) = change_holders(engine, &key, take).await? {
-            let (now, _shown) =
-                (engine.runtime().now(), identity.activity.wait(Blockage::Advisory(rival)));
-            if request.verb == Verb::Try {
-                scopeguard::ScopeGuard::into_inner(grant);
-                return Ok(false);
-            } else if deadline.is_some_and(|at| now >= at) {
-                return Err(self.lock_timeout());
-            } else if now - started > engine.settings().hold_wait_limit {
-                return Err(Stop::Lost(error!(
-                    DEADLOCK_DETECTED,
-                    "an advisory lock was not released in time"
-                )));
+        let is_replaying = self.work.answers.is_replaying();
+        let has_it = match is_replaying.then(|| self.work.tape.draws.repeat(source)).flatten() {
+            Some(had_it) => had_it != 0,
+            None => {
+                let is_granted = self.identity()?.locks.0.lock().grants.contains_key(&lock);
+                let has_it = is_granted || self.take_lock(request, &lock).await?;
+                self.work.tape.record_anew(source, self.work.statement, has_it.into()) != 0
             }
-            self.sleep(((now - started) / 4).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX))
-                .await?;
+        };
+        if has_it {
+            self.claims()?.add(lock, request.ends_with_transaction);
         }
-        identity.locks.0.lock().push(scopeguard::ScopeGuard::into_inner(grant));
-        Ok(true)
+        Ok(has_it)
     }
 
-    async fn unlock(&mut self, request: LockRequest, key: &[u8]) -> Flow<bool> {
-        let is_meant = |it: &mut Grant| {
-            it.key == key && it.holder.is_shared == request.is_shared && !it.ends_with_transaction
+    async fn take_lock(&mut self, request: LockRequest, lock: &Lock) -> Flow<bool> {
+        // The key may rest on reads, and no page is kept from others meanwhile.
+        self.work.transaction.confirm().await?;
+        let (engine, identity) = (self.engine, self.identity()?);
+        let holder = Holder {
+            member: engine.database().me(),
+            pid: identity.pid(),
+            token: engine.runtime().random(),
+            is_shared: request.is_shared,
+            is_waiting: request.verb == Verb::Lock,
         };
-        let found = self.identity()?.locks.0.lock().extract_if(.., is_meant).next();
-        let Some(grant) = found else {
-            return self
-                .notice(Severity::Warning, error!(WARNING, "you don't own that lock"))
-                .map(|()| false);
-        };
-        grant.release().await;
-        Ok(true)
+        // If this fails or is dropped, the row may have been written all the same.
+        let grant = Grant { engine: engine.clone(), key: lock.0.clone(), holder };
+        let grant = scopeguard::guard(grant, |grant| drop(grant.release()));
+        match change_holders(engine, &lock.0, |list| holder.enter(engine, list, false)).await? {
+            Some(_) if request.verb == Verb::Try => {
+                scopeguard::ScopeGuard::into_inner(grant);
+                return Ok(false);
+            }
+            Some(obstacle) => self.await_turn(&grant, obstacle).await?,
+            None => {}
+        }
+        let grant = scopeguard::ScopeGuard::into_inner(grant);
+        identity.locks.0.lock().grants.insert(lock.clone(), grant);
+        // What the lock's last holder has committed is not on a snapshot from before.
+        self.leave_snapshot().map(|()| true)
+    }
+
+    async fn await_turn(&mut self, grant: &Grant, mut obstacle: Obstacle) -> Flow<()> {
+        let (engine, identity) = (self.engine, self.identity()?);
+        let _blocked = identity.deadline.behind_another();
+        let _shown = identity.activity.wait(Blockage::Advisory { is_for_turn: false });
+        let mut wait = self.begin_waiting();
+        let mut moved_at = wait.started;
+        loop {
+            identity.activity.note_rivals(&obstacle.rivals, obstacle.is_for_turn);
+            // All who are behind wait for the first to notice, so it looks most often.
+            let least = Duration::from_millis(obstacle.position.max(1) as u64);
+            let pause = ((engine.runtime().now() - moved_at) / 4).max(least).min(POLL_INTERVAL_MAX);
+            self.go_on_waiting(&mut wait, pause).await?;
+            let enter = |list: &mut _| grant.holder.enter(engine, list, wait.may_overtake);
+            let Some(next) = change_holders(engine, &grant.key, enter).await? else {
+                return Ok(());
+            };
+            if next.position != obstacle.position {
+                moved_at = engine.runtime().now();
+            }
+            obstacle = next;
+        }
+    }
+
+    async fn unlock(&mut self, lock: &Lock) -> Flow<bool> {
+        let had_it = self.claims()?.remove(lock);
+        if !had_it {
+            self.notice(Severity::Warning, error!(WARNING, "you don't own that lock"))?;
+        } else if !self.claims()?.contains(lock) && !self.work.has_pending_setval() {
+            // If its client has never heard of it, a later run can simply take it again.
+            let locks = &self.identity()?.locks;
+            let released =
+                locks.0.lock().release_unless(|it, told| it != lock || told.contains(it));
+            OptionFuture::from(released).await;
+        }
+        Ok(had_it)
     }
 }

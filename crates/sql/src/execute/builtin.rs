@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_value::{Result, Value, timestamp_of};
+use conclave_value::{Result, Value};
 
 use super::tape::Source;
 use super::{Executor, Frame, Principal, RowStore, query};
+use crate::Severity;
 use crate::activity::{self, Pid, Signal};
 use crate::catalog::parse_name;
 use crate::configuration::{Configuration, Isolation};
 use crate::plan::{Builtin, Expression, Task};
-use crate::stop::{Flow, fail};
+use crate::stop::{Flow, error, fail};
 
 impl Executor<'_> {
     pub(super) async fn perform(
@@ -72,13 +73,7 @@ impl Executor<'_> {
                 (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
                 Value::Uuid(bytes)
             }
-            Builtin::Clock => {
-                let (draws, now) =
-                    (&mut self.work.tape.draws, timestamp_of(self.engine.runtime().wall_clock()));
-                Value::TimestampTz(
-                    draws.repeat(Source::Clock).unwrap_or_else(|| draws.record(Source::Clock, now)),
-                )
-            }
+            Builtin::Clock => Value::TimestampTz(self.read_clock().await?),
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
             Builtin::NextValue | Builtin::StoredNextValue => {
                 Value::Int(self.next_value(text(0), true).await?)
@@ -138,13 +133,19 @@ impl Executor<'_> {
     async fn signal(&mut self, pid: Pid, signal: Signal) -> Flow<Value> {
         self.identity()?;
         let source = Source::Signal(pid, signal);
-        if let Some(was_found) = self.work.tape.draws.repeat(source) {
-            return Ok(Value::Bool(was_found != 0));
+        let is_found = match self.work.tape.draws.repeat(source) {
+            Some(was_found) => was_found != 0,
+            None => {
+                // The choice of the session may rest on reads.
+                self.work.transaction.confirm().await?;
+                let is_found = activity::send_signal(self, pid, signal).await?;
+                self.work.tape.draws.record(source, is_found.into()) != 0
+            }
+        };
+        if !is_found {
+            let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
+            self.notice(Severity::Warning, warning)?;
         }
-        // The choice of the session may rest on reads.
-        self.work.transaction.confirm().await?;
-        let is_found = activity::send_signal(self, pid, signal).await?;
-        self.work.tape.draws.record(source, is_found.into());
         Ok(Value::Bool(is_found))
     }
 

@@ -20,13 +20,10 @@ use super::oversight::Oversight;
 use crate::Engine;
 use crate::activity::Blockage;
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
-use crate::stop::{Flow, Stop, error, fail};
+use crate::stop::{Flow, Stop, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const WAIT_ON_HUB: Duration = Duration::from_secs(1);
-
-/// A transaction that has replaced a tree removes its hold on it within this time of its commit.
-const REMOVAL: Duration = Duration::from_secs(2);
 
 /// The holds that one transaction has asked for. They are removed when this is dropped.
 pub(super) struct Holds {
@@ -106,6 +103,10 @@ impl Executor<'_> {
         holds.is_some_and(|holds| {
             holds.token == hold.token && self.engine.database().me() == hold.member
         })
+    }
+
+    pub(super) fn hold_token(&self) -> Option<u64> {
+        self.work.tape.holds.as_ref().map(|holds| holds.token)
     }
 
     /// Whether no other transaction can change the table's rows.
@@ -188,9 +189,8 @@ impl Executor<'_> {
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        let (started, deadline) = (runtime.now(), self.lock_deadline());
+        let mut wait = self.begin_waiting();
         let mut catalog = engine.current_catalog().await?;
-        let mut replaced_at = None;
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
@@ -200,30 +200,11 @@ impl Executor<'_> {
                 .await?;
                 break;
             }
-            let waited = runtime.now().duration_since(started);
-            let is_left_behind = !is_current(&catalog, hold.tree)
-                && waited - *replaced_at.get_or_insert(waited) > REMOVAL;
-            if waited > engine.settings().deadlock_timeout
-                && self.gives_way_to(hold, is_left_behind, &catalog)
-            {
-                return Err(Stop::Lost(error!(DEADLOCK_DETECTED, "deadlock detected")));
-            }
-            if waited > engine.settings().hold_wait_limit
-                || deadline.is_some_and(|at| runtime.now() >= at)
-            {
-                return Err(self.lock_timeout());
-            }
-            self.sleep(poll_pause(waited)).await?;
+            let pause = poll_pause(runtime.now() - wait.started);
+            self.go_on_waiting(&mut wait, pause).await?;
             catalog = engine.catalogs().poll(engine).await?;
         }
         Err(Stop::Conflict)
-    }
-
-    /// Of holders that wait for each other, the one with the greatest token gives way. A hold on a tree
-    /// that its table has left behind does not count, so whoever still waits for one gives way instead.
-    fn gives_way_to(&self, hold: Hold, is_left_behind: bool, catalog: &Catalog) -> bool {
-        let mut own = catalog.holds().filter(|&&own| self.is_mine(own));
-        own.any(|own| (own.token > hold.token && is_current(catalog, own.tree)) || is_left_behind)
     }
 
     /// Forwarded work that waited at its origin would then run there, and all of it at once.
@@ -295,7 +276,7 @@ impl Executor<'_> {
         let new =
             || Holds { engine: engine.clone(), token: engine.runtime().random(), oversight: None };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
-        self.identity()?.activity.note_hold(token);
+        self.identity()?.activity.note_hold(Some(token));
         let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
         let obstacle = |catalog: &Catalog| {
             trees.iter().filter_map(|&tree| catalog.hold_on(tree)).find(|hold| !is_mine(hold))
@@ -349,12 +330,9 @@ impl Executor<'_> {
         let base = self.work.draft().base.clone();
         if !base.holds().any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
             self.work.tape.holds = None;
+            self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
         }
     }
-}
-
-fn is_current(catalog: &Catalog, tree: TreeId) -> bool {
-    catalog.tables().any(|table| table.tree == tree)
 }
 
 fn poll_pause(waited: Duration) -> Duration {

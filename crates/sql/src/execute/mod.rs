@@ -10,16 +10,20 @@ mod authority;
 mod builtin;
 mod deferred;
 mod draft;
+mod effects;
 mod hold;
 mod in_use;
+mod order;
 mod oversight;
 mod pack;
+mod place;
 mod query;
 mod sequence;
 mod store;
 mod stream;
 mod tape;
 mod temporary;
+mod waiting;
 mod work;
 
 use std::future::{Ready, pending, ready};
@@ -33,6 +37,7 @@ use conclave_transaction::{Allowance, Savepoint, TreeId};
 use conclave_value::{SqlError, SqlState, Value};
 use futures::future::{BoxFuture, Either};
 
+pub(crate) use self::access::Patience;
 pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
@@ -122,6 +127,8 @@ pub(crate) struct Executor<'a> {
     effort_since_pause: usize,
     effort_since_weighing: usize,
     deadline: Option<Instant>,
+    /// Present while steps are run again whose timeouts are long past: that of the new ones.
+    pub replay_patience: Option<Patience>,
     checked_at: Option<Instant>,
 }
 
@@ -237,6 +244,7 @@ impl<'a> Executor<'a> {
             effort_since_pause: 0,
             effort_since_weighing: 0,
             deadline: None,
+            replay_patience: None,
             checked_at: None,
         }
     }
@@ -281,8 +289,8 @@ impl<'a> Executor<'a> {
         self.work.is_mode_fixed = true;
         self.enter_stage(Stage::Running);
         let configuration = &self.work.configuration;
-        self.deadline =
-            configuration.statement_timeout.map(|limit| self.engine.runtime().now() + limit);
+        let limit = configuration.statement_timeout.filter(|_| self.replay_patience.is_none());
+        self.deadline = limit.map(|limit| self.engine.runtime().now() + limit);
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
         self.in_use = Default::default();
         self.act_for_session()?;

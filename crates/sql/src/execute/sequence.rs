@@ -4,34 +4,35 @@
 //! Ranges are one value long while a sequence is cold, so that its values are dense and in order
 //! across the cluster, and they grow while it is hot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Watched};
 use conclave_syntax::ast::Privilege;
-use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
+use conclave_transaction::{Error, Intent, Transaction, TreeId};
 use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::Executor;
+use super::place::Place;
 use super::tape::Source;
-use super::{Executor, Origin, Work};
 use crate::Engine;
 use crate::catalog::{Catalog, Object, Sequence, SequenceId, parse_name, spell_fully};
-use crate::stop::{Flow, Stop, error, fail, unsupported};
+use crate::stop::{Flow, Stop, error, fail};
 
-const ROW_KEY: &[u8] = &[0];
+pub(super) const ROW_KEY: &[u8] = &[0];
 const RANGE_MAX: i64 = 1 << 14;
 /// Once ranges are this long, the next is taken before it is needed.
 const RANGE_TO_TAKE_AHEAD: i64 = 32;
 /// A range that is used up sooner is followed by one twice as long.
 const HOT_RANGE_TIME: Duration = Duration::from_millis(50);
 
-/// The values that this instance has taken and not yet handed out, by the sequences' trees.
+/// The values that this instance has taken and not yet handed out, by the sequences' trees, steps and limits.
 #[derive(Default)]
-pub(crate) struct Stocks(Mutex<HashMap<TreeId, Stock>>);
+pub(crate) struct Stocks(Mutex<HashMap<(TreeId, [i64; 3]), Stock>>);
 
 #[derive(Default)]
 struct Stock {
@@ -40,6 +41,9 @@ struct Stock {
     /// From when this many are left of the last range, another is taken.
     low_mark: i64,
     range_length: i64,
+    last_given: Option<i64>,
+    /// The end of the last range.
+    last_taken: Option<i64>,
     taken_at: Option<Instant>,
     /// There while a range is being taken. Those who wait for it are all woken at once: a queue behind
     /// a lock that is handed from task to task would never end.
@@ -55,6 +59,7 @@ impl Stock {
         let is_low = is_last_range && *left == self.low_mark;
         (*next, *left) = (*next + i128::from(increment), *left - 1);
         self.ranges.pop_front_if(|(_, left)| *left == 0);
+        self.last_given = Some(value);
         Some((value, is_low))
     }
 }
@@ -67,10 +72,12 @@ pub(crate) struct Drawn {
     latest: Option<SequenceId>,
     /// There was a `DISCARD`.
     pub forgets_earlier: bool,
+    /// The places of the sequences that count in this run's memory, by their trees.
+    pub(super) own: BTreeMap<TreeId, Place>,
 }
 
 impl Drawn {
-    fn note(&mut self, id: SequenceId, value: i64) {
+    pub(super) fn note(&mut self, id: SequenceId, value: i64) {
         self.values.retain(|(own, _)| *own != id);
         self.values.push((id, value));
     }
@@ -94,13 +101,13 @@ impl Stocks {
         let mut stocks = self.0.lock();
         if stocks.len() > 64 + 2 * catalog.sequence_count() {
             let live: HashSet<_> = catalog.sequences().map(|sequence| sequence.tree).collect();
-            stocks.retain(|tree, _| live.contains(tree));
+            stocks.retain(|(tree, _), _| live.contains(tree));
         }
     }
 }
 
 impl Executor<'_> {
-    fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
+    pub(super) fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
         let sequence = self.catalog().sequence(&self.catalog().resolve(&parse_name(text)))?.clone();
         self.authorize_any(&sequence, privileges).map(|()| sequence)
     }
@@ -116,18 +123,55 @@ impl Executor<'_> {
             if needs_grant { &[Privilege::Usage, Privilege::Update] } else { &[] },
         )?;
         self.refuse_if_read_only("nextval()")?;
-        let source = Source::Sequence(sequence.tree);
-        let value = match self.work.tape.draws.repeat(source) {
-            Some(value) => value,
-            None => {
-                let is_fresh = self.work.is_fresh(sequence.tree);
-                let value = Box::pin(draw(self.engine, &sequence, is_fresh)).await?;
-                self.work.tape.draws.record(source, value)
-            }
+        let value = match self.work.drawn.own.get_mut(&sequence.tree) {
+            Some(own) => own.draw(&sequence)?,
+            None => self.draw_shared(&sequence).await?,
         };
         self.work.drawn.note(sequence.id, value);
         self.work.drawn.latest = Some(sequence.id);
         Ok(value)
+    }
+
+    async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+        self.begin_draw().await?;
+        let source = Source::Sequence(self.work.tape.draws.tree_of(sequence));
+        let track = (source, self.work.tape.draws.position(source));
+        let may_repeat = self.work.is_pinned() || self.is_rest_as_new(sequence).await?;
+        let value = match may_repeat.then(|| self.work.repeat_draw(source)).flatten() {
+            Some(value) => value,
+            None => {
+                let value = Box::pin(draw(self.engine, sequence)).await?;
+                self.work.tape.record_anew(source, self.work.statement, value)
+            }
+        };
+        self.work.note_look(sequence, Some(value), track);
+        Ok(value)
+    }
+
+    /// Whether nobody has drawn since the values that a lost run has left. Taking them then leaves no gap.
+    async fn is_rest_as_new(&mut self, sequence: &Sequence) -> Flow<bool> {
+        let (engine, source) = (self.engine, Source::Sequence(sequence.tree));
+        let end = self.work.tape.draws.end_of_rest(source, sequence.increment);
+        let is_last = |stock: &mut Stock| stock.last_given == end;
+        if end.is_none()
+            || self.work.tape.draws.tree_of(sequence) != sequence.tree
+            || !engine.stocks().with(sequence, is_last)
+        {
+            return Ok(false);
+        }
+        // Another instance that draws within the same statement makes it busy, and then there is no order.
+        if self.work.effects.order.has_repeated_in_step(source) {
+            return Ok(true);
+        }
+        let stored = Box::pin(self.last_taken(sequence)).await?;
+        await_refill(engine, sequence).await;
+        let is_ours = |(stored, ours): (i64, i64)| match sequence.increment > 0 {
+            true => stored <= ours,
+            false => stored >= ours,
+        };
+        let is_newest =
+            |it: &mut Stock| is_last(it) && stored.zip(it.last_taken).is_some_and(is_ours);
+        Ok(engine.stocks().with(sequence, is_newest))
     }
 
     /// Looks at what this transaction has drawn, and then at what its session had.
@@ -157,91 +201,6 @@ impl Executor<'_> {
         Ok(self.recall(|drawn| drawn.value_of(sequence.id))?.ok_or_else(undefined)?)
     }
 
-    /// A change of schema, so that every instance drops the values it has in stock. No rollback
-    /// undoes it, so it is a transaction of its own, which a second run of this one repeats
-    /// only with other arguments.
-    pub(super) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
-        let sequence = self.sequence(name, &[Privilege::Update])?;
-        self.refuse_if_read_only("setval()")?;
-        let Sequence { name, minimum, maximum, .. } = &*sequence;
-        if !(minimum..=maximum).contains(&&value) {
-            fail!(
-                NUMERIC_VALUE_OUT_OF_RANGE,
-                "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
-            );
-        }
-        let step = if is_called { sequence.increment } else { 0 };
-        let first = i128::from(value) + i128::from(step);
-        let (setting, arguments) = (Source::Setting(sequence.id), [value, is_called.into()]);
-        if self.work.is_fresh(sequence.tree) {
-            self.restart_sequence(&sequence, first).await?;
-        } else if !self.work.tape.draws.repeat_exactly(setting, &arguments) {
-            self.identity()?;
-            let old = Source::Sequence(sequence.tree);
-            if self.work.tape.draws.is_full(old) {
-                unsupported!("setval() after so many values were drawn in the same transaction");
-            }
-            // The value may rest on reads, and the next transaction needs the catalog's page.
-            self.work.transaction.confirm().await?;
-            let tree = self.restart_apart(sequence.id, first).await?;
-            let Work { tape, statement, .. } = self.work;
-            tape.loads.retain(|load| load.statement < *statement);
-            tape.draws.forget_rest(setting);
-            arguments.into_iter().for_each(|argument| _ = tape.draws.record(setting, argument));
-            tape.draws.forget_rest(old);
-            tape.draws.rename(old, Source::Sequence(tree));
-            return Err(Stop::Conflict);
-        }
-        if is_called {
-            self.work.drawn.note(sequence.id, value);
-        }
-        Ok(value)
-    }
-
-    /// Restarts a sequence in a transaction of its own, and returns its new tree.
-    async fn restart_apart(&mut self, id: SequenceId, first: i128) -> Flow<TreeId> {
-        let find = |catalog: &Catalog| catalog.sequence_by_id(id).cloned();
-        let (engine, configuration) = (self.engine, self.work.configuration.clone());
-        let mut work =
-            Work::new(engine.database().begin(), engine.latest_catalog(), configuration, 0);
-        loop {
-            let attempt = async {
-                work.read_catalog(engine).await?;
-                let Some(sequence) = find(&work.catalog) else { return Ok(None) };
-                let origin = self.origin.as_mut().map(Origin::reborrow);
-                Executor::new(engine, &mut work, origin, self.caller)
-                    .restart_sequence(&sequence, first)
-                    .await?;
-                work.transaction.commit().await?;
-                Ok(find(&work.catalog))
-            };
-            match attempt.await {
-                Err(Stop::Conflict) => work.restart(engine).await?,
-                // It was dropped, so the transaction that still sees it is out of date.
-                restarted => return Ok(restarted?.ok_or(Stop::Conflict)?.tree),
-            }
-        }
-    }
-
-    pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i128) -> Flow<()> {
-        self.work.expect_writes();
-        self.work.transaction.drop_tree(sequence.tree)?;
-        self.put_sequence(Sequence { first, ..sequence.clone() }, Allowance::Reserve).await
-    }
-
-    /// Gives the sequence a new tree, and puts it in the catalog.
-    pub(crate) async fn put_sequence(
-        &mut self,
-        mut sequence: Sequence,
-        allowance: Allowance,
-    ) -> Flow<()> {
-        // Its tree is written outside this transaction, so a later run may use it only for the same.
-        let Sequence { name, first, increment, minimum, maximum, cycle, .. } = &sequence;
-        let purpose = format!("sequence {name} {:?}", (first, increment, minimum, maximum, cycle));
-        sequence.tree = self.empty_tree(&purpose, allowance).await?;
-        self.work.put_object(Object::Sequence(Arc::new(sequence))).await
-    }
-
     pub(crate) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
         let table = self.catalog().table(&self.catalog().resolve(&parse_name(table)))?;
         let owner = Some((table.name.clone(), table.column(column)?));
@@ -249,75 +208,38 @@ impl Executor<'_> {
         let owned = dependents.find(|it| matches!(it, Object::Sequence(it) if it.owner == owner));
         Ok(owned.map_or(Value::Null, |sequence| Value::text(spell_fully(sequence.name()))))
     }
-
-    /// Where a sequence goes on with another increment. The read is part of the transaction, so no
-    /// instance takes more values before that commits.
-    pub(crate) async fn value_after_last(
-        &mut self,
-        sequence: &Sequence,
-        increment: i64,
-    ) -> Flow<i128> {
-        if self.work.is_fresh(sequence.tree) {
-            let (last, is_called) = self.sequence_state(sequence).await?;
-            return Ok(i128::from(last) + i128::from(if is_called { increment } else { 0 }));
-        }
-        let row = self.work.transaction.get(sequence.tree, ROW_KEY, Intent::Read).await?;
-        let last = row.and_then(<[u8]>::first_chunk).map(|it| i64::from_le_bytes(*it));
-        Ok(last.map_or(sequence.first, |last| i128::from(last) + i128::from(increment)))
-    }
-
-    /// The last value that any instance has taken, and whether one has been.
-    pub(crate) async fn sequence_state(&mut self, sequence: &Sequence) -> Flow<(i64, bool)> {
-        // The row is written outside transactions, so it is read outside this one.
-        let mut transaction = self.engine.database().begin();
-        let last = loop {
-            let attempt = async {
-                let row = transaction.get(sequence.tree, ROW_KEY, Intent::Read).await?;
-                let last = row.and_then(<[u8]>::first_chunk).map(|it| i64::from_le_bytes(*it));
-                transaction.confirm().await.map(|()| last)
-            };
-            match attempt.await {
-                Err(conclave_transaction::Error::Conflict) => transaction.restart().await?,
-                last => break last?,
-            }
-        };
-        let before = sequence.first - i128::from(sequence.increment);
-        let is_called = sequence.first != sequence.start.into()
-            && (sequence.minimum.into()..=sequence.maximum.into()).contains(&before);
-        let shown = if is_called { before } else { sequence.first } as i64;
-        Ok(last.map_or((shown, is_called), |last| (last, true)))
-    }
 }
 
 impl Stocks {
     fn with<R>(&self, sequence: &Sequence, work: impl FnOnce(&mut Stock) -> R) -> R {
-        work(self.0.lock().entry(sequence.tree).or_default())
+        let key = (sequence.tree, [sequence.increment, sequence.minimum, sequence.maximum]);
+        work(self.0.lock().entry(key).or_default())
     }
 }
 
 /// A value from the stock, if there is one.
-fn draw_at_once(engine: &Engine, sequence: &Arc<Sequence>, is_fresh: bool) -> Option<i64> {
+fn draw_at_once(engine: &Engine, sequence: &Arc<Sequence>) -> Option<i64> {
     let (value, is_low) = engine.stocks().with(sequence, |stock| stock.take(sequence.increment))?;
     if is_low {
         let (own, sequence) = (engine.clone(), sequence.clone());
         engine.runtime().probe("sql: took a run of a sequence ahead of need");
         // If this fails, whoever finds the stock empty tries again, and hears why.
-        engine.runtime().spawn(async move { drop(refill(&own, &sequence, is_fresh).await) });
+        engine.runtime().spawn(async move { drop(refill(&own, &sequence).await) });
     }
     Some(value)
 }
 
-async fn draw(engine: &Engine, sequence: &Arc<Sequence>, is_fresh: bool) -> Flow<i64> {
+async fn draw(engine: &Engine, sequence: &Arc<Sequence>) -> Flow<i64> {
     loop {
-        match draw_at_once(engine, sequence, is_fresh) {
+        match draw_at_once(engine, sequence) {
             Some(value) => return Ok(value),
-            None => refill(engine, sequence, is_fresh).await?,
+            None => refill(engine, sequence).await?,
         }
     }
 }
 
 /// Adds a range to the stock, or waits for whoever is already doing so.
-async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()> {
+async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     let (is_first, refilled, range_length, taken_at) = engine.stocks().with(sequence, |stock| {
         let is_first = stock.refilled.is_none();
         (
@@ -341,7 +263,7 @@ async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()
     let wanted = wanted.max(sequence.cache);
     let mut transaction = engine.database().begin();
     let (first, length) = loop {
-        match take_range(engine, &mut transaction, sequence, wanted, is_fresh).await {
+        match take_range(engine, &mut transaction, sequence, wanted).await {
             Err(Stop::Conflict) => transaction.restart().await?,
             // It was dropped, so the transaction that still sees it is out of date.
             taken => break taken?.ok_or(Stop::Conflict)?,
@@ -350,6 +272,8 @@ async fn refill(engine: &Engine, sequence: &Sequence, is_fresh: bool) -> Flow<()
     engine.stocks().with(sequence, |stock| {
         (stock.range_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
         stock.ranges.push_back((first, length));
+        stock.last_taken =
+            Some((first + i128::from(length - 1) * i128::from(sequence.increment)) as i64);
         let is_long = length >= RANGE_TO_TAKE_AHEAD && wanted > sequence.cache;
         stock.low_mark = if is_long { length * 3 / 4 } else { 0 };
     });
@@ -362,43 +286,89 @@ async fn take_range(
     transaction: &mut Transaction,
     sequence: &Sequence,
     wanted: i64,
-    is_fresh: bool,
 ) -> Flow<Option<(i128, i64)>> {
     let catalog = engine.read_catalog(transaction).await?;
-    if !is_fresh && catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
+    if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
         return Ok(None);
     }
-    let [increment, minimum, maximum] =
-        [sequence.increment, sequence.minimum, sequence.maximum].map(i128::from);
-    let (start, end) = if increment > 0 { (minimum, maximum) } else { (maximum, minimum) };
-    let mut first = match transaction
-        .get(sequence.tree, ROW_KEY, Intent::Write)
-        .await?
-        .map(<[u8; 8]>::try_from)
-    {
-        None => sequence.first,
-        Some(Ok(last)) => i128::from(i64::from_le_bytes(last)) + increment,
-        Some(Err(_)) => fail!(DATA_CORRUPTED, "sequence \"{}\" is damaged", sequence.name),
+    let increment = i128::from(sequence.increment);
+    let stored =
+        decode_last(sequence, transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?)?;
+    let next = stored.map_or(sequence.first, |last| i128::from(last) + increment);
+    let first = match within_limits(sequence, next) {
+        Ok(first) => i128::from(first),
+        Err(stop) => return transaction.confirm().await.map_err(Stop::from).and(Err(stop)),
     };
-    if !(minimum..=maximum).contains(&first) {
-        if !sequence.cycle {
-            transaction.confirm().await?;
-            let name = &sequence.name;
-            fail!(
-                SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-                "nextval: reached the limit of sequence \"{name}\" ({end})"
-            );
-        }
-        first = start;
-    }
     // Near the end ranges shrink, so that no instance hoards the last values.
+    let end = i128::from(if increment > 0 { sequence.maximum } else { sequence.minimum });
     let length = ((end - first) / increment / 64).clamp(1, wanted.into());
     let last = i64::try_from(first + (length - 1) * increment).expect("it lies within the limits");
-    transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;
-    transaction.commit().await.map_err(|error| match error {
-        // At worst some values are skipped. The caller's transaction has had no effect.
-        conclave_transaction::Error::Unknown => conclave_transaction::Error::Unavailable,
-        other => other,
-    })?;
+    commit_last(transaction, sequence, last).await?;
     Ok(Some((first, length as i64)))
+}
+
+async fn commit_last(transaction: &mut Transaction, sequence: &Sequence, last: i64) -> Flow<()> {
+    transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;
+    Ok(transaction.commit().await.map_err(|error| match error {
+        // At worst some values are skipped. The caller's transaction has had no effect.
+        Error::Unknown => Error::Unavailable,
+        other => other,
+    })?)
+}
+
+async fn await_refill(engine: &Engine, sequence: &Sequence) {
+    if let Some(refilled) = engine.stocks().with(sequence, |stock| stock.refilled.clone()) {
+        refilled.wait_until(|&is_over| is_over).await;
+    }
+}
+
+/// Empties the stock, and makes `drawn` the last value that any instance has taken. Returns false if
+/// another has been given or taken since.
+pub(super) async fn give_back(engine: &Engine, sequence: &Sequence, drawn: i64) -> Flow<bool> {
+    await_refill(engine, sequence).await;
+    let unused_until = engine.stocks().with(sequence, |stock| {
+        let left: i64 = stock.ranges.drain(..).map(|(_, left)| left).sum();
+        let end = i128::from(drawn) + i128::from(left) * i128::from(sequence.increment);
+        let last_taken = stock.last_taken.take().filter(|&last| end == last.into());
+        last_taken.filter(|_| stock.last_given == Some(drawn))
+    });
+    let mut transaction = engine.database().begin();
+    loop {
+        let attempt = async {
+            let catalog = engine.read_catalog(&mut transaction).await?;
+            if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
+                return Ok(false);
+            }
+            let row = transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?;
+            match decode_last(sequence, row)? {
+                Some(last) if last != drawn && Some(last) == unused_until => {
+                    commit_last(&mut transaction, sequence, drawn).await.map(|()| true)
+                }
+                last => Ok(last == Some(drawn)),
+            }
+        };
+        match attempt.await {
+            Err(Stop::Conflict) => transaction.restart().await?,
+            outcome => return outcome,
+        }
+    }
+}
+
+pub(super) fn decode_last(sequence: &Sequence, row: Option<&[u8]>) -> Flow<Option<i64>> {
+    let damaged = |_| error!(DATA_CORRUPTED, "sequence \"{}\" is damaged", sequence.name);
+    Ok(row.map(<[u8; 8]>::try_from).transpose().map_err(damaged)?.map(i64::from_le_bytes))
+}
+
+/// The value that is given when `next` is due.
+pub(super) fn within_limits(sequence: &Sequence, next: i128) -> Flow<i64> {
+    let Sequence { name, minimum, maximum, .. } = sequence;
+    let (start, end) = if sequence.increment > 0 { (minimum, maximum) } else { (maximum, minimum) };
+    match i64::try_from(next) {
+        Ok(next) if (minimum..=maximum).contains(&&next) => Ok(next),
+        _ if sequence.cycle => Ok(*start),
+        _ => fail!(
+            SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+            "nextval: reached the limit of sequence \"{name}\" ({end})"
+        ),
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_profile::Wait;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, interruptible};
 use crate::plan::Plan;
@@ -66,10 +66,23 @@ impl Executor<'_> {
         Err(Stop::Conflict)
     }
 
+    /// Has a transaction that takes a lock read the latest rows, unless it has asked for one snapshot.
+    pub fn leave_snapshot(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        if work.configuration.is_read_only || work.is_draft() || !work.transaction.is_on_snapshot()
+        {
+            return Ok(());
+        }
+        work.expect_writes();
+        Err(Stop::Conflict)
+    }
+
     /// Sends the answers so far, in the middle of a statement.
     pub async fn pass_on(&mut self) -> Flow<()> {
+        self.require_locks()?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
+        OptionFuture::from(origin.identity.locks.settle(&self.work.effects.locks)).await;
         self.work.answers.deliver(origin.client, &self.work.configuration, true);
         self.work.answered_steps = self.work.step;
         self.await_client(|client| client.flush()).await?;

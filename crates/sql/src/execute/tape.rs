@@ -1,7 +1,8 @@
 //! What a transaction took from the world, kept so that a second run can take the same again.
 //!
-//! A run that draws the same random numbers and sequence values is more likely to give the same
-//! answers, which are compared in any case. A kept load stands for the draws that it was made of.
+//! A run that draws the same values is more likely to give the same answers, which are compared in any
+//! case. When it may do so is decided by whoever draws (invariant 13). A kept load stands for the draws
+//! that it was made of.
 
 use conclave_transaction::{FreshTree, Patch, TreeId};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use super::Drawn;
 use super::hold::Holds;
 use crate::activity::{Pid, Signal};
 use crate::answers::Hash;
-use crate::catalog::SequenceId;
+use crate::catalog::{SchemaVersion, Sequence, SequenceId};
 
 /// Of each source. Later draws are not repeated.
 const SERIES_MAX: usize = 1 << 18;
@@ -23,6 +24,8 @@ pub(crate) struct Tape {
     copies: Vec<CopyData>,
     pub(crate) loads: Vec<Load>,
     pub(super) holds: Option<Holds>,
+    /// Until the next answers leave, the statements from this one on repeat no ordered value for their sake.
+    pub redraws_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -30,16 +33,44 @@ pub(crate) enum Source {
     Random,
     Clock,
     Sequence(TreeId),
-    /// The arguments of `setval`.
+    /// Whether a sequence had a last value, and which.
+    Place(TreeId),
+    /// The arguments of a `setval` that has been carried out.
     Setting(SequenceId),
     /// Whether the session was found.
     Signal(Pid, Signal),
-    /// Whether an advisory lock was taken, or released.
+    /// Whether an advisory lock was taken.
     Lock(super::LockRequest, [Option<i64>; 2]),
 }
 
+impl Source {
+    /// Whether a later value tells of a later moment.
+    pub fn is_ordered(self) -> bool {
+        matches!(self, Self::Clock | Self::Sequence(_) | Self::Place(_))
+    }
+
+    pub fn is_of(self, tree: TreeId) -> bool {
+        [Self::Sequence(tree), Self::Place(tree)].contains(&self)
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Draws(Vec<Track>);
+pub(crate) struct Draws {
+    tracks: Vec<Track>,
+    /// Of the statements that have drawn ordered values, in order.
+    bases: Vec<Basis>,
+    /// The sequences that the transaction has set, and the trees by which their tracks are still known.
+    set: Vec<(SequenceId, TreeId)>,
+}
+
+/// How things stood when a statement drew its values.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Basis {
+    pub statement: u32,
+    pub version: SchemaVersion,
+    /// The digest of the transaction's rows at the statement's end.
+    pub writes: Option<u64>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Track {
@@ -58,7 +89,7 @@ struct Series {
 }
 
 /// The series of the last value that this run has taken, and how many it has taken of that.
-type Position = (usize, i64);
+pub(crate) type Position = (usize, i64);
 
 /// How far a run has come on each track that it has drawn from.
 #[derive(Clone, Serialize)]
@@ -95,7 +126,7 @@ pub(crate) struct Load {
 
 impl Tape {
     pub fn rewind(&mut self) {
-        self.draws.0.iter_mut().for_each(|track| track.position = (0, 0));
+        self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -103,7 +134,8 @@ impl Tape {
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
             && self.holds.is_none()
-            && self.draws.0.iter().all(|track| track.series.len() <= 128)
+            && self.draws.bases.len() <= 1024
+            && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
 
     pub fn has_holds(&self) -> bool {
@@ -115,12 +147,53 @@ impl Tape {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let draws = self.draws.0.iter().map(|track| size_of_val(&track.series[..]));
-        self.copied_bytes() + draws.sum::<usize>()
+        let draws = self.draws.tracks.iter().map(|track| size_of_val(&track.series[..]));
+        self.copied_bytes() + draws.sum::<usize>() + size_of_val(&self.draws.bases[..])
+    }
+
+    /// Records a value in place of all that earlier runs drew from here on.
+    pub fn record_anew(&mut self, source: Source, statement: u32, value: i64) -> i64 {
+        self.forget_from((source, self.draws.position(source)), statement);
+        self.draws.record(source, value)
+    }
+
+    /// Drops the values from a position on, which this statement had reached, and the loads made of them.
+    pub fn forget_from(&mut self, (source, position): (Source, Position), statement: u32) {
+        let Some(index) = self.draws.tracks.iter().position(|it| it.source == source) else {
+            return;
+        };
+        if self.draws.tracks[index].cut_at(position) {
+            let is_cut = |&(track, until): &(usize, Position)| track == index && until > position;
+            self.loads.retain(|it| it.statement < statement || !it.positions.0.iter().any(is_cut));
+        }
+    }
+
+    /// The same for each source that is meant.
+    pub fn forget_since(
+        &mut self,
+        start: &Positions,
+        statement: u32,
+        is_meant: impl Fn(Source) -> bool,
+    ) {
+        for index in 0..self.draws.tracks.len() {
+            let source = self.draws.tracks[index].source;
+            let found = start.0.binary_search_by_key(&index, |&(track, _)| track);
+            if is_meant(source) {
+                self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
+            }
+        }
+    }
+
+    /// Once a run's answers may leave, a signal that only lost runs have sent stands for no later one.
+    pub fn forget_lost_signals(&mut self) {
+        let signals =
+            self.draws.tracks.iter_mut().filter(|it| matches!(it.source, Source::Signal(..)));
+        signals.for_each(|track| _ = track.cut_at(track.position));
     }
 
     pub fn forget_copies(&mut self) {
         self.copies.clear();
+        self.draws.bases.clear();
     }
 
     pub(crate) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
@@ -151,6 +224,21 @@ impl Series {
 }
 
 impl Track {
+    fn has_values_after(&self, (at, taken): Position) -> bool {
+        self.series.get(at).is_some_and(|it| taken < it.count) || at + 1 < self.series.len()
+    }
+
+    /// Returns whether there were values after `position`.
+    fn cut_at(&mut self, position @ (at, taken): Position) -> bool {
+        let had_more = self.has_values_after(position);
+        if had_more {
+            self.series.truncate(at + usize::from(taken > 0));
+            self.series.get_mut(at).into_iter().for_each(|last| last.count = taken);
+            self.position = self.position.min(position);
+        }
+        had_more
+    }
+
     fn next(&mut self) -> Option<i64> {
         let (at, taken) = self.position;
         let (at, taken) =
@@ -174,14 +262,55 @@ impl Track {
 
 impl Draws {
     fn track(&mut self, source: Source) -> Option<&mut Track> {
-        self.0.iter_mut().find(|track| track.source == source)
+        self.tracks.iter_mut().find(|track| track.source == source)
     }
 
-    /// Drops what earlier runs drew from here on.
-    pub fn forget_rest(&mut self, source: Source) {
-        let Some(Track { series, position: (at, taken), .. }) = self.track(source) else { return };
-        series.truncate(*at + usize::from(*taken > 0));
-        series.last_mut().into_iter().for_each(|last| last.count = *taken);
+    pub fn position(&self, source: Source) -> Position {
+        self.tracks.iter().find(|track| track.source == source).map_or((0, 0), |it| it.position)
+    }
+
+    /// The last of the values that this run has yet to take, if they follow each other without a gap.
+    pub fn end_of_rest(&self, source: Source, step: i64) -> Option<i64> {
+        let track = self.tracks.iter().find(|track| track.source == source)?;
+        let ((at, taken), last) = (track.position, track.series.last()?);
+        let left = match track.series.len() - at {
+            1 => last.count - taken,
+            2 if taken == track.series[at].count => last.count,
+            _ => return None,
+        };
+        (left == 1 || (left > 1 && last.step == step)).then(|| last.value(last.count - 1))
+    }
+
+    pub fn basis(&self, statement: u32) -> Option<Basis> {
+        self.bases.binary_search_by_key(&statement, |it| it.statement).ok().map(|at| self.bases[at])
+    }
+
+    pub fn set_basis(&mut self, basis: Basis) {
+        match self.bases.binary_search_by_key(&basis.statement, |it| it.statement) {
+            Ok(at) => self.bases[at] = basis,
+            Err(at) => self.bases.insert(at, basis),
+        }
+    }
+
+    /// Takes note of a `setval` that has been carried out.
+    pub fn note_setting(&mut self, sequence: &Sequence, arguments: [i64; 2]) {
+        if !self.set.iter().any(|(id, _)| *id == sequence.id) {
+            self.set.push((sequence.id, sequence.tree));
+        }
+        arguments.into_iter().for_each(|it| _ = self.record(Source::Setting(sequence.id), it));
+    }
+
+    /// Whether an earlier run has carried out a `setval` that this one has yet to come to.
+    pub fn owes_a_setting(&self) -> bool {
+        let is_owed = |it: &Track| {
+            matches!(it.source, Source::Setting(_)) && it.has_values_after(it.position)
+        };
+        !self.set.is_empty() && self.tracks.iter().any(is_owed)
+    }
+
+    /// The tree by which the sequence's tracks are known.
+    pub fn tree_of(&self, sequence: &Sequence) -> TreeId {
+        self.set.iter().find(|(id, _)| *id == sequence.id).map_or(sequence.tree, |(_, tree)| *tree)
     }
 
     /// The value that an earlier run drew at this point.
@@ -202,7 +331,7 @@ impl Draws {
 
     pub fn record(&mut self, source: Source, value: i64) -> i64 {
         if self.track(source).is_none() {
-            self.0.push(Track { source, series: Vec::new(), position: (0, 0) });
+            self.tracks.push(Track { source, series: Vec::new(), position: (0, 0) });
         }
         if !self.is_full(source) {
             self.track(source).expect("it is there").push(value);
@@ -212,21 +341,17 @@ impl Draws {
 
     /// Whether there may have been draws that a later run cannot repeat.
     pub fn is_full(&self, source: Source) -> bool {
-        self.0.iter().any(|track| track.source == source && track.series.len() == SERIES_MAX)
-    }
-
-    pub fn rename(&mut self, from: Source, to: Source) {
-        self.track(from).into_iter().for_each(|track| track.source = to);
+        self.tracks.iter().any(|track| track.source == source && track.series.len() == SERIES_MAX)
     }
 
     pub fn positions(&self) -> Positions {
-        let positions = self.0.iter().map(|track| track.position).enumerate();
+        let positions = self.tracks.iter().map(|track| track.position).enumerate();
         Positions(positions.filter(|(_, position)| *position != (0, 0)).collect())
     }
 
     /// The trees of the sequences that an earlier run drew from between here and `later`.
     pub fn sequences_until(&self, later: &Positions) -> impl Iterator<Item = TreeId> {
-        later.0.iter().filter_map(|&(track, until)| match self.0[track] {
+        later.0.iter().filter_map(|&(track, until)| match self.tracks[track] {
             Track { source: Source::Sequence(tree), position, .. } if position != until => {
                 Some(tree)
             }
@@ -235,7 +360,7 @@ impl Draws {
     }
 
     pub fn skip_to(&mut self, later: &Positions) {
-        later.0.iter().for_each(|&(track, position)| self.0[track].position = position);
+        later.0.iter().for_each(|&(track, position)| self.tracks[track].position = position);
     }
 }
 
@@ -251,8 +376,7 @@ mod tests {
             values.iter().for_each(|&value| _ = tape.draws.record(Source::Random, value));
             tape.rewind();
             assert!(tape.draws.repeat_exactly(Source::Random, &values[..kept]));
-            tape.draws.forget_rest(Source::Random);
-            tape.draws.record(Source::Random, 8);
+            tape.record_anew(Source::Random, 0, 8);
             tape.rewind();
             let repeated: Vec<_> =
                 std::iter::from_fn(|| tape.draws.repeat(Source::Random)).collect();

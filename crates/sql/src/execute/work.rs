@@ -7,7 +7,9 @@ use conclave_transaction::{FreshTree, Savepoint, Transaction, TreeId};
 use conclave_value::Context;
 use smallvec::SmallVec;
 
+use super::advisory::Claims;
 use super::draft::{Draft, Space};
+use super::effects::Effects;
 use super::tape::Tape;
 use super::{Deferred, Drawn, HeldCursors, Portal};
 use crate::Engine;
@@ -78,6 +80,7 @@ pub(crate) struct Work {
     pub fresh: Vec<FreshTree>,
     pub portals: Vec<Portal>,
     pub drawn: Drawn,
+    pub effects: Effects,
     pub deferred: Deferred,
     /// The session's cursors that outlive transactions, if this one has changed them.
     pub held_cursors: Option<HeldCursors>,
@@ -96,6 +99,7 @@ pub(crate) struct Mark {
     lasting: Option<Arc<Configuration>>,
     statement: u32,
     deferred: Deferred,
+    locks: Option<Claims>,
 }
 
 impl Mark {
@@ -154,6 +158,7 @@ impl Work {
             fresh: Vec::new(),
             portals: Vec::new(),
             drawn: Drawn::default(),
+            effects: Effects::default(),
             deferred: Deferred::default(),
             held_cursors: None,
             key: Vec::with_capacity(64),
@@ -187,6 +192,12 @@ impl Work {
         Ok(())
     }
 
+    /// Goes back to the start, after [`Stop::Again`].
+    pub fn begin_again(&mut self, engine: &Engine) {
+        self.rewind(engine);
+        self.fresh.clear();
+    }
+
     /// Goes back to the start, for some other reason.
     pub fn rewind(&mut self, engine: &Engine) {
         self.forget_run(engine);
@@ -208,7 +219,7 @@ impl Work {
         self.isolation = self.initial.default_isolation;
         self.written.clear();
         self.portals.clear();
-        (self.drawn, self.deferred, self.held_cursors) = Default::default();
+        (self.drawn, self.effects, self.deferred, self.held_cursors) = Default::default();
         self.follow_path();
     }
 
@@ -288,6 +299,7 @@ impl Work {
             Box::pin(self.transaction.use_snapshot()).await?;
         }
         let version = read_version(&mut self.transaction).await?;
+        self.effects.order.version = version;
         if version != self.catalog.version {
             let (known, transaction) = (&self.catalog, &mut self.transaction);
             self.catalog =
@@ -387,12 +399,18 @@ impl Work {
             lasting: self.lasting.clone(),
             statement: self.statement,
             deferred: self.deferred.clone(),
+            locks: self.effects.locks.clone(),
         }
     }
 
     /// The mode, unlike any other setting, does not outlive the savepoint within which it was set.
     pub fn release(&mut self, mark: &Mark) {
         self.set_read_only(mark.configuration.is_read_only);
+    }
+
+    /// Gives up the locks that were taken for the transaction since the mark.
+    pub fn unlock_since(&mut self, mark: &Mark) {
+        self.effects.locks.iter_mut().for_each(|locks| locks.roll_back_to(mark.locks.as_ref()));
     }
 
     pub fn roll_back_to(&mut self, mark: &Mark) {
@@ -403,6 +421,7 @@ impl Work {
         }
         self.configure(mark.configuration.clone(), mark.lasting.clone());
         self.deferred = mark.deferred.clone();
+        self.unlock_since(mark);
         self.portals.retain(|portal| portal.statement <= mark.statement);
     }
 }

@@ -93,6 +93,12 @@ impl Block {
         outcome
     }
 
+    /// As in PostgreSQL, the locks since the last savepoint go at once.
+    pub fn fail(&mut self, work: &mut Work) {
+        self.is_failed = true;
+        self.savepoints.last().inspect(|(_, mark, _)| work.unlock_since(mark));
+    }
+
     pub fn has_savepoints(&self) -> bool {
         !self.savepoints.is_empty()
     }

@@ -120,6 +120,8 @@ struct Progress {
     failed: Option<usize>,
     /// Whether the client was asked for the data of a `COPY`.
     has_copied: bool,
+    /// The failure says nothing about the statement: the instance could not serve it.
+    is_refusal: bool,
 }
 
 impl Session {
@@ -234,9 +236,8 @@ impl Session {
             self.names.resolve(request, engine, &mut steps);
         }
         let limited = engine.filter(|engine| engine.role().is_some());
-        if let Some(engine) = limited {
-            self.pay(engine, &mut steps);
-        }
+        let opens_block = Step::leave_block_open(&steps);
+        let is_paid = limited.is_none_or(|engine| self.pay(engine, &mut steps));
         if self.is_skipping && !has_sync {
             return Ok(());
         }
@@ -249,8 +250,12 @@ impl Session {
         // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
         let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
         let closes = query_start.is_some() || (has_sync && !expects_copy);
-        let Progress { failed, has_copied } =
+        let Progress { failed, has_copied, is_refusal } =
             self.run_steps(engine, &mut steps, closes, client).await?;
+        // A client may go on after an error. What it meant for one block must not commit piece by piece.
+        if opens_block && (is_refusal || !is_paid) && matches!(self.state, State::Idle) {
+            self.state = State::Failed;
+        }
         engine.inspect(|engine| self.identity.activity.end(self.status(), engine.runtime().now()));
         steps.shrink_to(64);
         self.steps = steps;
@@ -273,7 +278,8 @@ impl Session {
     }
 
     /// Charges a role for its statements and their names. The first that it cannot afford fails.
-    fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) {
+    /// Returns whether it could afford all.
+    fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) -> bool {
         let names = self.names.weigh(engine).map_err(|error| (0, error));
         let pay =
             |(position, step): (_, &Step)| step.pay(engine).map_err(|error| (position, error));
@@ -282,7 +288,9 @@ impl Session {
         {
             steps.truncate(position);
             steps.push(Step::Fail(error));
+            return false;
         }
+        true
     }
 
     /// Runs the steps until one fails. If the batch `closes`, an implicit transaction commits.
@@ -307,11 +315,11 @@ impl Session {
             };
             has_copied |= progress.has_copied;
             if let Some(failed) = progress.failed {
-                return Ok(Progress { failed: Some(done + failed), has_copied });
+                return Ok(Progress { failed: Some(done + failed), has_copied, ..progress });
             }
             done += length;
         }
-        Ok(Progress { failed: None, has_copied })
+        Ok(Progress { has_copied, ..Progress::default() })
     }
 
     /// Adds steps to the open transaction, or to a new one, and runs them.
@@ -351,13 +359,19 @@ impl Session {
         };
         script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
-        let has_copied = take(&mut script.work.has_copied);
+        let (has_copied, mut is_refusal) = (take(&mut script.work.has_copied), false);
         let (ending, failed) = match result {
-            Ok(ended) => ended,
+            Ok(ended) => {
+                if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
+                    released.await;
+                }
+                ended
+            }
             Err(Stop::Disconnected) => return Err(Disconnected),
             Err(stop) => {
                 let error = script.work.redacted(stop.into_error());
-                self.was_blocked = blames_a_failure(&error)
+                is_refusal = blames_a_failure(&error);
+                self.was_blocked = is_refusal
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
                 if self.was_blocked {
                     script.work.transaction.dismiss_queues();
@@ -369,9 +383,14 @@ impl Session {
         if ending == Ending::Stays {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
-            return Ok(Progress { failed, has_copied });
+        } else {
+            self.end_transaction(&mut script.work, ending, client).await;
         }
-        let work = &mut script.work;
+        Ok(Progress { failed, has_copied, is_refusal })
+    }
+
+    /// Delivers the last answers, and leaves the session what outlives its transaction.
+    async fn end_transaction(&mut self, work: &mut Work, ending: Ending, client: &mut dyn Client) {
         work.answers.deliver(client, &work.configuration, false);
         let has_committed = ending == Ending::Committed;
         self.identity.audit(&work.catalog, has_committed);
@@ -382,15 +401,14 @@ impl Session {
                 .retain(|name, _| has_committed || self.identity.held_cursors.contains_key(name));
             self.identity.held_cursors = cursors;
         }
-        if let Some(released) = self.identity.locks.release(true) {
-            Box::pin(released).await;
+        if let Some(released) = self.identity.locks.end_transaction() {
+            released.await;
         }
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,
             _ => {}
         }
-        Ok(Progress { failed, has_copied })
     }
 
     /// Answers steps that cannot be run, for want of an engine or of a sound transaction.
@@ -430,11 +448,12 @@ impl Session {
             Some(_) => State::Failed,
             None => replace(&mut self.state, State::Idle),
         };
+        let is_refusal = failed.as_ref().is_some_and(|(_, error)| blames_a_failure(error));
         let failed = failed.map(|(position, error)| {
             client.send(Response::Error(error));
             position
         });
-        Progress { failed, has_copied: false }
+        Progress { failed, has_copied: false, is_refusal }
     }
 
     fn is_in_implicit_transaction(&self) -> bool {

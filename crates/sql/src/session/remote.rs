@@ -106,9 +106,10 @@ impl Script {
         access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
         let is_away = self.site.is_remote();
+        // A rollback needs nothing of what has been done there. Preparing one is not running it.
         if is_away
             && self.new_steps().iter().all(|step| step.control() == Some(&Rollback))
-            && !self.new_steps().is_empty()
+            && self.new_steps().last().is_some_and(Step::ends_transaction)
         {
             return Ok(None);
         }

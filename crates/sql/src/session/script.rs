@@ -18,7 +18,7 @@ use super::remote::RemoteSession;
 use super::step::Step;
 use crate::catalog::Table;
 use crate::change::Changer;
-use crate::execute::{Executor, Origin, Work};
+use crate::execute::{Executor, Origin, Patience, Work};
 use crate::plan::Body;
 use crate::stop::{Flow, Stop};
 use crate::{Client, Engine, Response, routine};
@@ -35,6 +35,8 @@ pub(super) struct Script {
     pub first: usize,
     /// Whether an implicit transaction ends with the last step.
     closes: bool,
+    /// How long the new steps may wait for a lock, which holds for a replay on their behalf too.
+    patience: Patience,
     pub site: Site,
     pub phase: Phase,
 }
@@ -112,6 +114,7 @@ impl Script {
             steps,
             first: 0,
             closes: false,
+            patience: Patience::default(),
             site: Site::Local(None),
             phase: Phase::Running,
         }
@@ -133,7 +136,8 @@ impl Script {
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
-        self.work.answered_steps = 0;
+        (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
+        self.patience = Patience::of(&self.work.configuration);
     }
 
     pub fn new_steps(&self) -> &[Step] {
@@ -316,6 +320,11 @@ impl Script {
         };
         loop {
             let is_long = match self.attempt(engine, origin.as_mut(), start, access_set).await {
+                Err(Stop::Again) if self.work.is_replayable => {
+                    self.work.begin_again(engine);
+                    (start, self.block) = (0, Block::default());
+                    continue;
+                }
                 Err(Stop::Conflict) if self.work.is_replayable => {
                     self.work.is_long_writer(engine) || self.work.spare_other_tables()
                 }
@@ -375,27 +384,14 @@ impl Script {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
             executor.make_room_for_step().await?;
-            let statement = executor.work.statement;
+            executor.replay_patience = (!is_new).then_some(self.patience);
             mark = executor.work.answers.mark();
-            let outcome = match self.block.perform(step, &mut executor).await {
-                Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(*hold)).await,
-                outcome => outcome,
-            };
-            let outcome = match outcome {
-                Err(Stop::Interrupted(error)) if is_new && self.block.has_savepoints() => {
-                    // From now on the step is just its error, unless some of its rows have left.
-                    executor.work.is_replayable &= executor.work.answers.take_back(mark);
-                    executor.identity()?.canceller.reset();
-                    (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
-                    Err(Stop::Error(error))
-                }
-                outcome => outcome,
-            };
+            let outcome = take_step(&mut self.block, step, is_new, &mut executor).await;
             match outcome {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
                     answer_with(error, &mut executor)?;
-                    self.block.is_failed = true;
+                    self.block.fail(executor.work);
                     failed = position.checked_sub(self.first);
                     if is_new {
                         break;
@@ -419,7 +415,18 @@ impl Script {
             failed = Some(self.steps.len().saturating_sub(self.first + 1));
         }
         executor.work.answers.require_caught_up()?;
+        executor.require_effects()?;
         let ending = self.block.ending(self.closes);
+        match ending {
+            Ending::Committed if executor.has_effects_to_commit() => {
+                Box::pin(executor.commit_effects()).await?
+            }
+            Ending::RolledBack | Ending::Failed if executor.work.has_pending_setval() => {
+                // It is confirmed there, and must not be run again afterwards.
+                return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
+            }
+            _ => {}
+        }
         let work = &executor.work;
         if ending == Ending::Committed && work.is_draft() && work.transaction.has_writes() {
             let commit = commit_draft(&mut executor, &mut self.phase);
@@ -440,6 +447,8 @@ impl Script {
         if ending == Ending::Stays {
             self.work.weigh(engine, 0)?;
         }
+        let is_away = self.site.is_remote() && ending != Ending::RolledBack;
+        assert!(!is_away, "invariant 7: it goes on here, but its statements ran on a hub");
         if ending == Ending::Committed && self.work.transaction.has_writes() {
             self.begin_commit();
         }
@@ -456,6 +465,7 @@ impl Script {
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
         }
+        self.work.tape.forget_lost_signals();
         Ok(())
     }
 
@@ -507,10 +517,38 @@ impl Script {
     }
 }
 
+async fn take_step(
+    block: &mut Block,
+    step: &mut Step,
+    is_new: bool,
+    executor: &mut Executor<'_>,
+) -> Flow<()> {
+    let (statement, mark) = (executor.work.statement, executor.work.answers.mark());
+    let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
+    let outcome = match block.perform(step, executor).await {
+        Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(*hold)).await,
+        outcome => outcome,
+    };
+    let outcome = match outcome {
+        Err(Stop::Interrupted(error)) if let Some(undo) = undo => {
+            // From now on the step is just its error, unless some of its rows have left.
+            executor.work.is_replayable &= executor.work.answers.take_back(mark);
+            executor.work.forget_step(undo);
+            executor.identity()?.canceller.reset();
+            (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
+            Err(Stop::Error(error))
+        }
+        outcome => outcome,
+    };
+    executor.check_order(outcome.is_ok()).await.and(outcome)
+}
+
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
     // Catching up may draw from sequences, and a lone `COMMIT` has begun no statement.
     executor.act_for_session()?;
     let settled = Changer::new(executor).settle_draft().await?;
+    // Others' rows may have got values from its own sequences meanwhile.
+    executor.store_places().await?;
     *phase = Phase::InDoubt;
     settled.commit(executor).await
 }

@@ -115,6 +115,13 @@ impl Step {
         })
     }
 
+    /// Whether the client means to be in a block after these. It may prepare a `BEGIN` before it runs it.
+    pub fn leave_block_open(steps: &[Self]) -> bool {
+        use TransactionControl::{Begin, Start};
+        let mut last = steps.iter().rev().take_while(|step| !step.ends_transaction());
+        last.any(|step| matches!(step.control(), Some(Begin(_) | Start(_))))
+    }
+
     pub fn is_copy_in(&self) -> bool {
         matches!((self, self.tree()), (Self::Run(_), Some(ast::Statement::Copy(copy))) if matches!(copy.direction, CopyDirection::In { .. }))
     }

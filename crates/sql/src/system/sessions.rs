@@ -67,7 +67,7 @@ pub(super) async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> F
         }
         match report.blockage {
             Some(Blockage::Row) => add!(rows, locktype: "tuple", pid: pid, granted: false),
-            Some(Blockage::Advisory(_)) => {
+            Some(Blockage::Advisory { .. }) => {
                 add!(rows, locktype: "advisory", pid: pid, granted: false)
             }
             Some(Blockage::Table(token)) => {

@@ -11,7 +11,7 @@ use crate::connection::{Connection, extended};
 use crate::{connect, start_with};
 
 const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
-const MOVED: &str = "sql: an interactive transaction moved to the hub";
+pub const MOVED: &str = "sql: an interactive transaction moved to the hub";
 
 /// Keeps the table's one leaf busy from the first two instances, without changing an answer.
 /// The third is the hub, unless it hands the role on.

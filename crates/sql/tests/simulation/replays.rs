@@ -113,12 +113,18 @@ fn values_drawn_before_setval_stay_before_it() {
 
 #[test]
 fn setval_follows_the_rows_that_it_was_computed_from() {
-    after_race(
-        &["INSERT INTO small SELECT setval('big_id_seq', n * 100) - n * 100 FROM rate"],
-        "UPDATE rate SET n = 2",
-        "SELECT n, nextval('big_id_seq') FROM small",
-        "0|201",
-    );
+    const SET: &str = "INSERT INTO small SELECT setval('big_id_seq', n * 100) - n * 100 FROM rate";
+    const QUERY: &str = "SELECT (SELECT min(n) FROM small), nextval('big_id_seq')";
+    after_race(&["CREATE TABLE new ()", SET], "UPDATE rate SET n = 2", QUERY, "0|201");
+    // This one has taken effect already, and cannot be called a second time.
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run(&format!("BEGIN; {SET}")).await;
+        b.run("UPDATE rate SET n = 2").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+        assert_eq!(a.run(QUERY).await, "|101");
+    });
 }
 
 #[test]

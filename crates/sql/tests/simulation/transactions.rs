@@ -84,7 +84,7 @@ fn a_replay_draws_the_same_time_random_numbers_and_sequence_values() {
                        tag uuid DEFAULT gen_random_uuid(), luck float8 DEFAULT random()";
         a.run(&format!("CREATE TABLE log ({columns})")).await;
         let shown = a
-            .run("BEGIN; UPDATE t SET n = n + 1; INSERT INTO log DEFAULT VALUES RETURNING *")
+            .run("BEGIN; INSERT INTO log DEFAULT VALUES RETURNING *; UPDATE t SET n = n + 1")
             .await;
         b.run("UPDATE t SET n = n + 1; SELECT nextval('log_id_seq')").await;
         a.run("COMMIT").await;

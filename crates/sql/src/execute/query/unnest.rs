@@ -19,11 +19,11 @@ pub(super) async fn next(
             arrays.push(match &list.source {
                 ListSource::Array(array) => executor.value(array, frame).await?,
                 ListSource::Sequence(sequence) => {
-                    let (last, is_called) = executor.sequence_state(sequence).await?;
+                    let place = executor.place_of(sequence).await?;
                     Value::list([Value::list([
-                        Value::Int(last),
+                        Value::Int(place.last),
                         Value::Int(0),
-                        Value::Bool(is_called),
+                        Value::Bool(place.is_called),
                     ])])
                 }
                 ListSource::System(table) => table.read(executor).await?,

@@ -1,0 +1,71 @@
+//! What one run does outside its transaction, and when that takes effect (invariant 13).
+
+use super::advisory::Claims;
+use super::order::Order;
+use super::place::Places;
+use super::tape::Positions;
+use super::{Drawn, Executor, Work};
+use crate::stop::{Flow, Stop};
+
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub(super) order: Order,
+    pub(super) places: Places,
+    /// The advisory locks that it takes the session to have, if it has taken or given up any.
+    pub locks: Option<Claims>,
+}
+
+/// How things stood before a step that may be interrupted.
+pub(crate) struct BeforeStep {
+    statement: u32,
+    positions: Positions,
+    drawn: Drawn,
+    locks: Option<Claims>,
+}
+
+impl Work {
+    pub fn before_step(&self) -> BeforeStep {
+        BeforeStep {
+            statement: self.statement + 1,
+            positions: self.tape.draws.positions(),
+            drawn: self.drawn.clone(),
+            locks: self.effects.locks.clone(),
+        }
+    }
+
+    /// No later run will repeat the step, so this one goes on as if it had not begun.
+    pub fn forget_step(&mut self, before: BeforeStep) {
+        self.tape.forget_since(&before.positions, before.statement, |_| true);
+        (self.drawn, self.effects.locks) = (before.drawn, before.locks);
+        self.effects.order.writes = None;
+    }
+}
+
+impl Executor<'_> {
+    /// Must follow the last of the new steps. Fails unless the run has all that earlier ones have done
+    /// for good, and believes in nothing else.
+    pub fn require_effects(&self) -> Flow<()> {
+        if self.work.tape.draws.owes_a_setting() {
+            return Err(Stop::Diverged);
+        }
+        self.require_locks()
+    }
+
+    pub fn has_effects_to_commit(&self) -> bool {
+        !self.work.drawn.own.is_empty() || self.work.has_guards()
+    }
+
+    /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
+    pub async fn commit_effects(&mut self) -> Flow<()> {
+        if !self.work.is_draft() && !self.work.check_guards(None).await? {
+            return Err(Stop::Conflict);
+        }
+        self.store_places().await
+    }
+
+    /// Carries out those that no rollback undoes.
+    pub async fn outlast_rollback(&mut self) -> Flow<()> {
+        self.work.transaction.confirm().await?;
+        self.store_places_apart().await
+    }
+}
