@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_syntax::ast::Privilege;
 use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, NEW_OID, PUBLIC, RoleId, SearchPath, parse_search_path};
+use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
 use crate::stop::{error, fail, unsupported};
 use crate::{Severity, User};
 
@@ -15,6 +16,7 @@ use crate::{Severity, User};
 const CUSTOM_BYTES_MAX: usize = 64 << 10;
 
 const SEARCH_PATH: &str = "search_path";
+const DEFAULT_PATH: &str = "\"$user\", public";
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -81,7 +83,7 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("random_page_cost", "4", Kind::Free, false),
     ("role", "none", Kind::Special, false),
     ("row_security", "on", Kind::Flag, false),
-    ("search_path", "\"$user\", public", Kind::Special, false),
+    (SEARCH_PATH, DEFAULT_PATH, Kind::Special, false),
     ("server_encoding", "UTF8", Kind::Fixed, true),
     ("server_version", "15.0 (Conclave)", Kind::Fixed, true),
     ("server_version_num", "150000", Kind::Fixed, false),
@@ -112,6 +114,16 @@ const TUNING: &str = "constraint_exclusion cpu_index_tuple_cost cpu_operator_cos
     parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost tcp_keepalives_count \
     tcp_keepalives_idle tcp_keepalives_interval temp_buffers";
 
+/// A search path names the user's schema only while there is one, so that other roles share plans.
+#[derive(Clone, Default, PartialEq, Serialize)]
+enum UserSchema {
+    #[default]
+    Absent,
+    Named(Arc<str>),
+    /// Within a routine that has a path of its own or its owner's rights.
+    Ignored,
+}
+
 #[derive(Clone, Default, Serialize)]
 pub(crate) struct Configuration {
     /// As `SHOW` gives them, for those that are not at their default.
@@ -120,6 +132,8 @@ pub(crate) struct Configuration {
     pub interval_style: IntervalStyle,
     pub path: SearchPath,
     temporary_schema: Option<Arc<str>>,
+    /// What `$user` stands for in `path`.
+    user_schema: UserSchema,
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<RoleId>,
     pub is_read_only: bool,
@@ -236,29 +250,65 @@ impl Configuration {
 
     /// The same, with the session's temporary schema in the search path.
     pub fn with_temporary_schema(&self, schema: Option<&str>) -> Self {
-        let text = self.shown.get(SEARCH_PATH).map_or(PUBLIC, String::as_str);
-        let (path, temporary_schema) = (parse_search_path(text, schema), schema.map(Arc::from));
-        Self { path, temporary_schema, ..self.clone() }
+        Self { temporary_schema: schema.map(Arc::from), ..self.clone() }.with_path_parsed()
+    }
+
+    pub fn search_path(&self) -> &str {
+        self.shown.get(SEARCH_PATH).map_or(DEFAULT_PATH, String::as_str)
+    }
+
+    fn parse_path(&self, text: &str) -> SearchPath {
+        let user =
+            if let UserSchema::Named(name) = &self.user_schema { Some(&**name) } else { None };
+        parse_search_path(text, self.temporary_schema.as_deref(), user)
+    }
+
+    fn with_path_parsed(self) -> Self {
+        Self { path: self.parse_path(self.search_path()), ..self }
+    }
+
+    pub fn has_user_schema(&self) -> bool {
+        matches!(self.user_schema, UserSchema::Named(_))
+    }
+
+    /// The same with what `$user` means in this catalog, if that is something else. Forwarded work
+    /// knows no user, and keeps the path that its origin found.
+    pub fn following(&self, catalog: &Catalog) -> Option<Self> {
+        let login = self.shown.get("session_authorization")?;
+        let name = self.role.as_ref().map_or(&**login, |role| &role.name);
+        let is_usable = catalog.schema(name).is_some_and(|schema| {
+            catalog.rights_of(self.role.as_ref()).allow(&schema.grants, Privilege::Usage)
+        });
+        let user_schema = match &self.user_schema {
+            UserSchema::Ignored => return None,
+            UserSchema::Absent if !is_usable => return None,
+            UserSchema::Named(own) if is_usable && **own == *name => return None,
+            _ if is_usable => UserSchema::Named(name.into()),
+            _ => UserSchema::Absent,
+        };
+        Some(Self { user_schema, ..self.clone() }.with_path_parsed())
     }
 
     /// The same, with a routine's own search path. Forwarded work knows its `temporary` schema only
     /// from its catalog.
     pub fn with_search_path(&self, text: &str, temporary: Option<&str>) -> Self {
-        let mut changed = Self { path: parse_search_path(text, temporary), ..self.clone() };
+        let (path, user_schema) = (parse_search_path(text, temporary, None), UserSchema::Ignored);
+        let mut changed = Self { path, user_schema, ..self.clone() };
         changed.shown.insert(SEARCH_PATH.to_owned(), text.to_owned());
         changed
     }
 
     /// The same, with the search path that `other` has.
     pub fn with_search_path_of(&self, other: &Self) -> Self {
-        let mut changed = Self { path: other.path.clone(), ..self.clone() };
+        let (path, user_schema) = (other.path.clone(), other.user_schema.clone());
+        let mut changed = Self { path, user_schema, ..self.clone() };
         changed.shown.remove(SEARCH_PATH);
         changed
             .shown
             .extend(other.shown.get(SEARCH_PATH).map(|it| (SEARCH_PATH.into(), it.clone())));
         match self.temporary_schema == other.temporary_schema {
             true => changed,
-            false => changed.with_temporary_schema(self.temporary_schema.as_deref()),
+            false => changed.with_path_parsed(),
         }
     }
 
@@ -389,7 +439,7 @@ impl Configuration {
                 (is_level || lower.starts_with("debug")).then_some(lower)
             }
             "search_path" => {
-                self.path = parse_search_path(value, self.temporary_schema.as_deref());
+                self.path = self.parse_path(value);
                 Some(value.to_owned())
             }
             _ if value == "none" || value == &*user.name => {

@@ -171,6 +171,15 @@ impl<'e, 'a> Responder<'e, 'a> {
         Ok(())
     }
 
+    /// Readies the frame of a query that other statements may overtake: see [`Self::drain_portals`].
+    fn enter_portal(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<()> {
+        self.executor.enter(&plan.uses, frame)?;
+        if matches!(&plan.body, Body::Query(query) if !query.is_steady()) {
+            frame.as_of.get_or_insert_with(|| self.executor.work.transaction.savepoint());
+        }
+        Ok(())
+    }
+
     /// Runs a client's statement, answers with at most `limit` rows, and keeps the rest for later.
     pub async fn open_portal(
         &mut self,
@@ -182,7 +191,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     ) -> Flow<()> {
         let (mut frame, mut stored) = (Frame::new(arguments, plan.slot_count), None);
         if matches!(plan.body, Body::Query(_)) && plan.preludes.is_empty() {
-            self.executor.enter(&plan.uses, &mut frame)?;
+            self.enter_portal(plan, &mut frame)?;
         } else {
             let mut rows = RowStore::default();
             let outcome =
@@ -200,6 +209,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             frame,
             cursor: Cursor::Fresh,
             stored,
+            overtaken_at: None,
         });
         self.resume_portal(id, limit).await
     }
@@ -211,6 +221,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             return self.complete(Outcome::counted("SELECT", 0));
         };
         let mut portal = self.executor.work.portals.swap_remove(position);
+        portal.require_fit(self.executor.catalog())?;
         let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
         let limit = if limit == 0 { u64::MAX } else { limit.into() };
         let (count, outcome) = match (stored, &plan.body) {
@@ -239,15 +250,24 @@ impl<'e, 'a> Responder<'e, 'a> {
         self.executor.work.answers.put(&Response::PortalSuspended)
     }
 
-    /// Runs the open portals to their ends, so that they do not see what is about to change.
+    /// Keeps the open portals from seeing what is about to change. One is run to its end, unless that
+    /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
     pub async fn drain_portals(&mut self) -> Flow<()> {
         for mut portal in take(&mut self.executor.work.portals) {
             if let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) {
-                let mut rows = RowStore::default();
-                while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
-                    self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
+                if query.is_steady() {
+                    let mut rows = RowStore::default();
+                    while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
+                        self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
+                    }
+                    portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
+                } else {
+                    assert!(
+                        portal.frame.as_of.is_some(),
+                        "invariant 6: a cursor sees later changes"
+                    );
+                    portal.overtaken_at.get_or_insert(self.executor.catalog().version);
                 }
-                portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
             }
             self.executor.work.portals.push(portal);
         }
@@ -298,7 +318,7 @@ impl Responder<'_, '_> {
             self.held()?
                 .insert(name.to_owned(), HeldCursor { plan, rows: Arc::new(rows), position: 0 });
         } else {
-            self.executor.enter(&plan.uses, &mut frame)?;
+            self.enter_portal(&plan, &mut frame)?;
             if plan.uses.scans && self.executor.work.is_interactive {
                 self.executor.move_to_snapshot()?;
             }
@@ -313,6 +333,7 @@ impl Responder<'_, '_> {
                 frame,
                 cursor,
                 stored: None,
+                overtaken_at: None,
             };
             self.executor.work.portals.push(portal);
         }
@@ -337,6 +358,7 @@ impl Responder<'_, '_> {
         // If it fails, it is not put back.
         let mut portal =
             self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
+        portal.iter().try_for_each(|portal| portal.require_fit(self.executor.catalog()))?;
         while limit.is_none_or(|limit| count < limit.into())
             && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
         {

@@ -17,7 +17,7 @@ use std::fmt::Write;
 use conclave_value::{Type, Value};
 
 use crate::lexer::{begins_word, is_space, number_length};
-use crate::parser::number_literal;
+use crate::parser::{expansion, number_literal};
 
 /// Longer statements are seldom repeated, and would crowd others out of a cache.
 const TEXT_LENGTH_MAX: usize = 8192;
@@ -231,6 +231,7 @@ fn literal(token: &str) -> Option<(Value, Type)> {
             Some((Value::text(inner.replace("''", "'")), Type::Unknown))
         }
         Some(inner) => Some((Value::text(inner), Type::Unknown)),
+        None if expansion(token) > 0 => None,
         None => match number_literal(token).ok()? {
             (Value::Int(0x8000_0000), _) => None,
             (Value::Numeric(_), _) if token.parse() == Ok(1u64 << 63) => None,

@@ -40,7 +40,9 @@ pub use array::Array;
 pub use cast::{Cast, Coercion};
 pub use error::{ErrorFields, Result, SqlError};
 pub use format::{client_text, parse_bool};
-pub use functions::{Comparison, Function, is_built_in, resolve_function, resolve_operator};
+pub use functions::{
+    Comparison, Function, has_function, is_built_in, resolve_function, resolve_operator,
+};
 pub use inet::Inet;
 pub use numeric::Numeric;
 pub use record::Record;

@@ -123,6 +123,17 @@ fn copy_in(
     Ok(all)
 }
 
+#[test]
+fn lines_that_end_in_carriage_returns_do_not_pass_for_a_header() {
+    for format in [CopyFormat::Csv, CopyFormat::Text] {
+        let options =
+            CopyOptions { header: true, delimiter: b',', ..CopyOptions::default_for(format) };
+        let read = |data: &[u8]| copy_in(options.clone(), Type::Int4, data, 5).map(|all| all.len());
+        assert_eq!(read(b"a,b\r\n1,10\r\n"), Ok(2));
+        assert!(read(b"a,b\r1,10\r2,20\r").is_err());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases.max(10_000), ..ProptestConfig::default() })]
 

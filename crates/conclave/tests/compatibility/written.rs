@@ -76,6 +76,16 @@ fn trigger_moments() {
 }
 
 #[test]
+fn stale_values() {
+    compare(include_str!("cases/stale_values.sql"));
+}
+
+#[test]
+fn small_answers() {
+    compare(include_str!("cases/small_answers.sql"));
+}
+
+#[test]
 fn corners() {
     compare(include_str!("cases/corners.sql"));
 }

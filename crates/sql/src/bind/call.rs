@@ -48,6 +48,14 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
     ]
 };
 
+/// Whether a built-in function has this name and just these parameters.
+pub(crate) fn is_built_in(name: &str, parameters: &[Type]) -> bool {
+    let is_system = system::function(name, parameters).ok().flatten();
+    conclave_value::has_function(name, parameters)
+        || BUILTINS.iter().any(|it| (it.0, it.1) == (name, parameters))
+        || is_system.is_some_and(|function| function.parameters == parameters)
+}
+
 /// What a call of a function comes to.
 pub(super) enum Called {
     Value(Expression),
@@ -252,6 +260,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let named = self.catalog.visible_routines(&call.name).into_iter();
+        let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
         // Of two that take the same types, the one that needs no expanding is meant.

@@ -15,7 +15,7 @@ use super::call::Called;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use super::spool::Sharing;
 use crate::catalog::{Object, Table, View};
-use crate::plan::{Expression, JoinShape, ListSource, Node, Operation, Query, Scan, Slot};
+use crate::plan::{Expression, JoinShape, ListSource, Modify, Node, Operation, Query, Scan, Slot};
 use crate::stop::{error, fail, unsupported};
 use crate::system::{self, Definition, SystemRelation};
 
@@ -55,7 +55,9 @@ impl Binder<'_> {
                     _ if !is_top => unsupported!("a data-modifying WITH below the top level"),
                     statement => {
                         let (modify, fields) = binder.modification(statement)?;
-                        binder.preludes.push(modify);
+                        binder
+                            .preludes
+                            .push(Modify { is_postponed: table.mentions == 0, ..modify });
                         CommonSource::Prelude { position: binder.preludes.len() - 1, fields }
                     }
                 };

@@ -4,6 +4,7 @@ use conclave_syntax::ast::{self, FrameBound, FrameUnit, FunctionCall};
 use conclave_value::{Result, Type, Value, is_aggregate, resolve_aggregate};
 
 use super::Binder;
+use super::query::limit_list;
 use super::scalar::types_of;
 use super::scope::{BoundWindow, Names, Scope};
 use crate::plan::*;
@@ -58,6 +59,7 @@ impl Binder<'_> {
         if let Some(twin) = own.aggregates.iter().find(is_twin) {
             return Ok(Expression::slot(twin.slot, result));
         }
+        limit_list(own.aggregates.len() + 1)?;
         bound.slot = self.allocate(1).start;
         let value = Expression::slot(bound.slot, result);
         self.scope().aggregates.push(bound);
@@ -83,6 +85,7 @@ impl Binder<'_> {
     }
 
     fn sort_keys(&mut self, items: &[ast::OrderItem]) -> Result<Vec<SortKey>> {
+        limit_list(items.len())?;
         let key = |item: &ast::OrderItem| {
             let expression = self.expression(&item.expr)?;
             let ast::OrderItem { descending, nulls_first, .. } = *item;
@@ -119,6 +122,7 @@ impl Binder<'_> {
         let window = self.complete_window(call.over.clone().unwrap_or_default(), 0)?;
         let (bound, result) = self.without_windows("a window function's arguments", |binder| {
             let (function, arguments, result) = binder.window_arguments(call)?;
+            limit_list(window.partition_by.len())?;
             let partition = binder.expressions(&window.partition_by)?;
             let call = WindowCall {
                 slot: binder.allocate(1).start,
@@ -227,7 +231,18 @@ impl BoundWindow {
         self.partition.iter_mut().chain(order).chain(call)
     }
 
-    pub fn over(self, input: Node) -> Node {
+    /// Functions over the same window follow each other, so that one sort breaks ties for them all.
+    pub fn all_over(mut windows: Vec<Self>, mut input: Node) -> Node {
+        while !windows.is_empty() {
+            let first = windows.remove(0);
+            let is_same = |it: &Self| it.partition == first.partition && it.order == first.order;
+            let same = Vec::from_iter(windows.extract_if(.., |it| is_same(it)));
+            input = [first].into_iter().chain(same).fold(input, |input, window| window.over(input));
+        }
+        input
+    }
+
+    fn over(self, input: Node) -> Node {
         let Self { partition, order, call } = self;
         let leading = partition.iter().map(|key| SortKey::natural(key.clone(), false));
         let input = input.sorted(leading.chain(order.iter().cloned()).collect());

@@ -20,6 +20,7 @@ use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
+pub(crate) use self::call::is_built_in;
 pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 pub(crate) use self::trace::*;

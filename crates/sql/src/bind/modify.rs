@@ -162,7 +162,16 @@ impl Binder<'_> {
         self.uses.tables.push(table.clone());
         let action = Action::Insert { values, on_conflict: None };
         let (old, new, carried) = (old.start, new.start, new.collect());
-        Ok(Modify { table, source, action, old, new, carried, returning: Vec::new() })
+        Ok(Modify {
+            table,
+            source,
+            action,
+            old,
+            new,
+            carried,
+            returning: Vec::new(),
+            is_postponed: false,
+        })
     }
 
     fn insert_source(
@@ -351,13 +360,15 @@ impl Binder<'_> {
             source = source.joined(others, Vec::new(), JoinShape::default());
         }
         let (conditions, action) = self.within(Scope::new(names), "UPDATE", |binder| {
+            // A parameter has the type of its first use, and PostgreSQL begins here.
+            let conditions = binder.filter(change.filter)?;
             let action = match change.assignments {
                 Some(list) => {
                     Action::Update { assignments: binder.assignments(list, &table)?, is_joined }
                 }
                 None => Action::Delete { is_joined },
             };
-            Ok((binder.filter(change.filter)?, action))
+            Ok((conditions, action))
         })?;
         let mut modify = Modify {
             table: table.clone(),
@@ -367,6 +378,7 @@ impl Binder<'_> {
             new: new.start,
             carried: if new == old { Vec::new() } else { new.clone().collect() },
             returning: Vec::new(),
+            is_postponed: false,
         };
         let fields = self.returning(change.returning, names_after, &mut modify)?;
         self.note_reads(&table, first_reference, old.start..new.end);

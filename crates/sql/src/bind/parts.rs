@@ -190,7 +190,10 @@ impl Binder<'_> {
         if resolved.result != Type::Bool {
             fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
-        let is_fixed = self.references.len() == first_reference && !array.is_volatile();
+        // An aggregate, a window function or a function that gives a set has a slot, but is no reference.
+        let is_fixed = self.references.len() == first_reference
+            && !array.reads(|slot| slot >= self.parameters.len())
+            && !array.is_volatile();
         let left = self.widen(left, resolved.arguments[0])?;
         let is_membership = match resolved.function.comparison() {
             Some(Comparison::Equal) => !all,

@@ -7,9 +7,18 @@ use conclave_syntax::ast::{self, Distinct, ExprKind, QueryBody, SelectItem, SetO
 use conclave_value::{Result, Type, Value};
 
 use super::Binder;
-use super::scope::{Name, Names, Scope};
+use super::scope::{BoundWindow, Name, Names, Scope};
 use crate::plan::*;
 use crate::stop::{fail, unsupported};
+
+/// For the lists in which each entry is looked for among the others, by a binder that cannot pause.
+pub(super) fn limit_list(length: usize) -> Result<()> {
+    const COLUMNS_MAX: usize = 1664;
+    if length > COLUMNS_MAX {
+        fail!(TOO_MANY_COLUMNS, "target lists can have at most {COLUMNS_MAX} entries");
+    }
+    Ok(())
+}
 
 /// A query in the making: its rows, and what is computed from each.
 struct Selection {
@@ -75,16 +84,17 @@ impl Binder<'_> {
         if let Some(locking) = query.locking.as_ref().filter(|_| is_loop) {
             self.expose_locked(&node, locking, &mut locked);
         }
-        let node = node.filtered(self.filter(select.filter.as_ref())?);
+        // A parameter has the type of its first use, so the clauses are bound in PostgreSQL's order.
         let (mut outputs, mut names) = self.select_list(&select.items)?;
+        let node = node.filtered(self.filter(select.filter.as_ref())?);
         outputs.extend(locked);
         names.resize(outputs.len(), String::new());
         let mut selection = Selection::new(node, outputs, names);
-        let keys = self.group_keys(&select.group_by, &mut selection)?;
         let bind_having =
             |having| self.without_windows("HAVING", |b| b.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(bind_having).transpose()?;
         self.order_by(&query.order_by, &mut selection)?;
+        let keys = self.group_keys(&select.group_by, &mut selection)?;
         self.distinct(&select.distinct, &mut selection)?;
 
         let mut scope = self.scopes.pop().expect("it was pushed above");
@@ -109,7 +119,7 @@ impl Binder<'_> {
             }
             node = node.joined(rows, Vec::new(), JoinShape { is_lateral: true, is_outer: false });
         }
-        selection.node = scope.windows.into_iter().fold(node, |input, window| window.over(input));
+        selection.node = BoundWindow::all_over(scope.windows, node);
         selection.input = scope.names;
         Ok(selection)
     }
@@ -153,7 +163,6 @@ impl Binder<'_> {
         &mut self,
         items: &[SelectItem],
     ) -> Result<(Vec<Expression>, Vec<String>)> {
-        const COLUMNS_MAX: usize = 1664;
         let mut columns = Vec::new();
         for item in items {
             match item {
@@ -170,9 +179,7 @@ impl Binder<'_> {
                     columns.extend(self.wildcard(table.as_deref(), *position)?)
                 }
             }
-            if columns.len() > COLUMNS_MAX {
-                fail!(TOO_MANY_COLUMNS, "target lists can have at most {COLUMNS_MAX} entries");
-            }
+            limit_list(columns.len())?;
         }
         Ok(columns.into_iter().unzip())
     }
@@ -257,6 +264,7 @@ impl Binder<'_> {
         exprs: &[ast::Expr],
         selection: &mut Selection,
     ) -> Result<Vec<Expression>> {
+        limit_list(exprs.len())?;
         let mut keys = Vec::new();
         for expr in exprs {
             // Here, unlike in ORDER BY, a column of the input hides one of the result.
@@ -285,6 +293,7 @@ impl Binder<'_> {
     }
 
     fn order_by(&mut self, items: &[ast::OrderItem], selection: &mut Selection) -> Result<()> {
+        limit_list(items.len())?;
         for &ast::OrderItem { ref expr, descending, nulls_first } in items {
             let output = self.output_for(expr, selection, "ORDER BY")?;
             selection.order.push(Ordering { output, descending, nulls_first });
@@ -301,6 +310,7 @@ impl Binder<'_> {
             ),
             Distinct::Rows => Some((0..selection.outputs.len()).collect()),
             Distinct::On(exprs) => {
+                limit_list(exprs.len())?;
                 let outputs =
                     exprs.iter().map(|expr| self.output_for(expr, selection, "DISTINCT ON"));
                 let outputs: Vec<_> = outputs.collect::<Result<_>>()?;

@@ -34,6 +34,13 @@ impl Binder<'_> {
             }
             ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             ExprKind::Operator { symbol, left, right } => {
+                if let ("<" | "<=" | ">" | ">=", Some(ExprKind::Row(lefts)), ExprKind::Row(rights)) =
+                    (&**symbol, left.as_ref().map(|it| &it.kind), &right.kind)
+                    && !lefts.is_empty()
+                    && lefts.len() == rights.len()
+                {
+                    return self.order_of_rows(symbol, lefts, rights);
+                }
                 let left = left.as_ref().map(|left| self.expression(left)).transpose()?;
                 let right = self.expression(right)?;
                 self.operator(symbol, left, right)
@@ -321,17 +328,77 @@ impl Binder<'_> {
         Ok(operand)
     }
 
+    /// As in PostgreSQL, items that name no column are given one type if they are several. Any other
+    /// is compared as `=` would compare it.
     fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
-        let mut values = vec![self.compared_operand(sought, list.len())?];
-        values.extend(self.expressions(list)?);
-        if common_type(&types_of(&values), "IN").is_ok() {
-            return Ok(Expression::condition(Operation::In, self.unify(values, "IN")?.0));
+        let (sought, mut fixed, mut others) =
+            (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
+        for item in list {
+            let (before, item) = (self.references.len(), self.expression(item)?);
+            let own = self.scopes.last().map(|scope| &scope.names);
+            let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
+            if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
+                .push(item);
         }
-        let sought = values.remove(0);
-        let tests = values
-            .into_iter()
-            .map(|value| self.copy(&sought).and_then(|it| self.equality(it, value)));
-        Ok(Expression::condition(Operation::Or, tests.collect::<Result<_>>()?))
+        let common = common_type(&[vec![sought.base()], types_of(&fixed)].concat(), "IN");
+        if let (Ok(common), 2..) = (common, fixed.len()) {
+            fixed = fixed.into_iter().map(|it| self.widen(it, common)).collect::<Result<_>>()?;
+        }
+        // Items that are compared as the same type share a list, which may give a scan its keys.
+        let mut tests: Vec<Expression> = Vec::new();
+        for item in fixed.into_iter().chain(others) {
+            let compared = resolve_operator("=", Some(sought.base()), item.base())?;
+            let (is_plain, base) =
+                (compared.function.comparison().is_some(), compared.arguments[1]);
+            let fits = |it: &&mut Expression| {
+                is_plain && matches!(it.operation, Operation::In) && it.operands[0].base() == base
+            };
+            if let Some(list) = tests.last_mut().filter(fits) {
+                list.operands.push(self.widen(item, base)?);
+                continue;
+            }
+            let test = self.copy(&sought).and_then(|sought| self.equality(sought, item))?;
+            tests.push(if is_plain {
+                Expression::condition(Operation::In, test.operands)
+            } else {
+                test
+            });
+        }
+        Ok(if tests.len() == 1 {
+            tests.remove(0)
+        } else {
+            Expression::condition(Operation::Or, tests)
+        })
+    }
+
+    /// `<`, `<=`, `>` or `>=` between two rows: the first pair that differs decides. Each field is
+    /// bound once, so that its copies share its calls.
+    fn order_of_rows(
+        &mut self,
+        symbol: &str,
+        lefts: &[Expr],
+        rights: &[Expr],
+    ) -> Result<Expression> {
+        let (lefts, rights) = (self.expressions(lefts)?, self.expressions(rights)?);
+        let mut compare = |symbol, at: usize| {
+            let (left, right) = (self.copy(&lefts[at])?, self.copy(&rights[at])?);
+            self.operator(symbol, Some(left), right)
+        };
+        let mut deciders = Vec::new();
+        for at in 0..lefts.len() {
+            let mut tests =
+                (0..at).map(|before| compare("=", before)).collect::<Result<Vec<_>>>()?;
+            tests.push(compare(if at + 1 == lefts.len() { symbol } else { &symbol[..1] }, at)?);
+            deciders.push(Expression::condition(Operation::And, tests));
+        }
+        let exact = Expression::condition(Operation::Or, deciders);
+        // The bound lets an index narrow the search, but is then evaluated apart from the rest.
+        let bound = compare(if symbol.starts_with('<') { "<=" } else { ">=" }, 0)?;
+        Ok(if bound.is_steady() {
+            Expression::condition(Operation::And, vec![bound, exact])
+        } else {
+            exact
+        })
     }
 
     fn case(

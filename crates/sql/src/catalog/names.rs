@@ -15,6 +15,7 @@ use super::{Catalog, Column, Named, Object, Routine, Schema};
 use crate::stop::{error, fail, unsupported};
 
 pub(crate) const PUBLIC: &str = "public";
+const SYSTEM: &str = "pg_catalog";
 pub(crate) const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 /// The schemas in which names are looked for. Absent for just `public`.
@@ -38,9 +39,23 @@ fn split_names(text: &str, separator: char) -> Vec<String> {
 }
 
 /// The session's `temporary` schema comes first, unless the text gives it a place.
-pub(crate) fn parse_search_path(text: &str, temporary: Option<&str>) -> SearchPath {
+/// `user` is the schema that `$user` stands for, if any.
+pub(crate) fn parse_search_path(
+    text: &str,
+    temporary: Option<&str>,
+    user: Option<&str>,
+) -> SearchPath {
     let mut schemas = split_names(text, ',');
-    schemas.retain(|it| !matches!(&**it, "" | "$user" | "pg_catalog") && !is_temporary(it));
+    for schema in schemas.iter_mut().filter(|schema| *schema == "$user") {
+        user.unwrap_or_default().clone_into(schema);
+    }
+    schemas.retain(|it| !it.is_empty() && !is_temporary(it));
+    // It comes first unless it is given a later place, and only built-in functions are in it.
+    if let Some(place) = schemas.iter().position(|schema| schema != TEMPORARY)
+        && schemas[place] == SYSTEM
+    {
+        schemas.retain(|schema| schema != SYSTEM);
+    }
     let place = schemas.iter().position(|schema| schema == TEMPORARY);
     schemas.retain(|schema| schema != TEMPORARY);
     temporary.inspect(|own| schemas.insert(place.unwrap_or(0), (*own).to_owned()));
@@ -181,6 +196,14 @@ impl Catalog {
         visible
     }
 
+    /// Whether a call by this name means a built-in function that has the routine's parameters.
+    pub fn is_hidden(&self, routine: &Routine, name: &str) -> bool {
+        let place = |schema| self.path.as_deref()?.iter().position(|it| it == schema);
+        schema_of(name).is_none()
+            && place(SYSTEM) <= place(schema_name(&routine.name))
+            && crate::bind::is_built_in(name, &routine.input_types())
+    }
+
     pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {
         if let Object::Schema(schema) = self.relation(&Schema::key(name)).ok()? {
             Some(schema)
@@ -274,6 +297,7 @@ impl Catalog {
             Referent::Relation | Referent::Type => relation(name),
             Referent::Sequence => relation(&parse_name(name)).map(|it| regclass(&it)),
             Referent::Function => match self.resolve_routine(name) {
+                key if self.overloads(&key).iter().any(|it| self.is_hidden(it, name)) => None,
                 key if !self.overloads(&key).is_empty() => Some(spell(&key)),
                 // PostgreSQL has it only in an extension.
                 key => {

@@ -33,6 +33,8 @@ pub(crate) struct Changer<'e, 'a> {
     unchecked: Vec<Unchecked>,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
+    /// Another part of the statement changes the same table.
+    shares_table: bool,
     /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
     is_batch: bool,
 }
@@ -46,6 +48,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             firing: Firing::default(),
             unchecked: Vec::new(),
             upserted: None,
+            shares_table: false,
             is_batch: false,
         }
     }

@@ -9,7 +9,7 @@ use conclave_value::Value;
 
 use super::Changer;
 use super::write::check_row;
-use crate::catalog::{Path, Trigger, encode_columns};
+use crate::catalog::{Path, Table, Trigger, encode_columns};
 use crate::execute::{Concern, Cursor, Frame, Outcome, RowStore};
 use crate::memory::Charge;
 use crate::plan::{
@@ -109,7 +109,9 @@ impl Changer<'_, '_> {
         self.firing.as_of = frame.as_of;
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
-            self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
+            if !prelude.is_postponed {
+                self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
+            }
             frame.preludes.push(returned);
         }
         let outcome = match &plan.body {
@@ -123,6 +125,12 @@ impl Changer<'_, '_> {
             }
             _ => unreachable!("nothing else changes rows"),
         };
+        // PostgreSQL runs these last, and the last of them first.
+        for prelude in plan.preludes.iter().rev().filter(|it| it.is_postponed) {
+            let mut unread = RowStore::default();
+            let returned = Some(&mut unread).filter(|_| !prelude.returning.is_empty());
+            self.change_with_triggers(plan, prelude, frame, returned).await?;
+        }
         self.settle_references().await?;
         Ok(outcome)
     }
@@ -167,6 +175,8 @@ impl Changer<'_, '_> {
             Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
         );
         self.upserted = updates.then(HashSet::default);
+        self.shares_table =
+            plan.modifications().filter(|it| it.table.tree == modify.table.tree).count() > 1;
         if modify.is_interleaved(&plan.uses)
             || self.executor.catalog().may_watch(&plan.uses.routines, &modify.table)
         {
@@ -422,11 +432,7 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
-    pub(super) async fn verify_unchanged(
-        &mut self,
-        table: &crate::catalog::Table,
-        old: &[Value],
-    ) -> Flow<()> {
+    pub(super) async fn verify_unchanged(&mut self, table: &Table, old: &[Value]) -> Flow<()> {
         let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
         let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
@@ -435,6 +441,18 @@ impl Changer<'_, '_> {
             .transpose()?
             .is_some();
         if !is_there || !old.iter().zip(&current).all(|(old, current)| old.is_identical(current)) {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// An upsert finds a row as it is now, and so must ask whether another part of `WITH` made it so.
+    async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
+        let mut read = async |as_of| -> Flow<_> {
+            let row = self.executor.get(table, table.tree, key, Intent::Write, as_of).await?;
+            Ok(row.map(Vec::from))
+        };
+        if read(None).await? != read(frame.as_of).await? {
             unsupported!("changing a row twice in one statement");
         }
         Ok(())
@@ -457,6 +475,9 @@ impl Changer<'_, '_> {
                 CARDINALITY_VIOLATION,
                 "ON CONFLICT DO UPDATE command cannot affect row a second time"
             );
+        }
+        if self.shares_table {
+            self.verify_untouched(&modify.table, &key, frame).await?;
         }
         if !self.executor.all_hold(clause.filter.as_slice(), frame).await? {
             return Ok(None);

@@ -10,8 +10,9 @@ use conclave_value::{Cast, Coercion, Type, Value, key};
 use super::Changer;
 use super::parents::Parents;
 use super::write::differ;
+use crate::bind::Binder;
 use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
-use crate::execute::{Concern, Duty, TableReader};
+use crate::execute::{Concern, Duty, Frame, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
 
@@ -94,7 +95,16 @@ impl Changer<'_, '_> {
                 Event::Refers(values) => {
                     self.require_parent(&referrer.child, referrer.key(), &values).await?
                 }
-                Event::Leaves(old, new) => self.follow_parent(&referrer, &old, new).await?,
+                Event::Leaves(old, new) => {
+                    let action = if new.is_some() { key.on_update } else { key.on_delete };
+                    self.follow_parent(&referrer, action, &old, new).await?;
+                    // The default may be the very key that is gone.
+                    if action == ReferentialAction::SetDefault {
+                        let check =
+                            self.follow_parent(&referrer, ReferentialAction::NoAction, &old, None);
+                        Box::pin(check).await?;
+                    }
+                }
             }
         }
         if self.pending.1.is_empty() {
@@ -312,12 +322,12 @@ impl Changer<'_, '_> {
     async fn follow_parent(
         &mut self,
         referrer: &Referrer,
+        action: ReferentialAction,
         old: &[Value],
         new: Option<Vec<Value>>,
     ) -> Flow<()> {
         let (child, key) = (&referrer.child, referrer.key());
         self.executor.admit_reader(child)?;
-        let action = if new.is_some() { key.on_update } else { key.on_delete };
         if action == ReferentialAction::NoAction && self.has_parent(key, old, false).await? {
             return Ok(());
         }
@@ -343,13 +353,16 @@ impl Changer<'_, '_> {
             }
             children.push(row.iter().cloned(), self.executor.engine)?;
         }
-        let replacement = if action == ReferentialAction::Cascade {
+        let mut replacement = if action == ReferentialAction::Cascade {
             new
         } else {
             Some(vec![Value::Null; old.len()])
         };
         for position in 0..children.len() {
             let row = children.get(position).expect("it is there");
+            if action == ReferentialAction::SetDefault {
+                replacement = Some(Box::pin(self.defaults_of(child, &key.columns)).await?);
+            }
             let changed = replacement
                 .as_ref()
                 .map(|values| self.with_values(child, row, &key.columns, values));
@@ -368,6 +381,17 @@ impl Changer<'_, '_> {
             Box::pin(self.fire_for_statement(child, event, false)).await?;
         }
         Ok(())
+    }
+
+    async fn defaults_of(&mut self, table: &Table, columns: &[usize]) -> Flow<Vec<Value>> {
+        let (defaults, (slot_count, _)) = {
+            let mut binder = Binder::new(self.executor.catalog(), Vec::new());
+            let defaults = columns.iter().map(|&column| binder.default_of(&table.columns[column]));
+            (defaults.collect::<Result<Vec<_>, _>>()?, binder.finish())
+        };
+        let mut frame = Frame::new(&[], slot_count);
+        frame.reads_tables = true;
+        self.executor.values(&defaults, &mut frame).await
     }
 
     /// The row with a parent's values in `columns`, which may be narrower than the parent's.

@@ -503,16 +503,14 @@ fn foreign_key(
     given: Option<&str>,
     key: &ast::ForeignKey,
 ) -> Result<ForeignKey> {
-    if [key.on_delete, key.on_update].contains(&ReferentialAction::SetDefault) {
-        unsupported!("SET DEFAULT as a referential action");
-    }
     let parent = if key.parent == table.name { table } else { catalog.table(&key.parent)? };
     super::temporary::require_same_life(&table.name, &parent.name)?;
     let own = table.distinct_columns(&key.columns)?;
-    let sets_null = [key.on_delete, key.on_update].contains(&ReferentialAction::SetNull);
+    let sets =
+        |action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault);
+    let is_set = sets(key.on_delete) || sets(key.on_update);
     for column in own.iter().map(|&column| &table.columns[column]) {
-        if column.formula().is_some() && (sets_null || key.on_update == ReferentialAction::Cascade)
-        {
+        if column.formula().is_some() && (is_set || key.on_update == ReferentialAction::Cascade) {
             fail!(SYNTAX_ERROR, "invalid action for a foreign key with a generated column");
         }
     }

@@ -67,6 +67,8 @@ use crate::{Client, Engine, Response, Severity};
 const TICKS_PER_PAUSE: u32 = 2048;
 /// So many rows can be fetched, one by one, from the busiest of disks within a request's deadline.
 const TICKS_OF_SHORT_REQUEST: u32 = 128;
+/// An evaluation starts over after each task, and so takes ever longer as they add up.
+const TASKS_WITHOUT_PAUSE: usize = 128;
 /// In bytes: see [`Effort`].
 const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
@@ -455,6 +457,9 @@ impl<'a> Executor<'a> {
                 if self.effort_since_weighing > GRAIN {
                     let made_bytes = performed.last().map_or(0, |(_, value)| value.memory_size());
                     self.weigh(frame, made_bytes).await?;
+                }
+                if performed.len() > TASKS_WITHOUT_PAUSE {
+                    self.pause().await?;
                 }
                 match self.evaluate(expression, frame, &performed) {
                     Ok(value) => return Ok(value),

@@ -6,8 +6,9 @@ use conclave_profile::Wait;
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, interruptible};
+use crate::catalog::{Catalog, SchemaVersion};
 use crate::plan::Plan;
-use crate::stop::{Flow, Stop, error};
+use crate::stop::{Flow, Stop, error, unsupported};
 use crate::{Client, Disconnected, Formats};
 
 /// A statement whose client takes its rows a few at a time.
@@ -23,6 +24,20 @@ pub(crate) struct Portal {
     pub cursor: Cursor,
     /// If it has run to its end: its rows, how many have been sent, and its outcome.
     pub stored: Option<(RowStore, usize, Outcome)>,
+    /// If it goes on beside its transaction's changes, the schema that it was last known to fit.
+    pub overtaken_at: Option<SchemaVersion>,
+}
+
+impl Portal {
+    /// Must precede reading on. Its tables may be gone otherwise.
+    pub fn require_fit(&self, catalog: &Catalog) -> Flow<()> {
+        if self.overtaken_at.is_some_and(|version| version != catalog.version) {
+            unsupported!(
+                "reading on in a cursor with volatile functions, after a change of schema,"
+            );
+        }
+        Ok(())
+    }
 }
 
 impl Executor<'_> {

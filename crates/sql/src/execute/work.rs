@@ -171,6 +171,12 @@ impl Work {
     /// Gives the catalog the session's search path.
     #[inline]
     fn follow_path(&mut self) {
+        if let Some(configuration) = self.configuration.following(&self.catalog) {
+            // Forwarded work begins with the initial one.
+            self.initial =
+                self.initial.following(&self.catalog).map_or(self.initial.clone(), Arc::new);
+            self.configuration = Arc::new(configuration);
+        }
         if self.catalog.path != self.configuration.path {
             self.catalog = Arc::new(self.catalog.with_path(self.configuration.path.clone()));
             self.catalog_changes = self.catalog_changes.wrapping_add(1);
@@ -375,6 +381,7 @@ impl Work {
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         self.catalog = Arc::new(write_change(&mut self.transaction, &self.catalog, edit).await?);
         self.catalog_changes = self.catalog_changes.wrapping_add(1);
+        self.follow_path();
         Ok(())
     }
 

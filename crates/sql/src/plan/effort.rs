@@ -42,11 +42,30 @@ impl Effort {
         if is_long(value) { self.add(length(value)) } else { Ok(()) }
     }
 
-    /// Matching may try all of the pattern at every place in the text, up to a limit of its own.
+    /// For a value that is compared once more. Most are told from another by their first bytes.
+    #[inline]
+    pub fn count_comparison(&self, value: &Value) -> Result<()> {
+        match value {
+            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) | Value::Numeric(_) => {
+                self.count(value)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Matching may try all of the pattern at every place in the text, up to a limit of its own. A
+    /// search of an array reads what is sought once for each element.
     #[inline]
     pub fn count_matching(&self, function: &Function, [text, pattern]: &[Value; 2]) -> Result<()> {
         if is_long(text) && function.name().contains('~') {
             return self.add((length(text) * length(pattern)).min(4 * VALUE_SIZE_MAX));
+        }
+        if let (Value::Array(_), Value::Jsonb(_) | Value::Record(_) | Value::Numeric(_)) =
+            (text, pattern)
+            && matches!(function.name(), "array_remove" | "array_position")
+            && is_long(pattern)
+        {
+            return self.add(text.items().map_or(0, <[_]>::len) * length(pattern));
         }
         Ok(())
     }
@@ -82,6 +101,8 @@ fn length(value: &Value) -> usize {
     match value {
         Value::Text(text) | Value::Char(text) => text.len(),
         Value::Bytes(bytes) => bytes.len(),
+        // To divide, parse or print a wide number takes time that grows with its square.
+        Value::Numeric(_) => value.memory_size() + value.memory_size().pow(2) / 1024,
         Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => {
             value.memory_size()
         }

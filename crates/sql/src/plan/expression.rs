@@ -124,7 +124,7 @@ pub(crate) enum SubqueryKind {
 
 impl Subquery {
     pub fn new(kind: SubqueryKind, query: Query, is_correlated: bool) -> Self {
-        let is_steady = query.node.is_steady() && query.outputs.iter().all(Expression::is_steady);
+        let is_steady = query.is_steady();
         let is_portable =
             query.node.is_portable() && query.outputs.iter().all(Expression::is_portable);
         Self { kind, query, logical: None, is_steady, is_portable, is_correlated, is_array: false }
@@ -532,6 +532,7 @@ impl Evaluator<'_> {
         let mut result = Value::Bool(false);
         for item in list {
             let item = self.evaluate(item)?;
+            self.effort.count_comparison(&sought)?;
             if item.is_null() || sought.is_null() {
                 result = Value::Null;
             } else if item == sought {
@@ -549,6 +550,7 @@ impl Evaluator<'_> {
         let mut best = Value::Null;
         for operand in operands {
             let value = self.evaluate(operand)?;
+            self.effort.count_comparison(&best)?;
             if !value.is_null() && (best.is_null() || beats(&value, &best)) {
                 best = value;
             }

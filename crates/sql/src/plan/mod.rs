@@ -177,6 +177,8 @@ pub(crate) struct Modify {
     /// The slots that a change needs, and that are saved while it waits for the source to end.
     pub carried: Vec<Slot>,
     pub returning: Vec<Expression>,
+    /// It is in a `WITH` clause and nothing reads its rows, so it runs after the main statement.
+    pub is_postponed: bool,
 }
 
 #[derive(Serialize)]

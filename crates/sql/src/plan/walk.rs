@@ -171,7 +171,9 @@ impl Node {
             _ if node.expressions().into_iter().any(Expression::has_task) => true,
             Self::Scan(scan) => scan.queues,
             Self::Once | Self::Values { .. } | Self::Series(_) | Self::Unnest(_) => false,
-            Self::Prelude { .. } | Self::Spooled { .. } => false,
+            Self::Prelude { .. } => false,
+            // A second run may pass the node that has it filled anew.
+            Self::Spooled { source, .. } => source.is_current.is_some(),
             Self::Filter { .. } | Self::Project { .. } | Self::Join(_) | Self::Append(_) => false,
             _ => true,
         })
@@ -186,6 +188,12 @@ impl Node {
             Self::Scan(scan) if scan.intent != conclave_transaction::Intent::Read => true,
             _ => !node.expressions().into_iter().all(Expression::is_portable),
         })
+    }
+}
+
+impl Query {
+    pub fn is_steady(&self) -> bool {
+        self.node.is_steady() && self.outputs.iter().all(Expression::is_steady)
     }
 }
 

@@ -15,11 +15,21 @@ const LATER: usize = usize::MAX;
 /// The name of a variable that no routine can mention.
 const ELEMENTS: &str = "the array of FOREACH";
 
+/// What a loop over rows has been written as.
+#[derive(Clone, Copy, PartialEq)]
+enum RowLoop {
+    For,
+    Foreach,
+    ReturnQuery,
+}
+
 /// A block or a loop, and the jumps out of it and to its next turn.
 #[derive(Default)]
 pub(super) struct Enclosure {
     label: Option<String>,
     is_loop: bool,
+    /// It is a loop that sets `FOUND` when it is left, by whatever way.
+    sets_found: bool,
     exits: Vec<usize>,
     continues: Vec<usize>,
 }
@@ -228,16 +238,17 @@ impl Compiler<'_> {
             let condition = self.value(condition, Type::Bool);
             self.push(Instruction::JumpUnless(condition, LATER))
         });
-        let jump = self.push(Instruction::Jump(LATER));
-        self.land(skip);
-        let is_meant = |enclosure: &&mut Enclosure| {
+        let is_meant = |enclosure: &Enclosure| {
             label.map_or(enclosure.is_loop, |_| enclosure.label.as_deref() == label)
         };
-        match self.enclosures.iter_mut().rev().find(is_meant) {
-            Some(enclosure) if is_exit => enclosure.exits.push(jump),
-            Some(enclosure) => enclosure.continues.push(jump),
-            None => unreachable!("the parser checks labels"),
+        let meant = self.enclosures.iter().rposition(is_meant).expect("the parser checks labels");
+        if self.enclosures[meant + 1..].iter().any(|inner| inner.sets_found) {
+            self.set(self.found(), Value::Bool(true));
         }
+        let jump = self.push(Instruction::Jump(LATER));
+        self.land(skip);
+        let Enclosure { exits, continues, .. } = &mut self.enclosures[meant];
+        if is_exit { exits } else { continues }.push(jump);
     }
 
     fn repeat(&mut self, label: Option<&str>, kind: &LoopKind, body: &[Step]) {
@@ -264,13 +275,19 @@ impl Compiler<'_> {
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
                     this.targets(targets, fields.unwrap_or_default())
                 };
-                self.each_row(label, &elements_of(array, targets.len() > 1), false, into, run_body);
+                self.each_row(
+                    label,
+                    &elements_of(array, targets.len() > 1),
+                    RowLoop::Foreach,
+                    into,
+                    run_body,
+                );
             }
             LoopKind::Rows { targets, statement } => {
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
                     this.targets(targets, fields.unwrap_or_default())
                 };
-                self.each_row(label, statement, false, into, run_body);
+                self.each_row(label, statement, RowLoop::For, into, run_body);
             }
         }
     }
@@ -289,7 +306,7 @@ impl Compiler<'_> {
             label: label.map(str::to_owned),
             is_loop: true,
             exits,
-            continues: Vec::new(),
+            ..Enclosure::default()
         });
         body(self);
         let continues =
@@ -313,6 +330,7 @@ impl Compiler<'_> {
     ) {
         self.set(has_turned, Value::Bool(false));
         let noted_body = |this: &mut Self| {
+            this.enclosures.last_mut().expect("it was opened").sets_found = true;
             this.set(has_turned, Value::Bool(true));
             body(this);
         };
@@ -366,10 +384,11 @@ impl Compiler<'_> {
         &mut self,
         label: Option<&str>,
         statement: &Statement,
-        is_returned: bool,
+        kind: RowLoop,
         into: impl FnOnce(&mut Self, Option<&[Field]>) -> Result<Targets>,
         body: impl FnOnce(&mut Self),
     ) {
+        let (is_returned, clears) = (kind == RowLoop::ReturnQuery, kind == RowLoop::For);
         let has_turned = self.variables.allocate(Type::Bool);
         let (name, plan) = (has_turned.slot, self.plan_for(statement, !is_returned));
         let into =
@@ -378,7 +397,7 @@ impl Compiler<'_> {
             plan.as_ref().map_or(Vec::new(), |plan| plan.fields.clone().unwrap_or_default());
         let returned = into.clone().ok().filter(|_| is_returned);
         self.push_or_fail(plan.map(|plan| Instruction::Open { plan, name, returned }));
-        let fetch = into.map(|into| Instruction::Fetch { name, shape, into, exit: LATER });
+        let fetch = into.map(|into| Instruction::Fetch { name, shape, into, clears, exit: LATER });
         self.noted_turns(has_turned, label, fetch, body, None);
     }
 
@@ -388,7 +407,7 @@ impl Compiler<'_> {
         self.each_row(
             None,
             statement,
-            true,
+            RowLoop::ReturnQuery,
             |this, fields| this.fill_result(&row, fields),
             |this| _ = this.push(emit),
         );
@@ -511,7 +530,11 @@ impl Compiler<'_> {
     }
 
     fn row_count(&mut self, target: &ast::Variable) {
-        let count = Expression::slot(self.program.found + 1, Type::Int8);
+        let counts = vec![
+            Expression::slot(self.program.found + 1, Type::Int8),
+            Expression::constant(Value::Int(0), Type::Int8),
+        ];
+        let count = Expression::new(Operation::Coalesce, counts, Type::Int8);
         let assign = self.scalar_target(target).map(|scalar| {
             let count =
                 self.bind(|binder| binder.convert(count, scalar.declared, Coercion::Procedural));
@@ -539,6 +562,7 @@ impl Compiler<'_> {
 fn elements_of(array: &Expr, is_spread: bool) -> Statement {
     let call = Box::new(ast::FunctionCall {
         name: "unnest".to_owned(),
+        is_built_in: true,
         arguments: vec![array.clone()],
         ..Default::default()
     });

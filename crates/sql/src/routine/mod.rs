@@ -120,6 +120,8 @@ pub(crate) enum Instruction {
         name: Slot,
         shape: Vec<Field>,
         into: Targets,
+        /// If there are no rows at all, the targets are made null.
+        clears: bool,
         exit: usize,
     },
     /// Adds a row to the routine's result.
@@ -210,7 +212,7 @@ impl Routine {
 
     /// The catalog, with the search path by which this finds names.
     fn own_view(&self, catalog: &Catalog) -> Catalog {
-        let own = |text| parse_search_path(text, catalog.temporary_schema());
+        let own = |text| parse_search_path(text, catalog.temporary_schema(), None);
         catalog.with_path(self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own))
     }
 }

@@ -8,7 +8,7 @@ use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value};
 use futures::future::BoxFuture;
 
-use super::path::CallersPath;
+use super::path::{CallersPath, require_plain_path};
 use super::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
     compile, dispatch,
@@ -132,6 +132,9 @@ pub(crate) fn call<'s>(
                 rows.push(nulls, executor.engine)
             }?);
         }
+        if routine.security_definer || routine.search_path.is_some() {
+            require_plain_path(executor, &program.source)?;
+        }
         let before = (executor.open_statements, executor.queues, executor.as_of);
         executor.as_of = caller.as_of.filter(|_| !routine.volatile);
         let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
@@ -140,7 +143,10 @@ pub(crate) fn call<'s>(
         // What a procedure reads reaches its client only through its outputs.
         executor.queues &=
             !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
-        let path = routine.search_path.as_ref().map(|it| CallersPath::replace(executor.work, it));
+        let path = CallersPath::replace(executor.work, routine);
+        if path.is_some() && !program.basis.holds_in(executor.catalog()) {
+            program = Program::of_source(executor.catalog(), &program.source);
+        }
         let result =
             Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
         path.inspect(|path| path.restore(executor.work));
@@ -272,14 +278,20 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                     (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
                 {
                     frame.slots[program.found] = Value::Bool(count > 0);
-                    frame.slots[program.found + 1] = Value::Int(count as i64);
+                }
+                if !matches!(plan.body, Body::Call(_)) {
+                    frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
                 }
             }
             Instruction::Open { plan, name, returned } => {
-                Box::pin(self.open_loop(plan, *name, returned.as_ref(), frame, rows)).await?
+                let count =
+                    Box::pin(self.open_loop(plan, *name, returned.as_ref(), frame, rows)).await?;
+                if returned.is_some() {
+                    frame.slots[program.found + 1] = Value::Int(count as i64);
+                }
             }
-            Instruction::Fetch { name, shape, into, exit } => {
-                if !self.fetch(*name, shape, into, frame).await? {
+            Instruction::Fetch { name, shape, into, clears, exit } => {
+                if !self.fetch(*name, shape, (into, *clears), frame).await? {
                     self.activation.position = *exit;
                 }
             }
@@ -368,6 +380,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         }
     }
 
+    /// Returns how many rows the loop has.
     async fn open_loop(
         &mut self,
         plan: &Plan,
@@ -375,7 +388,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         returned: Option<&Targets>,
         frame: &mut Frame,
         result: &mut RowStore,
-    ) -> Flow<()> {
+    ) -> Flow<usize> {
         self.activation.loops.retain(|state| state.name < name);
         let (mut rows, shape) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
         let outcome = dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await;
@@ -390,8 +403,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         outcome?;
         let locked = (!plan.locked.is_empty())
             .then(|| (plan.locked.clone(), self.executor.work.transaction.savepoint()));
+        let count = rows.len();
         self.activation.loops.push(Loop { name, shape, rows, next: 0, locked });
-        Ok(())
+        Ok(count)
     }
 
     /// Stores a loop's next row, if it has one.
@@ -399,7 +413,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         &mut self,
         name: Slot,
         shape: &[Field],
-        into: &Targets,
+        (into, clears): (&Targets, bool),
         frame: &mut Frame,
     ) -> Flow<bool> {
         let state = self
@@ -417,6 +431,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         }
         let Some(row) = state.rows.get(state.next - 1) else {
             state.rows = RowStore::default();
+            if clears && state.next == 1 {
+                store(self.executor, into, &vec![Value::Null; shape.len()], frame)?;
+            }
             return Ok(false);
         };
         store(self.executor, into, row, frame).map(|()| true)

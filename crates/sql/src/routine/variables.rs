@@ -1,11 +1,11 @@
 //! The variables that are in scope at a point of a routine.
 
 use conclave_types::HashMap;
-use conclave_value::{DeclaredType, Result, Type, Value};
+use conclave_value::{DeclaredType, Result, SqlError, Type, Value};
 use parking_lot::Mutex;
 
 use crate::plan::{Expression, Operation, Slot};
-use crate::stop::{error, fail, unsupported};
+use crate::stop::{error, unsupported};
 use crate::{Field, bind};
 
 /// Every record has room for this many fields, so that no slot depends on the catalog.
@@ -98,33 +98,42 @@ impl Record {
             .collect())
     }
 
-    pub fn field(&self, record: &str, name: &str) -> Result<Scalar> {
-        match self.fields.iter().position(|field| field.name == name) {
-            Some(position) => Ok(self.scalars()?[position]),
-            None if self.fields.is_empty() => {
-                fail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
-            }
-            None => fail!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
-        }
+    /// Whether it lacks the field shows only when it is read: another assignment may give it one.
+    fn field(&self, record: &str, name: &str) -> Result<Expression> {
+        let value = match self.fields.iter().position(|field| field.name == name) {
+            Some(position) => self.scalars()?[position].value(),
+            None => Expression::failure(
+                error!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
+                Type::Unknown,
+            ),
+        };
+        Ok(self.guarded(record, value))
     }
 
     /// `value`, provided that the record has the fields that it was compiled to have.
     pub fn guarded(&self, record: &str, value: Expression) -> Expression {
-        let is_shaped = Expression::condition(
-            Operation::In,
-            vec![Expression::slot(self.slot, Type::Int8), self.shape()],
-        );
-        let error =
-            error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet")
-                .with_detail(
-                    "A record has the fields of the assignment that precedes its use in the text.",
-                );
+        let has = |shape| {
+            Expression::condition(
+                Operation::In,
+                vec![Expression::slot(self.slot, Type::Int8), shape],
+            )
+        };
+        let unassigned =
+            error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet");
+        // PostgreSQL would go on, so no handler may take this for a mistake of the routine's.
+        let reshaped = SqlError::unsupported(format_args!(
+            "reading record \"{record}\" with other fields than the assignment before it in the text gives"
+        ));
         let declared = value.declared;
-        Expression::new(
-            Operation::Case,
-            vec![is_shaped, value, Expression::failure(error, declared)],
-            declared,
-        )
+        let failure = |error| Expression::failure(error, declared);
+        let branches = vec![
+            has(Expression::constant(Value::Int(0), Type::Int8)),
+            failure(unassigned),
+            has(self.shape()),
+            value,
+            failure(reshaped),
+        ];
+        Expression::new(Operation::Case, branches, declared)
     }
 }
 
@@ -180,9 +189,7 @@ impl Variables {
         if let Some(qualifier) = qualifier
             && let Some(Kind::Record(record)) = self.find(None, qualifier)
         {
-            return Some(
-                record.field(qualifier, name).map(|field| record.guarded(qualifier, field.value())),
-            );
+            return Some(record.field(qualifier, name));
         }
         if let Some(Kind::Scalar(row)) = qualifier.and_then(|qualifier| self.find(None, qualifier))
             && row.declared.base.fields().is_some()

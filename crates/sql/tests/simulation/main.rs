@@ -7,6 +7,7 @@ mod activity;
 mod check;
 mod connection;
 mod identities;
+mod interruptions;
 mod large_work;
 mod ledger;
 mod limits;

@@ -78,3 +78,22 @@ fn a_job_that_is_let_go_meanwhile_is_not_deleted_in_place_of_the_one_taken() {
         assert_eq!(taker.run("TABLE taken; TABLE queue").await, "2 1 3");
     });
 }
+
+#[test]
+fn a_long_query_gives_its_rows_in_the_same_order_each_time() {
+    simulate(0..3, |world| async move {
+        let (_cluster, _, mut tight) = start(&world).await;
+        for query in [
+            "SELECT k FROM a ORDER BY n LIMIT 700",
+            "SELECT v % 50, count(*) FROM a GROUP BY 1",
+            "SELECT a.k, b.k FROM a JOIN b ON a.v = b.v % 100",
+        ] {
+            tight.run("BEGIN READ ONLY").await;
+            let first = tight.run(query).await;
+            for _ in 0..4 {
+                assert!(tight.run(query).await == first, "{query}");
+            }
+            tight.run("COMMIT").await;
+        }
+    });
+}

@@ -98,6 +98,8 @@ pub enum ExprKind {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FunctionCall {
     pub name: String,
+    /// It names `pg_catalog`, or stands for syntax such as `TRIM`, and so never means a user's routine.
+    pub is_built_in: bool,
     pub arguments: Vec<Expr>,
     /// `name => value` arguments, which follow the others.
     pub named_arguments: Vec<(String, Expr)>,

@@ -181,7 +181,7 @@ impl Parser<'_> {
             if self.eat("not null") {
                 column.not_null = true;
             } else if self.eat("collate") {
-                self.collation()?;
+                self.lasting_collation()?;
             } else if self.eat("null") {
                 nullable = true;
             } else if let Some(default) = self.column_default()? {
@@ -579,7 +579,7 @@ impl Parser<'_> {
                 AlterAction::SetDefault { column, default: self.after("set default", expression)? }
             } else if self.eat("type") || self.eat("set data type") {
                 let declared = self.type_name()?;
-                self.after("collate", Self::collation)?;
+                self.after("collate", Self::lasting_collation)?;
                 AlterAction::SetType { column, declared, using: self.after("using", expression)? }
             } else if self.eat("set statistics") || self.eat("set storage") {
                 self.option_value().map(|_| AlterAction::Tune(Some(column)))?

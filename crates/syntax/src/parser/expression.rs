@@ -30,6 +30,7 @@ pub(super) enum Precedence {
 pub(super) fn call(name: &str, arguments: Vec<Expr>) -> ExprKind {
     ExprKind::Function(Box::new(FunctionCall {
         name: name.into(),
+        is_built_in: true,
         arguments,
         ..FunctionCall::default()
     }))
@@ -53,6 +54,8 @@ fn negated_if(negated: bool, kind: ExprKind, position: u32) -> ExprKind {
 /// What an operator applies to: the expression before it, and how large that is.
 struct Left {
     expr: Expr,
+    /// The parser's size before it.
+    start: usize,
     size: usize,
     /// Of the operator.
     position: u32,
@@ -76,7 +79,8 @@ impl Parser<'_> {
                 parser.next_precedence().filter(|&precedence| precedence > floor)
             {
                 let position = parser.peek().position;
-                let left = Left { expr, size: parser.size() - size_before, position };
+                let left =
+                    Left { expr, start: size_before, size: parser.size() - size_before, position };
                 expr = Expr { kind: parser.continuation(left, precedence)?, position };
             }
             Ok(expr)
@@ -161,11 +165,29 @@ impl Parser<'_> {
     }
 
     /// What follows the word `COLLATE`. All text is ordered by its bytes, as these collations have it.
-    pub(super) fn collation(&mut self) -> Result<()> {
+    /// Returns whether it is one in which only the letters of ASCII have a case, unlike in ours.
+    pub(super) fn collation(&mut self) -> Result<bool> {
         self.eat("pg_catalog .");
         match self.label()?.as_str() {
-            "default" | "C" | "POSIX" | "ucs_basic" | "C.utf8" => Ok(()),
+            "default" | "C.utf8" => Ok(false),
+            "C" | "POSIX" | "ucs_basic" => Ok(true),
             name => Err(self.unsupported(format_args!("the collation {name}"))),
+        }
+    }
+
+    /// That of a column or a domain. Nothing keeps it, so it must be ours in all respects.
+    pub(super) fn lasting_collation(&mut self) -> Result<()> {
+        match self.collation()? {
+            true => Err(self.unsupported("this collation for a column or a domain")),
+            false => Ok(()),
+        }
+    }
+
+    /// For an operation that must know what a letter is, whose operands began at this size.
+    pub(super) fn refuse_ascii_collation(&self, start: usize) -> Result<()> {
+        match self.ascii_collation.is_some_and(|size| size > start) {
+            true => Err(self.unsupported("this collation where case or classes of letters matter")),
+            false => Ok(()),
         }
     }
 
@@ -184,7 +206,11 @@ impl Parser<'_> {
                 Ok(call("timezone", vec![self.expression_above(precedence)?, left.expr]))
             }
             Precedence::Collation => {
-                self.expect("collate").and_then(|()| self.collation()).map(|()| left.expr.kind)
+                self.expect("collate")?;
+                if self.collation()? {
+                    self.ascii_collation = Some(self.size());
+                }
+                Ok(left.expr.kind)
             }
             _ if self.eat("operator (") => {
                 self.eat("pg_catalog .");
@@ -228,6 +254,9 @@ impl Parser<'_> {
             };
         }
         self.forbid_chaining(precedence)?;
+        if matches!(symbol.trim_start_matches('!'), "~" | "~*" | "~~*") {
+            self.refuse_ascii_collation(left.start)?;
+        }
         self.apply(symbol, left.expr, right, left.size + self.size() - size_before, left.position)
             .map(|expr| expr.kind)
     }
@@ -270,30 +299,8 @@ impl Parser<'_> {
         let kind = match symbol {
             "=" => ExprKind::And(columns.map(|index| compare(symbol, index)).collect()),
             "<>" => ExprKind::Or(columns.map(|index| compare(symbol, index)).collect()),
-            _ => {
-                // The first pair that differs decides. The bound on the first column follows from
-                // that, and is spelled out because it lets an index narrow the search.
-                let decides = |index| {
-                    let decider = compare(
-                        if index + 1 == lefts.len() { symbol } else { &symbol[..1] },
-                        index,
-                    );
-                    Expr {
-                        kind: ExprKind::And(
-                            (0..index)
-                                .map(|before| compare("=", before))
-                                .chain([decider])
-                                .collect(),
-                        ),
-                        position,
-                    }
-                };
-                let exact = Expr { kind: ExprKind::Or(columns.map(decides).collect()), position };
-                ExprKind::And(vec![
-                    compare(if symbol.starts_with('<') { "<=" } else { ">=" }, 0),
-                    exact,
-                ])
-            }
+            // An order needs copies of each field, which the binder makes.
+            _ => return Ok(operator(symbol, left, right, position)),
         };
         Ok(Expr { kind, position })
     }

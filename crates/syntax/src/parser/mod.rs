@@ -15,7 +15,7 @@ mod types;
 use std::collections::BTreeMap;
 
 use conclave_value::{Result, SqlError};
-pub(crate) use operand::number_literal;
+pub(crate) use operand::{expansion, number_literal};
 
 use crate::ast::Sourced;
 use crate::keywords::{Reservation, is_among, names_missing_feature, reservation};
@@ -40,6 +40,8 @@ pub(crate) struct Parser<'a> {
     common_tables: Vec<String>,
     /// The entries of `WITH` whose statements have not ended, and how often each has been named.
     mentions: Vec<(String, usize)>,
+    /// The size when a collation that knows only ASCII was last named in an expression.
+    ascii_collation: Option<usize>,
     /// The table that `SELECT INTO` names, until the statement ends.
     selected_into: Option<String>,
 }
@@ -111,6 +113,7 @@ impl<'a> Parser<'a> {
             references: None,
             common_tables: Vec::new(),
             mentions: Vec::new(),
+            ascii_collation: None,
             selected_into: None,
         };
         let tree = parse(&mut parser)?;

@@ -118,7 +118,7 @@ impl Parser<'_> {
         while !self.at_statement_end() {
             let name = self.after("constraint", Self::name)?;
             if self.eat("collate") {
-                self.collation()?;
+                self.lasting_collation()?;
             } else if let Some(is) = self.eat_one_of(&[("not null", true), ("null", false)]) {
                 actions.push(DomainAction::SetNotNull(is));
             } else if self.eat("default") {

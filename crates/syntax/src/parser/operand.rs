@@ -20,6 +20,12 @@ pub(crate) fn number_literal(text: &str) -> Result<(Value, Type)> {
     })
 }
 
+/// As how many more tokens a number counts, for the zeros that its exponent stands for.
+pub(crate) fn expansion(number: &str) -> usize {
+    let exponent = number.rsplit_once(['e', 'E']).and_then(|(_, digits)| digits.parse().ok());
+    exponent.unwrap_or(0usize) / 32
+}
+
 fn string_literal(text: &str, position: u32) -> Expr {
     Expr { kind: ExprKind::Literal(Value::text(text), Type::Unknown), position }
 }
@@ -41,8 +47,11 @@ fn complete_interval_arguments(call: &mut FunctionCall, position: u32) {
 impl Parser<'_> {
     pub(super) fn operand(&mut self) -> Result<ExprKind> {
         match self.peek().kind {
-            Kind::Number => number_literal(&self.advance().text)
-                .map(|(value, base)| ExprKind::Literal(value, base)),
+            Kind::Number => {
+                let text = self.advance().text;
+                let (value, base) = number_literal(&text)?;
+                self.allow_copies(expansion(&text), 1).map(|()| ExprKind::Literal(value, base))
+            }
             Kind::String => Ok(self.string()),
             Kind::Parameter => self.parameter(),
             Kind::Punctuation if self.at("(") => self.parenthesized_operand(),
@@ -388,18 +397,23 @@ impl Parser<'_> {
     }
 
     pub(super) fn function_call(&mut self) -> Result<FunctionCall> {
-        let name = self.referring(Referent::Function, |parser| {
-            let first = parser.label()?;
-            Ok(match parser.after(".", Self::label)? {
-                None => first,
-                Some(name) if matches!(&*first, "pg_catalog" | "information_schema") => name,
-                Some(name) => super::in_schema(&first, name)?,
-            })
-        })?;
-        let mut call = FunctionCall { name, ..FunctionCall::default() };
+        let (first, start, word) = (self.next, self.size(), self.label()?);
+        let (name, is_built_in) = match self.after(".", Self::label)? {
+            None => (word, false),
+            Some(name) if matches!(&*word, "pg_catalog" | "information_schema") => (name, true),
+            Some(name) => (super::in_schema(&word, name)?, false),
+        };
+        if !is_built_in {
+            self.note(Referent::Function, first, &name);
+        }
+        let mut call = FunctionCall { name, is_built_in, ..FunctionCall::default() };
         call.star = self.eat("( * )");
         if !call.star && !self.eat("( )") {
             self.parenthesized(|parser| parser.arguments(&mut call))?;
+        }
+        if matches!(&*call.name, "lower" | "upper" | "initcap") || call.name.starts_with("regexp_")
+        {
+            self.refuse_ascii_collation(start)?;
         }
         self.refuse(&["within group"])?;
         if self.eat("filter ( where") {

@@ -112,8 +112,23 @@ impl CopyDecoder {
             if !std::mem::take(&mut self.awaits_header) {
                 return self.read_fields(line, row, context).map(|()| true);
             }
+            self.check_header(line)?;
         }
         Ok(false)
+    }
+
+    /// If lines end in a bare carriage return, all the data would pass for the header.
+    fn check_header(&mut self, line: Range<usize>) -> Result<()> {
+        let mut rest = Some(&self.buffer[line]).filter(|line| line.contains(&b'\r'));
+        while let Some(line) = rest {
+            self.scratch.clear();
+            let length = match self.options.format {
+                CopyFormat::Csv => unquote(line, &self.options, &mut self.scratch)?,
+                _ => unescape(line, self.options.delimiter, &mut self.scratch)?,
+            };
+            rest = line.get(length + 1..);
+        }
+        Ok(())
     }
 
     fn next_line(&mut self) -> Result<Option<Range<usize>>> {

@@ -347,6 +347,15 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Resolved<&'sta
     Ok(resolved)
 }
 
+/// Whether a function here is declared with just these parameters.
+pub fn has_function(name: &str, parameters: &[Type]) -> bool {
+    all().any(|function| {
+        function.names.contains(&name)
+            && function.parameters == parameters
+            && !matches!(function.body, Body::Missing | Body::Variadic(_))
+    })
+}
+
 /// Tells a feature that we lack (0A000) from a misspelling (42883).
 fn is_absent(name: &str) -> bool {
     !all().chain(&COMPARISONS).any(|function| function.names.contains(&name)) && is_built_in(name)

@@ -50,3 +50,5 @@ select a, b, bank from (select bank, count(*) from due group by bank) a full joi
 select * from due x full join (select max(id) m from due) y on m = id + 3 full join (select min(id) n from due) z on n = m order by 1, m, n
 select x.id, x.bank, count(*) from (due x join (select max(id) m from due) y on true) full join due z on z.id = x.id + 2 group by x.id order by 1
 select id, (select count(*) from (select id from due i where i.id < o.id limit 5) a full join (select id from due i where i.id >= o.id - 1 limit 2) b using (id)) from due o order by id
+select id, (select count(*) from (with r as (select settle(o.id) ok) select * from r) a full join (select false ok) b using (ok)) from due o order by id
+select settled()

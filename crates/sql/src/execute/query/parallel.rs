@@ -144,7 +144,9 @@ pub(super) fn narrow(
     Some(own.filter(|slot| above.as_ref().is_none_or(|above| above.contains(slot))).collect())
 }
 
-/// Gives all the rows of the plan's input to sinks: one for each worker, and one at least.
+/// Gives all the rows of the plan's input to sinks: one for each worker, and one at least. The sinks'
+/// rows, one sink after another, are in the input's order. So a second run of the statement breaks
+/// ties as the first did, which it would not if each worker took whatever part came next.
 pub(super) async fn consume<S: Sink>(
     executor: &mut Executor<'_>,
     plan: &S::Plan,
@@ -164,13 +166,15 @@ pub(super) async fn consume<S: Sink>(
         return Ok(vec![sink]);
     }
     let count = executor.engine.worker_count().min(parts.len());
-    let (shared, parts) = (Arc::new(plan.clone()), Arc::new(Mutex::new(VecDeque::from(parts))));
+    let (shared, mut parts) = (Arc::new(plan.clone()), parts.into_iter());
     let _copy = executor.note_copy(S::input(&shared), S::input(plan));
-    let start = |_| {
-        let (plan, parts, mut sink) = (shared.clone(), parts.clone(), new_sink());
+    let start = |number| {
+        let share = parts.len() / (count - number);
+        let own = Vec::from_iter(parts.by_ref().take(share));
+        let (plan, mut sink) = (shared.clone(), new_sink());
         let mut worker = Worker::new(executor, frame);
         on_worker(executor.engine, async move {
-            while let Some(mut part) = take(&parts) {
+            for mut part in own {
                 let (mut executor, frame) = worker.executor();
                 sink.drain(&plan, &mut part, &mut executor, frame).await?;
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_types::HashMap;
-use conclave_value::{Comparison, Context, Function, Result, Value, key, row};
+use conclave_value::{Comparison, Function, Result, Value, key, row};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::OnceCell;
@@ -11,7 +11,7 @@ use tokio::sync::OnceCell;
 use super::Cursor;
 use crate::Engine;
 use crate::execute::{Executor, Frame};
-use crate::memory::Charge;
+use crate::memory::{Charge, size_of_values};
 use crate::plan::{Expression, Node, Subquery, SubqueryKind};
 use crate::spill::{KeyTable, Reader, Record, hash, take_value};
 use crate::stop::{Flow, fail};
@@ -65,13 +65,13 @@ impl RowSet {
         self.charge.add(set.memory_bytes() - before, engine)
     }
 
-    fn quantify(
+    async fn quantify(
         &self,
         tests: &[&Function],
         all: bool,
         left: &[Value],
-        context: &Context,
-    ) -> Result<Value> {
+        executor: &mut Executor<'_>,
+    ) -> Flow<Value> {
         let is_equality = tests.iter().all(|test| test.comparison() == Some(Comparison::Equal));
         let is_hashed = is_equality && !all && !left.iter().any(Value::is_null);
         if is_hashed
@@ -85,7 +85,9 @@ impl RowSet {
         for row in
             self.with_nulls.iter().chain(self.without_nulls.iter().take(unsettled)).map(values_of)
         {
-            let mut holds = Some(true);
+            executor.note_copied(size_of_values(left));
+            executor.tick().await?;
+            let (mut holds, context) = (Some(true), &executor.work.context);
             for (test, (left, right)) in tests.iter().zip(left.iter().zip(row)) {
                 holds = match (holds, test.call(&[left.clone(), right], context)?.as_bool()) {
                     (Some(false), _) | (_, Some(false)) => Some(false),
@@ -125,7 +127,7 @@ pub(crate) async fn subquery(
     };
     Ok(match memo {
         Memo::Value(value) => value.clone(),
-        Memo::Rows(rows) => rows.quantify(tests, all, &left, &executor.work.context)?,
+        Memo::Rows(rows) => rows.quantify(tests, all, &left, executor).await?,
     })
 }
 
