@@ -5,7 +5,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `claims` | what is promised |
-//! | `clients`, `session`, `record`, `deeds` | the work, and what is written down about it |
+//! | `clients`, `session`, `record`, `deeds`, `errands` | the work, and what is written down about it |
 //! | `faults`, `draws`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
 //! | `judge` | what the record proves |
 //!
@@ -15,6 +15,7 @@
 //!    one of unknown outcome may or may not have taken effect. So a slow machine cannot make an
 //!    answer look wrong. Only giving up, after 45 s for an answer or 90 s for a recovery, is timed,
 //!    and a machine so slow that it evicts an instance spoils an operation that was to have no failure.
+//!    A [strict](Load::is_strict) run also holds the cluster to its bounds, and needs an idle machine.
 //! 2. **Every write can be told from every other,** even from another attempt at the same payment.
 //!    What is in the database at the end therefore shows exactly which requests took effect.
 //! 3. **Doing nothing does not pass.** Every instance must settle payments before and after each
@@ -28,6 +29,7 @@ mod claims;
 mod clients;
 mod deeds;
 mod draws;
+mod errands;
 mod faults;
 mod judge;
 mod record;
@@ -54,6 +56,7 @@ pub use self::claims::{Claim, Findings};
 use self::clients::Crowd;
 pub use self::clients::Load;
 use self::deeds::JOB_KINDS;
+pub use self::errands::Trade;
 pub use self::faults::Fault;
 use self::judge::Faults;
 use self::judge::stalls::Stalls;
@@ -134,6 +137,8 @@ impl Round {
         let has = |fault| self.faults.contains(&fault);
         Options {
             instances: self.instances,
+            disks: if has(Fault::OldVoteMajority) { 4 } else { 6 },
+            failure_groups: if has(Fault::OldVoteMajority) { 3 } else { u16::MAX },
             cache: if self.placement == Placement::OnHub { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {
@@ -192,7 +197,7 @@ pub fn observe(
         }
     }
     let remarks = (!checks).then(|| "`conclave check` was not run.".to_owned());
-    let mut verdict = Verdict::on(&record, Faults::Outside, Vec::from_iter(remarks));
+    let mut verdict = Verdict::on(&record, Faults::Outside, load, Vec::from_iter(remarks));
     if !verdict.findings.is_empty() {
         verdict.keep(&record, evidence);
     }
@@ -220,8 +225,20 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    fn on(record: &Record, faults: Faults, remarks: Vec<String>) -> Self {
-        Self { findings: judge::judge(record, faults), stalls: Stalls::of(record), remarks }
+    fn on(record: &Record, faults: Faults, load: Load, remarks: Vec<String>) -> Self {
+        let (mut findings, stalls) = (judge::judge(record, faults), Stalls::of(record));
+        if load.is_strict {
+            judge::judge_strictly(record, &stalls, &mut findings);
+        } else {
+            let strict = [Claim::Settled, Claim::Earned, Claim::Prompt, Claim::Spared];
+            strict.into_iter().for_each(|claim| findings.note_untried(claim));
+        }
+        for claim in [Claim::Moves, Claim::Numbers, Claim::Rights] {
+            if !load.trades.iter().any(|trade| trade.claim() == claim) {
+                findings.note_untried(claim);
+            }
+        }
+        Self { findings, stalls, remarks }
     }
 
     fn keep(&mut self, record: &Record, path: &Path) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand, ValueEnum};
-use conclave_audit::{Fault, Load, Placement, Round, Verdict, scenarios};
+use conclave_audit::{Fault, Load, Placement, Round, Trade, Verdict, scenarios};
 use conclave_bench::Target;
 use conclave_instance::Directory;
 use conclave_runtime::Bug;
@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 const FAULTS_PER_ROUND: usize = 10;
 
 /// Checks Conclave's promises against what clients see while nodes fail under load. It exits with 1
-/// if one was broken. Stalls are measured against their bounds, but fail nothing.
+/// if one was broken.
 #[derive(Parser)]
 struct Arguments {
     /// The `conclave` to test. `faults` needs one built with planted-bugs [default: the one beside this program]
@@ -50,6 +50,9 @@ enum Command {
         /// How many clusters run side by side. Each keeps about six cores busy
         #[arg(long, default_value = "1")]
         at_once: NonZero<usize>,
+        /// For a busy machine: excuse waits beyond their bounds, and refusals and evictions without a fault
+        #[arg(long)]
+        lenient: bool,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -94,11 +97,19 @@ struct LoadArguments {
     /// Load so many payments first. Each takes about 80 bytes of the disks, and 1 KB of this program's memory
     #[arg(long, default_value_t = 0)]
     history: u64,
+    /// Other applications to run beside the ledger [without a list: all]
+    #[arg(long, value_enum, value_delimiter = ',', num_args = 0..=1)]
+    trades: Option<Vec<Trade>>,
 }
 
 impl From<LoadArguments> for Load {
-    fn from(LoadArguments { clients, thinking, back_office, history }: LoadArguments) -> Self {
-        Self { clients, thinking, back_office, history, ..Self::default() }
+    fn from(arguments: LoadArguments) -> Self {
+        let LoadArguments { clients, thinking, back_office, history, trades } = arguments;
+        let trades = match trades {
+            Some(trades) if trades.is_empty() => Trade::value_variants(),
+            trades => trades.unwrap_or_default().leak(),
+        };
+        Self { clients, thinking, back_office, history, trades, ..Self::default() }
     }
 }
 
@@ -107,11 +118,20 @@ fn main() -> Result<ExitCode> {
     let program = program
         .map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("conclave")), Ok)?;
     let passed = match command {
-        Command::Faults { faults, instances, placement: chosen, bug, seed, at_once, load } => {
+        Command::Faults {
+            faults,
+            instances,
+            placement: chosen,
+            bug,
+            seed,
+            at_once,
+            lenient,
+            load,
+        } => {
             let placement = chosen.unwrap_or(Placement::Spread);
             let seed = seed.unwrap_or_else(rand::random);
-            let template =
-                Round { faults, instances, placement, load: load.into(), bugs: bug, seed };
+            let load = Load { is_strict: !lenient, ..load.into() };
+            let template = Round { faults, instances, placement, load, bugs: bug, seed };
             let rounds = if template.faults.is_empty() {
                 all_rounds(&template, chosen)
             } else {
@@ -138,11 +158,12 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Every fault once, and those that matter most to a hub, its standby and the back office again.
+/// Every fault once, and those that matter most to a hub, its standby, the back office and
+/// the trades again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
-    let apart =
-        [Fault::SLOWING, Fault::RESHAPING, Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
+    let of_their_own = [Fault::SLOWING, Fault::RESHAPING, &[OldVoteMajority], &[HundredsOfEpochs]];
+    let apart = [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
         faults.shuffle(&mut rand::rng());
@@ -151,7 +172,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let mut plain = shuffled(Fault::value_variants());
     plain.retain(|fault| !apart.contains(fault));
     let placements = Placement::value_variants().iter().cycle().map(|&it| chosen.unwrap_or(it));
-    let groups = plain.chunks(FAULTS_PER_ROUND).chain([Fault::SLOWING, Fault::RESHAPING]);
+    let groups = plain.chunks(FAULTS_PER_ROUND).chain(of_their_own);
     let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
     let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
     let beside = [KillHub, PauseHub, IsolateOne, Split, KillEverything, RollingRestart, BackUp];
@@ -162,14 +183,19 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         (&of_the_office, Placement::Spread),
         (&of_the_office, Placement::OnHub),
     ];
-    let aimed = aimed.into_iter().filter(|it| chosen.is_none_or(|chosen| chosen == it.1));
+    let is_chosen = |it: &(&[Fault], Placement)| chosen.is_none_or(|chosen| chosen == it.1);
+    let of_the_trades = [&beside[..], &[KillOne, PauseOne, OldDisk, KillBehindLockedRow]].concat();
+    let of_the_trades = [Placement::Spread, Placement::OnHub].map(|it| (&of_the_trades[..], it));
     let round = |(faults, placement)| Round {
         faults: shuffled(faults),
         placement,
         seed: rand::random(),
         ..template.clone()
     };
-    groups.zip(placements).chain(aimed).map(round).collect()
+    let load = Load { trades: Trade::value_variants(), ..template.load };
+    let trading = of_the_trades.into_iter().filter(is_chosen).map(|it| Round { load, ..round(it) });
+    let others = groups.zip(placements).chain(aimed.into_iter().filter(is_chosen));
+    others.map(round).chain(trading).collect()
 }
 
 /// Takes the rounds from the end, where the longest are. Returns whether all passed.

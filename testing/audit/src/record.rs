@@ -7,7 +7,8 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use crate::Findings;
-use crate::deeds::{Deed, Office, Survey};
+use crate::deeds::{Deed, Office, Survey, Ticket};
+use crate::errands::Errand;
 
 /// The time since the run began, on the one clock that all its clients share.
 pub type Moment = Duration;
@@ -23,6 +24,7 @@ pub const DUPLICATE_KEY: &str = "23505";
 pub const CHECK_VIOLATED: &str = "23514";
 pub const KEY_VIOLATED: &str = "23503";
 pub const DISKS_FULL: &str = "53100";
+pub const DAMAGED: &str = "XX001";
 
 #[derive(Debug, Default)]
 pub struct Record {
@@ -31,6 +33,8 @@ pub struct Record {
     pub past: Vec<Exchange>,
     pub tenures: Vec<Tenure>,
     pub episodes: Vec<Episode>,
+    /// Payments of unknown outcome that were not there once their failure had been recovered from.
+    pub absences: Vec<(Transfer, Moment)>,
     pub filings: Vec<Filing>,
     pub backups: Vec<Backup>,
     /// Absent if the database could not be read at the end.
@@ -49,6 +53,8 @@ pub struct Exchange {
     pub sent: Moment,
     /// Taken after the last was received.
     pub answered: Moment,
+    /// The longest of its round trips.
+    pub longest_wait: Duration,
     pub outcome: Outcome,
     pub work: Work,
 }
@@ -65,6 +71,10 @@ pub enum Form {
     Interactive,
     /// The same, with a long wait before the `COMMIT`.
     Dawdling,
+    /// Interactive, and it goes on after an error, as a script does in psql.
+    Heedless,
+    /// One statement and a Flush; then, before the Sync, a `ROLLBACK` is prepared but not run.
+    Flushed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +101,7 @@ pub enum Work {
     Recall(Option<Recollection>),
     Deed(Deed),
     Survey(Option<Box<Survey>>),
+    Errand(Errand),
     /// Taking a lock, or releasing it.
     Lock,
     /// A change to a row that only this instance ever touches.
@@ -187,6 +198,8 @@ pub struct Remains {
     /// Each with its entries, in the order of their numbers.
     pub accounts: BTreeMap<i64, Account>,
     pub office: Option<Office>,
+    /// How often the trades' tables have each.
+    pub tickets: BTreeMap<Ticket, usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -226,6 +239,8 @@ pub struct Backup {
 #[derive(Clone, Debug, Default)]
 pub struct Episode {
     pub name: String,
+    /// When its preparations began, which may disturb the cluster too.
+    pub opened: Moment,
     /// The cluster had been whole and at work for a while at this moment.
     pub began: Moment,
     pub repaired: Moment,
@@ -233,6 +248,10 @@ pub struct Episode {
     /// The instances that could not be expected to serve.
     pub victims: Vec<u16>,
     pub victims_sleep: bool,
+    /// They were sick, and may be kept out for longer than the repair.
+    pub victims_convalesce: bool,
+    /// An error that this fault earns, and no other does.
+    pub excused: Option<&'static str>,
     /// An operator did it, and nothing failed.
     pub is_planned: bool,
     /// From when the victims were known to be evicted, if that was before the repair.
@@ -268,6 +287,15 @@ impl Outcome {
 impl Exchange {
     pub fn is_committed(&self) -> bool {
         self.outcome == Outcome::Committed
+    }
+
+    /// Whether it is large work, or waits for a lock, and so may take any time.
+    pub fn is_long(&self) -> bool {
+        match self.work {
+            Work::Report(_) | Work::Deed(_) | Work::Survey(_) | Work::Lock => true,
+            Work::Errand(errand) => errand.is_long,
+            _ => self.form == Form::Dawdling,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Sends a transaction in any of its forms, and says only what the answer proves.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use conclave_bench::{Connection, Dialer, Failure};
 use conclave_runtime::Runtime;
@@ -12,6 +12,9 @@ use crate::record::{DRAINED, Form, NOT_SERVING, Outcome};
 
 /// Long enough for several flushes.
 const DAWDLE_MAX: Duration = Duration::from_secs(2);
+
+/// Between an error and the next statement, so that the instance may serve again by then.
+const HEEDLESS_PAUSE: Duration = Duration::from_millis(30);
 
 const COPY_MESSAGE_BYTES: usize = 1 << 16;
 
@@ -99,6 +102,8 @@ pub struct Session {
     may_commit: bool,
     in_block: bool,
     is_lost: bool,
+    /// Of the round trips of the last request.
+    pub longest_wait: Duration,
 }
 
 impl Session {
@@ -116,6 +121,7 @@ impl Session {
             may_commit: false,
             in_block: false,
             is_lost: false,
+            longest_wait: Duration::ZERO,
         })
     }
 
@@ -130,7 +136,7 @@ impl Session {
         request: &Request,
         patience: Duration,
     ) -> (Outcome, Vec<Rows>) {
-        self.may_commit = false;
+        (self.may_commit, self.longest_wait) = (false, Duration::ZERO);
         let outcome = match runtime.timeout(patience, self.send(runtime, request)).await {
             Ok(Ok(())) if request.rolls_back => Outcome::Abandoned,
             Ok(Ok(())) => Outcome::Committed,
@@ -182,7 +188,46 @@ impl Session {
                 self.may_commit = !request.rolls_back;
                 self.control(if request.rolls_back { "ROLLBACK" } else { "COMMIT" }).await
             }
+            Form::Heedless => self.send_heedlessly(runtime, statements).await,
+            Form::Flushed => self.send_and_flush(&statements[0]).await,
         }
+    }
+
+    /// The first error dooms the block, so it decides the outcome.
+    async fn send_heedlessly(
+        &mut self,
+        runtime: &Runtime,
+        statements: &[Statement],
+    ) -> Result<(), Mishap> {
+        let texts = statements.iter().map(Statement::with_literals);
+        let mut outcome = Ok(());
+        for sql in ["BEGIN".into()].into_iter().chain(texts).chain(["COMMIT".into()]) {
+            if outcome.is_err() && !self.is_lost {
+                runtime.sleep(HEEDLESS_PAUSE).await;
+            }
+            self.may_commit = sql == "COMMIT";
+            outcome = outcome.and(self.query(&sql, "").await);
+            if self.is_lost {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn send_and_flush(&mut self, statement: &Statement) -> Result<(), Mishap> {
+        let parse = format!("\0{}\0\0\0", statement.with_literals());
+        self.connection.send(Some(b'P'), |body| body.extend(parse.bytes()));
+        self.connection.send(Some(b'B'), |body| body.extend([0; 8]));
+        self.connection.send(Some(b'E'), |body| body.extend([0; 5]));
+        self.connection.send(Some(b'H'), |_| ());
+        let outcome = self.wait_for(b"CE", "").await;
+        if self.is_lost {
+            return outcome;
+        }
+        self.connection.send(Some(b'P'), |body| body.extend(b"\0ROLLBACK\0\0\0"));
+        self.connection.send(Some(b'S'), |_| ());
+        self.may_commit = true;
+        outcome.and(self.round_trip("").await)
     }
 
     async fn query(&mut self, sql: &str, input: &str) -> Result<(), Mishap> {
@@ -230,6 +275,18 @@ impl Session {
     }
 
     async fn round_trip(&mut self, input: &str) -> Result<(), Mishap> {
+        self.wait_for(b"Z", input).await
+    }
+
+    /// Sends what is queued, and reads up to a message with one of the `last` tags.
+    async fn wait_for(&mut self, last: &[u8], input: &str) -> Result<(), Mishap> {
+        let sent = Instant::now();
+        let outcome = self.read_up_to(last, input).await;
+        self.longest_wait = self.longest_wait.max(sent.elapsed());
+        outcome
+    }
+
+    async fn read_up_to(&mut self, last: &[u8], input: &str) -> Result<(), Mishap> {
         let (mut rows, mut outcome) = (Rows::new(), Ok(()));
         if self.connection.flush().await.is_ok() {
             while let Ok((tag, body)) = self.connection.receive().await {
@@ -246,11 +303,11 @@ impl Session {
                             break;
                         }
                     }
-                    b'Z' => {
-                        self.in_block = body != b"I";
-                        return outcome;
-                    }
+                    b'Z' => self.in_block = body != b"I",
                     _ => {}
+                }
+                if last.contains(&tag) {
+                    return outcome;
                 }
             }
         }

@@ -1,10 +1,12 @@
 //! A cluster with clients at work on it, and the notes of what is done to it.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use conclave_instance::Directory;
 use conclave_instance::admin::Session;
@@ -12,11 +14,12 @@ use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_runtime::Runtime;
 use conclave_storage::FileMap;
 use conclave_testbed::{Options, Process, Testbed};
+use conclave_types::Incarnation;
 
-use crate::clients::{Crowd, Load};
+use crate::clients::{Crowd, Load, SECRET};
 use crate::faults::Taken;
 use crate::judge::Faults;
-use crate::record::{Episode, Moment, Outcome};
+use crate::record::{Episode, Exchange, Moment, Outcome};
 use crate::{Claim, Placement, Verdict};
 
 /// Between two faults: long enough for the hot rows to be found again, and for anything left over
@@ -32,6 +35,15 @@ const ATTEMPTS_MAX: usize = 10;
 /// The longest that a drain should make the other instances' clients wait.
 const DRAIN_STALL_BOUND: Duration = Duration::from_millis(250);
 
+/// For a hub that has all the work and falls silent, up to so many times a minute.
+const BUSY_HUB_STALL_BOUND: Duration = Duration::from_millis(2500);
+const BUSY_HUB_SILENCES_MAX: usize = 3;
+
+const RECOVERY_LAG: Duration = Duration::from_millis(300);
+
+/// "About ten seconds", in which `TRUNCATE` and `DROP` give space back.
+const RELEASE_BOUND: Duration = Duration::from_secs(12);
+
 pub const BALLAST_ROW_BYTES: usize = 1000;
 pub const BALLAST_ROWS_AT_ONCE: u64 = 500;
 
@@ -40,6 +52,9 @@ pub struct Stage<'a> {
     pub crowd: Arc<Crowd>,
     episodes: Vec<Episode>,
     has_forwarded: bool,
+    placement: Placement,
+    /// Of each instance, when the cluster was last whole.
+    incarnations: Vec<Incarnation>,
     /// The length of the cluster's trail when the last fault came.
     trail_mark: usize,
     last_disk: u16,
@@ -76,6 +91,8 @@ pub fn perform_on(
         crowd: crowd.clone(),
         episodes: Vec::new(),
         has_forwarded: false,
+        placement: Placement::Spread,
+        incarnations: Vec::new(),
         trail_mark: 0,
         last_disk: cluster.disks().len() as u16,
         backups: Vec::new(),
@@ -108,10 +125,15 @@ pub fn perform_on(
     for backup in &stage.backups {
         guarded(Claim::Backup, &mut || backups.push(backup.restore(cluster.program(), &crowd)));
     }
+    guarded(Claim::Rights, &mut || look_for_secrets(cluster));
     let mut record = crowd.finish();
+    if load.is_strict && record.remains.is_some() {
+        guarded(Claim::Reclaimed, &mut || time_release(cluster, &crowd));
+        record.findings.extend(crowd.take_findings());
+    }
     record.backups = backups;
     record.episodes = stage.episodes;
-    let mut verdict = Verdict::on(&record, Faults::Known, stage.remarks);
+    let mut verdict = Verdict::on(&record, Faults::Known, load, stage.remarks);
     if !verdict.findings.is_empty() && !is_meant_to_fail {
         verdict.keep(&record, &cluster.keep_logs().join("record.txt"));
     }
@@ -123,21 +145,66 @@ impl Stage<'_> {
     /// Runs `fault`, which calls [`Stage::strike`] and [`Stage::repair`], and waits for the recovery.
     pub fn episode(&mut self, name: &str, fault: impl FnOnce(&mut Self)) {
         eprintln!("{:7.1} s  {name}", self.crowd.now().as_secs_f64());
-        self.episodes.push(Episode { name: name.into(), ..Episode::default() });
-        self.strike(&[], None);
+        self.open(name.into());
         fault(self);
-        self.await_whole();
-        self.current().whole = self.crowd.now();
+        self.close();
         self.await_calm();
+    }
+
+    fn open(&mut self, name: String) {
+        self.episodes.push(Episode { name, opened: self.crowd.now(), ..Episode::default() });
+        self.strike(&[], None);
+    }
+
+    fn close(&mut self) {
+        self.await_whole();
+        self.look_for_evictions();
+        let Episode { opened, repaired, .. } = *self.current();
+        self.current().whole = self.crowd.now();
+        self.settle_unknown(1, |it| opened < it.answered && it.answered < repaired);
+    }
+
+    /// A fault that has a bound, or is no failure, must cost no instance but its victims.
+    fn look_for_evictions(&mut self) {
+        if !self.crowd.load.is_strict {
+            return;
+        }
+        let Status { instances, history, .. } = self.cluster.status();
+        let episode = self.episodes.last().filter(|it| it.whole == Duration::MAX);
+        let may_go = |id| {
+            episode.is_some_and(|it| {
+                it.victims.contains(&id) || it.stall_bound.is_none() && !it.is_planned
+            })
+        };
+        for (now, before) in instances.iter().zip(&self.incarnations) {
+            if now.incarnation != *before && !may_go(now.id.0) {
+                let life = format!("instance {}.{before} ", now.id);
+                let why = history.iter().flat_map(|it| &it.events).filter(|it| it.contains(&life));
+                let (when, why) = (episode.map_or("calm", |it| &it.name), Vec::from_iter(why));
+                self.crowd.object(Claim::Spared, format!("in {when}, {life}ended: {why:?}"));
+            }
+        }
+        self.incarnations = instances.iter().map(|it| it.incarnation).collect();
+    }
+
+    /// Waits for the end of every recovery, after which what is not found must never take effect.
+    fn settle_unknown(&self, survivor: u16, is_settled: impl Fn(&Exchange) -> bool) {
+        if self.crowd.load.is_strict {
+            // The disks know of an epoch a moment before the members begin to recover.
+            sleep(RECOVERY_LAG);
+            self.cluster.await_status("every recovery has ended", |status| {
+                let members = status.instances.iter().filter(|it| it.member);
+                members.filter_map(|it| it.activity.as_ref()).all(|it| !it.pages.is_recovering)
+            });
+            self.crowd.look_up_unknown(survivor, is_settled);
+        }
     }
 
     /// Ends this episode and begins another like it, with no calm between them.
     pub fn repeat(&mut self) {
-        self.await_whole();
-        self.current().whole = self.crowd.now();
+        self.close();
         let name = self.current().name.clone();
-        self.episodes.push(Episode { name, ..Episode::default() });
-        self.strike(&[], None);
+        self.open(name);
     }
 
     /// Notes that an operator's command comes now, which drains the victims and fails nothing.
@@ -157,15 +224,38 @@ impl Stage<'_> {
         episode.stall_bound = stall_bound_seconds.map(Duration::from_secs);
     }
 
+    /// The same for instances that pause, or are cut off from everything.
+    pub fn silence(&mut self, victims: &[u16]) {
+        let is_recent = |it: &&Episode| self.crowd.now() - it.began < Duration::from_secs(60);
+        let recent = self.episodes.iter().filter(is_recent);
+        let silences = recent.filter(|it| it.stall_bound == Some(BUSY_HUB_STALL_BOUND)).count();
+        let is_busy_hub = self.placement == Placement::OnHub && victims == [self.hub()];
+        self.strike(victims, Some(4));
+        if is_busy_hub && silences < BUSY_HUB_SILENCES_MAX {
+            self.current().stall_bound = Some(BUSY_HUB_STALL_BOUND);
+        }
+    }
+
     /// Waits until the victims are out and the others settle payments without them.
     pub fn await_eviction(&mut self) {
+        self.await_recovery();
+        self.await_survivors();
+    }
+
+    /// The same without the payments, which may be waiting for a row.
+    pub fn await_recovery(&mut self) {
         let victims = self.current().victims.clone();
         self.cluster.await_status(&format!("the instances {victims:?} are evicted"), |status| {
             let mut members = status.instances.iter().filter(|it| it.member);
             status.settled && !members.any(|it| victims.contains(&it.id.0))
         });
         self.forbid_victims();
-        self.await_survivors();
+        let Episode { opened, evicted, .. } = *self.current();
+        if let Some(survivor) = self.instances().find(|id| !victims.contains(id)) {
+            self.settle_unknown(survivor, |it| {
+                victims.contains(&it.instance) && opened < it.answered && Some(it.sent) < evicted
+            });
+        }
     }
 
     /// Notes that the victims must serve nothing from now until the repair.
@@ -187,6 +277,16 @@ impl Stage<'_> {
     /// Notes that the victims are paused, and so excused from answering.
     pub fn excuse_victims(&mut self) {
         self.current().victims_sleep = true;
+    }
+
+    /// Notes that the victims may be kept out for a while after the repair.
+    pub fn let_victims_convalesce(&mut self) {
+        self.current().victims_convalesce = true;
+    }
+
+    /// Notes that any request may get this error until the cluster is whole.
+    pub fn excuse_error(&mut self, code: &'static str) {
+        self.current().excused = Some(code);
     }
 
     /// Notes that the repair comes now.
@@ -219,6 +319,7 @@ impl Stage<'_> {
     fn await_calm(&mut self) {
         sleep(CALM);
         self.await_whole();
+        self.look_for_evictions();
         let mut activities =
             self.cluster.status().instances.into_iter().filter_map(|it| it.activity);
         self.has_forwarded |= activities.any(|activity| activity.transactions.forwarded > 0);
@@ -231,7 +332,8 @@ impl Stage<'_> {
 
 /// Making sure that a fault finds what it is aimed at.
 impl Stage<'_> {
-    pub fn await_placement(&self, placement: Placement) {
+    pub fn await_placement(&mut self, placement: Placement) {
+        self.placement = placement;
         match placement {
             Placement::Spread => {}
             Placement::OnHub => drop(self.standby()),
@@ -350,6 +452,46 @@ fn await_reclaim(cluster: &Testbed) {
     cluster.await_until("every run is listed or deleted", || {
         Runtime::run(1, check).ok()?.ok().filter(|report| report.unlisted_runs == 0)
     });
+}
+
+/// Empties every table, and times how long their runs stay.
+fn time_release(cluster: &Testbed, crowd: &Arc<Crowd>) {
+    let run_bytes = || -> u64 {
+        let files = list_files(cluster);
+        files.iter().filter(|it| it.name.starts_with("db/runs/")).map(|it| it.size).sum()
+    };
+    let (_, tables) =
+        crowd.attempt(1, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'");
+    let mut tables = tables.concat().concat();
+    tables.retain(|table| table.starts_with("audit_"));
+    let before = run_bytes();
+    let (outcome, _) = crowd.attempt(1, &format!("TRUNCATE {}", tables.join(", ")));
+    assert_eq!(outcome, Outcome::Committed, "the tables cannot be emptied");
+    let emptied = Instant::now();
+    // The catalog may have runs too.
+    cluster.await_until("their runs are gone", || (run_bytes() <= before / 2).then_some(()));
+    if emptied.elapsed() > RELEASE_BOUND {
+        crowd
+            .object(Claim::Prompt, format!("TRUNCATE gave no space for {:.1?}", emptied.elapsed()));
+    }
+}
+
+/// No log may have a password, and no monitor port, which answers anyone, even a table's name.
+fn look_for_secrets(cluster: &Testbed) {
+    for process in [cluster.instances(), cluster.disks()].concat() {
+        let log = cluster.log(process);
+        let shows =
+            |line: &&str| line.contains(SECRET) || line.contains(&cluster.deployment().password);
+        assert!(log.lines().find(shows).is_none(), "the log of {process} shows a secret");
+    }
+    for monitor in cluster.config().instances.into_iter().filter_map(|it| it.monitor) {
+        let mut metrics = String::new();
+        if let Ok(mut stream) = TcpStream::connect(monitor.to_string()) {
+            let _ = stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n");
+            let _ = stream.read_to_string(&mut metrics);
+        }
+        assert!(!metrics.contains("audit_"), "the monitor at {monitor} names a table");
+    }
 }
 
 pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {

@@ -49,6 +49,7 @@ use tempfile::TempDir;
 
 pub use self::disks::Reshaping;
 pub use self::instances::Drain;
+pub use self::network::Lane;
 use self::network::{Delay, Network, Route};
 
 /// How long anything may take that should take a few seconds. It is generous because the machine
@@ -84,6 +85,8 @@ impl fmt::Display for Process {
 pub struct Options {
     pub instances: u16,
     pub disks: u16,
+    /// Each disk has a failure group of its own, but for those beyond this, which share the last.
+    pub failure_groups: u16,
     /// The files are sparse, so only what is written takes space.
     pub disk_size: u64,
     pub cache: u64,
@@ -108,6 +111,7 @@ impl Default for Options {
         Self {
             instances: 3,
             disks: 6,
+            failure_groups: u16::MAX,
             disk_size: 4 << 30,
             cache: 64 << 20,
             redo: 64 << 20,
@@ -168,6 +172,9 @@ impl Testbed {
         with_runtime(|runtime| {
             let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");
             config.instances.iter_mut().for_each(|instance| instance.threads = options.threads);
+            for disk in &mut config.disks {
+                disk.failure_group = disk.failure_group.min(options.failure_groups);
+            }
             config.tuning = options.tuning.clone();
             directory.create(runtime, &config).expect("a new directory can be written");
         });
@@ -504,12 +511,21 @@ impl Testbed {
 
     /// Whatever `from` sends reaches `to` at least `delay` late.
     pub fn delay(&self, from: Process, to: Process, delay: Duration) {
-        self.network().delays.update(|delays| delays.insert((from, to), Delay::Always(delay)));
+        self.network()
+            .delays
+            .update(|delays| delays.insert((from, to, None), Delay::Always(delay)));
+    }
+
+    /// The same for one lane of every link between the two sides, in both directions.
+    pub fn delay_lane(&self, one: &[Process], other: &[Process], lane: Lane, delay: Duration) {
+        let links = one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        let late = links.map(|(from, to)| ((from, to, Some(lane)), Delay::Always(delay)));
+        self.network().delays.update(|delays| delays.extend(late));
     }
 
     /// One packet in `odds` that `from` sends to `to` has to be sent again.
     pub fn lose(&self, from: Process, to: Process, odds: u32) {
-        self.network().delays.update(|delays| delays.insert((from, to), Delay::Lossy(odds)));
+        self.network().delays.update(|delays| delays.insert((from, to, None), Delay::Lossy(odds)));
     }
 
     /// Mends every link.

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use conclave_runtime::Watched;
@@ -33,8 +34,34 @@ pub(crate) struct Route {
 /// The (sender, receiver) pairs between which nothing passes.
 type Cuts = Watched<BTreeSet<(Process, Process)>>;
 
-/// For how long what a sender sends to a receiver is held up.
-type Delays = Watched<BTreeMap<(Process, Process), Delay>>;
+/// For how long what a sender sends to a receiver is held up, on one lane or on all.
+type Delays = Watched<BTreeMap<(Process, Process, Option<Lane>), Delay>>;
+
+/// One kind of connection between two processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// To a disk: heartbeats, ballots and fences.
+    DiskControl,
+    DiskData,
+    /// Between instances: pages, locks and forwarded work.
+    Mesh,
+    Heartbeat,
+}
+
+/// Where a caller's greeting has its purpose; see `conclave_transport`'s handshake.
+const PURPOSE_AT: usize = 10;
+
+impl Lane {
+    fn of(greeting: &[u8]) -> Option<Self> {
+        match greeting.get(PURPOSE_AT)? {
+            1 => Some(Self::DiskControl),
+            2 => Some(Self::DiskData),
+            3 => Some(Self::Mesh),
+            5 => Some(Self::Heartbeat),
+            _ => None,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Delay {
@@ -137,11 +164,12 @@ async fn relay(route: Route, caller: TcpStream, cuts: Cuts, delays: Delays) -> s
     let callee = TcpStream::connect(route.target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
+    let lane = OnceLock::new();
     let ((from_caller, to_caller), (from_callee, to_callee)) =
         (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(from_caller, to_callee, (route.caller, route.callee), &cuts, &delays),
-        pump(from_callee, to_caller, (route.callee, route.caller), &cuts, &delays),
+        pump(from_caller, to_callee, (route.caller, route.callee), &lane, &cuts, &delays),
+        pump(from_callee, to_caller, (route.callee, route.caller), &lane, &cuts, &delays),
     );
     Ok(())
 }
@@ -150,6 +178,7 @@ async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     link: (Process, Process),
+    lane: &OnceLock<Option<Lane>>,
     cuts: &Cuts,
     delays: &Delays,
 ) {
@@ -159,7 +188,10 @@ async fn pump(
         let mut buffer = vec![0; CHUNK_BYTES];
         for number in 1.. {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            let delay = delays.read(|delays| delays.get(&link).copied());
+            // The caller speaks first, and writes its greeting in one piece.
+            let lane = *lane.get_or_init(|| Lane::of(&buffer[..length]));
+            let find = |lane| delays.read(|delays| delays.get(&(link.0, link.1, lane)).copied());
+            let delay = find(lane).or_else(|| find(None));
             let delay = delay.and_then(|delay| delay.of_chunk(number));
             let due = delay.map(|delay| tokio::time::Instant::now() + delay);
             if sender.send((due, buffer[..length].to_vec())).await.is_err() || length == 0 {
@@ -170,7 +202,8 @@ async fn pump(
     let deliver = async move {
         while let Some((due, chunk)) = receiver.recv().await {
             if let Some(due) = due {
-                tokio::time::sleep_until(due).await;
+                let mended = delays.wait_for(|delays| delays.is_empty().then_some(()));
+                let _ = tokio::time::timeout_at(due, mended).await;
             }
             cuts.wait_for(|cuts| (!cuts.contains(&link)).then_some(())).await;
             if chunk.is_empty() || to.write_all(&chunk).await.is_err() {

@@ -61,6 +61,28 @@ pub async fn dawdle(mut client: Client) {
     }
 }
 
+/// Notes those that are not in the books.
+pub async fn look_up(client: &mut Client, transfers: Vec<Transfer>) {
+    for transfer @ Transfer { key: (bank, reference), amount, .. } in transfers {
+        let request = Request::script(format!(
+            "SELECT 1 FROM audit_transfers \
+             WHERE bank = {bank} AND reference = {reference} AND amount = {amount}"
+        ));
+        let (outcome, results) = client.attempt(&request, client.crowd.load.patience).await;
+        if outcome == Outcome::Committed && results.concat().is_empty() {
+            client.crowd.record.lock().absences.push((transfer, client.crowd.now()));
+        }
+    }
+}
+
+pub async fn hold_hot_account(client: &mut Client) {
+    let lock = Statement::new("SELECT balance FROM audit_accounts WHERE id = 0 FOR UPDATE", &[]);
+    let fidget = Statement::new("SELECT pg_sleep(0.01) FROM audit_own_1 WHERE id = 1", &[]);
+    let statements = [vec![lock], vec![fidget; 250]].concat();
+    let request = Request { rolls_back: true, ..Request::new(Form::Interactive, statements) };
+    client.ask(&request, |_| Work::Lock).await;
+}
+
 pub fn request_for(transfer: Transfer) -> Request {
     request_in(any_form(), transfer)
 }

@@ -10,7 +10,7 @@ use conclave_runtime::Runtime;
 use conclave_types::{BLOCK_SIZE, HashSet, NodeId};
 use rand::{random, random_range};
 
-use super::{Crowd, RETRY_PERIOD};
+use super::{Client, Crowd, RETRY_PERIOD};
 use crate::Claim;
 use crate::record::Filing;
 
@@ -37,7 +37,50 @@ pub async fn churn(crowd: Arc<Crowd>, runtime: Runtime, deployment: Deployment) 
     }
 }
 
+/// Rewrites blocks of one file, and reads all of it through any instance.
+pub async fn keep_document(Client { crowd, runtime, .. }: Client) {
+    let Some(deployment) = crowd.deployment.clone() else { return };
+    let clerk = Clerk { crowd, runtime, deployment };
+    let name = loop {
+        let name = format!("audit-document-{:08x}", random::<u32>());
+        let Some(mut session) = clerk.attach().await else { return };
+        if session.create(name.clone(), MIB, 2).await.is_ok() {
+            break name;
+        }
+        clerk.runtime.sleep(RETRY_PERIOD).await;
+    };
+    let mut blocks = vec![Some(0); MIB as usize / BLOCK_SIZE];
+    while let Some(mut session) = clerk.attach().await {
+        let _ = clerk.revise(&mut session, &name, &mut blocks).await;
+        clerk.runtime.sleep(Duration::from_millis(200)).await;
+    }
+}
+
 impl Clerk {
+    /// `blocks` has the byte that fills each. One whose write may yet land is given up.
+    async fn revise(
+        &self,
+        session: &mut Session,
+        name: &str,
+        blocks: &mut [Option<u8>],
+    ) -> Result<(), Error> {
+        session.open(name.into()).await?;
+        let contents = session.read(0, blocks.len() * BLOCK_SIZE).await?;
+        for (index, (found, byte)) in contents.chunks(BLOCK_SIZE).zip(&mut *blocks).enumerate() {
+            if let Some(byte) = byte.take_if(|byte| found != [*byte; BLOCK_SIZE]) {
+                self.crowd.object(Claim::Durable, format!("block {index} of {name} is not {byte}"));
+            }
+        }
+        for _ in 0..8 {
+            let (index, byte) = (random_range(0..blocks.len()), random());
+            if blocks[index].take().is_some() {
+                session.write((index * BLOCK_SIZE) as u64, vec![byte; BLOCK_SIZE].into()).await?;
+                blocks[index] = Some(byte);
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the file up at the first step that does not succeed, which might yet take effect.
     async fn live(&self, name: &str) -> Option<()> {
         let (mut before, mut marks) = (None, Vec::new());

@@ -11,9 +11,10 @@ mod locks;
 mod office;
 mod past;
 mod tables;
+mod trades;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -26,10 +27,12 @@ use parking_lot::Mutex;
 use rand::random_range;
 
 pub use self::books::ACCOUNTS;
+pub use self::trades::SECRET;
 use crate::deeds::CLERKS;
+use crate::errands::Trade;
 use crate::record::{Exchange, Form, Moment, Outcome, Record, Shape, Transfer, Work};
 use crate::session::{Request, Rows, Session};
-use crate::{Claim, alongside};
+use crate::{Claim, Findings, alongside};
 
 const THREADS: usize = 4;
 
@@ -56,6 +59,11 @@ pub struct Load {
     pub back_office: bool,
     /// So many payments are in the ledger at the start.
     pub history: u64,
+    /// Other applications that run beside the ledger.
+    pub trades: &'static [Trade],
+    /// Also judges the claims that a busy machine can break by itself: bounds on waits, and that
+    /// nobody is refused or evicted without a fault.
+    pub is_strict: bool,
 }
 
 impl Default for Load {
@@ -68,6 +76,8 @@ impl Default for Load {
             changes_schema: true,
             back_office: false,
             history: 0,
+            trades: &[],
+            is_strict: false,
         }
     }
 }
@@ -77,7 +87,7 @@ pub struct Crowd {
     dialer: Arc<Dialer>,
     /// Without it there is only SQL, and files are left alone.
     deployment: Option<Deployment>,
-    load: Load,
+    pub load: Load,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -86,6 +96,8 @@ pub struct Crowd {
     settled: Vec<AtomicU64>,
     /// All of those, oldest first.
     paid: Mutex<Vec<Transfer>>,
+    /// The last that a trade has taken.
+    tickets: AtomicI64,
     lists: lists::Shared,
     office: office::Shared,
 }
@@ -114,6 +126,7 @@ impl Crowd {
             next_client: AtomicU32::new(1),
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
             paid: Mutex::default(),
+            tickets: AtomicI64::new(0),
             lists: lists::Shared::default(),
             office: office::Shared::default(),
         }))
@@ -185,6 +198,25 @@ impl Crowd {
         self.as_client(instance, report)
     }
 
+    /// Looks, through `instance`, for the payments of unknown outcome that `is_settled` picks.
+    pub fn look_up_unknown(
+        self: &Arc<Self>,
+        instance: u16,
+        is_settled: impl Fn(&Exchange) -> bool,
+    ) {
+        let doubt = |exchange: &Exchange| match (&exchange.outcome, &exchange.work) {
+            (Outcome::Unknown, Work::Transfer(transfer)) if is_settled(exchange) => Some(*transfer),
+            _ => None,
+        };
+        let doubts = Vec::from_iter(self.record.lock().exchanges.iter().filter_map(doubt));
+        self.as_client(instance, async |client| books::look_up(client, doubts).await);
+    }
+
+    /// Keeps a hot account locked for some seconds, and is never silent for long.
+    pub fn hold_hot_account(self: &Arc<Self>, instance: u16) {
+        self.as_client(instance, books::hold_hot_account);
+    }
+
     /// Has large jobs run on this instance, or on any.
     pub fn seat_manager(&self, instance: Option<u16>) {
         self.office.seat.store(instance.unwrap_or(0), Ordering::Relaxed);
@@ -206,6 +238,11 @@ impl Crowd {
         self.record.lock().findings.note(claim, evidence);
     }
 
+    /// Those that were made since the record was given up.
+    pub fn take_findings(&self) -> Findings {
+        std::mem::take(&mut self.record.lock().findings)
+    }
+
     fn instances(&self) -> u16 {
         self.settled.len() as u16
     }
@@ -223,7 +260,15 @@ impl Crowd {
 
     fn client(self: &Arc<Self>, runtime: &Runtime, instance: u16) -> Client {
         let id = self.next_client.fetch_add(1, Ordering::Relaxed);
-        Client { crowd: self.clone(), runtime: runtime.clone(), id, instance, session: None }
+        Client {
+            crowd: self.clone(),
+            runtime: runtime.clone(),
+            dialer: self.dialer.clone(),
+            id,
+            instance,
+            session: None,
+            longest_wait: Duration::ZERO,
+        }
     }
 
     fn as_client<T>(
@@ -258,6 +303,7 @@ impl Crowd {
         if self.load.back_office {
             roles.extend(self.office_roles(runtime));
         }
+        roles.extend(trades::staff(self, runtime));
         let deployment = self.deployment.clone();
         roles.extend(deployment.map(|it| files::churn(self.clone(), runtime.clone(), it).boxed()));
         roles
@@ -283,9 +329,12 @@ impl Crowd {
 pub struct Client {
     crowd: Arc<Crowd>,
     runtime: Runtime,
+    dialer: Arc<Dialer>,
     id: u32,
     instance: u16,
     session: Option<Session>,
+    /// Of the round trips of the last attempt.
+    longest_wait: Duration,
 }
 
 impl Client {
@@ -312,7 +361,9 @@ impl Client {
 
     fn note(&self, form: Form, sent: Moment, outcome: Outcome, work: Work) {
         let (client, instance, answered) = (self.id, self.instance, self.crowd.now());
-        let exchange = Exchange { client, instance, form, sent, answered, outcome, work };
+        let longest_wait = self.longest_wait;
+        let exchange =
+            Exchange { client, instance, form, sent, answered, longest_wait, outcome, work };
         self.crowd.record.lock().exchanges.push(exchange);
     }
 
@@ -336,13 +387,15 @@ impl Client {
         }
         let session = self.session.as_mut().expect("it has logged in");
         let answer = session.ask(&self.runtime, request, patience).await;
+        self.longest_wait = session.longest_wait;
         self.session.take_if(|session| !session.is_usable());
         answer
     }
 
     async fn log_in(&mut self) -> Result<(), Outcome> {
+        self.longest_wait = Duration::ZERO;
         if self.session.is_none() {
-            let opening = Session::open(&self.runtime, &self.crowd.dialer, self.instance);
+            let opening = Session::open(&self.runtime, &self.dialer, self.instance);
             match self.runtime.timeout(self.crowd.load.patience, opening).await {
                 Ok(Ok(session)) => self.session = Some(session),
                 Ok(Err(Failure::Server { code, message })) => {

@@ -40,6 +40,7 @@ pub async fn load(client: &mut Client) -> Result<Vec<(i64, i64)>> {
                 form: Form::Message,
                 sent: Moment::ZERO,
                 answered: Moment::ZERO,
+                longest_wait: Moment::ZERO,
                 outcome: Outcome::Committed,
                 work: Work::Transfer(transfer),
             });

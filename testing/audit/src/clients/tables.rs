@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 
 use super::lists::{COLD_LISTS, GENERATIONS, SCHEMA_LIST, first_watched, items_of, table_of};
-use super::{ACCOUNTS, Client, Load, numbers, office, only_row, past};
+use super::{ACCOUNTS, Client, Load, numbers, office, only_row, past, trades};
 use crate::Claim;
 use crate::record::{Account, Entry, Item, List, Remains, Shape, Transfer, Work};
 use crate::session::{Request, Rows};
@@ -47,7 +47,8 @@ pub async fn create(client: &mut Client) -> Result<()> {
         });
         client.chore(sql + &String::from_iter(private)).await?;
     }
-    insert(client, "audit_texts", texts).await
+    insert(client, "audit_texts", texts).await?;
+    trades::create(client).await
 }
 
 async fn insert(client: &mut Client, table: &str, rows: Vec<String>) -> Result<()> {
@@ -112,6 +113,7 @@ pub async fn read_back(client: &mut Client, shapes: &[Shape]) -> Result<Remains>
         remains.office = Some(office::read_back(client).await?);
         compare_triggers(client, &remains).await?;
     }
+    trades::read_back(client, &mut remains).await?;
     Ok(remains)
 }
 

@@ -2,16 +2,18 @@
 
 use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
+use std::thread::sleep;
 
-use conclave_storage::Kind;
+use conclave_storage::{FileMap, Kind};
 use conclave_testbed::Process;
 use conclave_types::BLOCK_SIZE;
 
 use super::disks::mirror_of;
 use super::reshaping::{self, Mishap};
-use super::{instances, sleep_up_to};
+use super::{LINGER, instances, sleep_up_to};
 use crate::Claim;
 use crate::draws::{chance, fill, random_range};
+use crate::record::DAMAGED;
 use crate::stage::{Stage, any, list_files};
 
 const BLOCKS_TO_CORRUPT: usize = 500;
@@ -48,6 +50,43 @@ pub fn replace_beside_rot(stage: &mut Stage, disk: u16) {
     stage.repair();
 }
 
+/// The mirror has the only sound copies, and nobody who returns knows what it has missed. Until it is
+/// back, those blocks are errors.
+pub fn rot_before_resync(stage: &mut Stage, disk: u16) {
+    let (cluster, mirror) = (stage.cluster, Process::Disk(mirror_of(stage, disk)));
+    let is_run = |file: &FileMap| file.name.starts_with("db/runs/");
+    let runs = || Some(extents_of(stage, disk, is_run)).filter(|extents| extents.len() > 2);
+    let earlier = cluster.await_until("the disk has some runs", runs);
+    sleep(LINGER);
+    // Those that are still being written may have reached this disk alone.
+    let mut extents = extents_of(stage, disk, is_run);
+    extents.retain(|extent| earlier.contains(extent));
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    stage.excuse_error(DAMAGED);
+    cluster.kill_all(&[cluster.instances(), vec![mirror]].concat());
+    damage_starts(stage, disk, &extents);
+    cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
+    sleep(4 * LINGER);
+    stage.repair();
+    cluster.launch(mirror);
+    stage.await_whole();
+    stage.repeat();
+    cluster.run(["check", "--repair"], &[]);
+    stage.repair();
+}
+
+/// Flips a bit in the first block of each extent.
+fn damage_starts(stage: &Stage, disk: u16, extents: &[u64]) {
+    let extent_size = conclave_storage::Settings::default().extent_size;
+    let device = OpenOptions::new().read(true).write(true).open(stage.cluster.disk_path(disk));
+    let (device, mut byte) = (device.expect("a disk"), [0]);
+    for extent in extents {
+        let position = conclave_disk::RESERVED_BYTES + extent * extent_size + random_range(0..1000);
+        device.read_exact_at(&mut byte, position).expect("a disk can be read");
+        device.write_all_at(&[byte[0] ^ 1], position).expect("a disk can be written");
+    }
+}
+
 fn rot(stage: &Stage, disk: u16) {
     let extents = database_extents(stage, disk);
     stage.cluster.pause(Process::Disk(disk));
@@ -69,8 +108,12 @@ fn mend(stage: &Stage) {
 }
 
 fn database_extents(stage: &Stage, disk: u16) -> Vec<u64> {
+    extents_of(stage, disk, |file| file.options.kind == Kind::Database)
+}
+
+fn extents_of(stage: &Stage, disk: u16, is_wanted: impl Fn(&FileMap) -> bool) -> Vec<u64> {
     let files = list_files(stage.cluster);
-    let files = files.iter().filter(|file| file.options.kind == Kind::Database);
+    let files = files.iter().filter(|file| is_wanted(file));
     let copies = files.flat_map(|file| file.extents()).flatten().filter(|copy| copy.disk.0 == disk);
     copies.map(|copy| u64::from(copy.extent)).collect()
 }

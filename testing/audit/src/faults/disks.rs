@@ -97,6 +97,27 @@ pub fn swap_while_down(stage: &mut Stage, disk: u16, returns: Return) {
     everything.into_iter().for_each(|process| stage.cluster.launch(process));
 }
 
+/// Disk 2 misses some epochs, and then disk 1 forgets them. The two are a majority of the votes, and
+/// agree on the past, so the cluster must wait for the host of disks 3 and 4.
+pub fn start_with_old_vote_majority(stage: &mut Stage) {
+    let cluster = stage.cluster;
+    let [forgetful, absent, late @ ..] = [1, 2, 3, 4].map(Process::Disk);
+    cluster.pause(forgetful);
+    cluster.kill(absent);
+    copy(&cluster.disk_path(1), &image_path(stage, 1));
+    cluster.resume(forgetful);
+    outlast(stage, 2);
+    sleep(2 * LINGER);
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    cluster.kill_all(&[&cluster.instances()[..], &[forgetful], &late].concat());
+    swap(stage, 1, Return::Old);
+    stage.forbid_victims();
+    [forgetful, absent].into_iter().chain(cluster.instances()).for_each(|it| cluster.launch(it));
+    sleep(OUTAGE);
+    stage.repair();
+    late.into_iter().for_each(|disk| cluster.launch(disk));
+}
+
 pub fn pause(stage: &mut Stage, disk: u16) {
     stage.strike(&[], Some(3));
     stage.cluster.pause(Process::Disk(disk));

@@ -75,6 +75,19 @@ pub fn kill_index_builder(stage: &mut Stage, builder: u16) {
     relaunch(stage, &[builder]);
 }
 
+/// Those payments must not commit once their instance has been recovered, when the row comes free.
+pub fn kill_behind_locked_row(stage: &mut Stage, victim: u16, hub: u16) {
+    let crowd = stage.crowd.clone();
+    thread::scope(|scope| {
+        scope.spawn(|| crowd.hold_hot_account(hub));
+        sleep(Duration::from_millis(400));
+        stage.strike(&[victim], None);
+        stage.cluster.kill(Process::Instance(victim));
+        stage.await_recovery();
+    });
+    relaunch(stage, &[victim]);
+}
+
 pub fn restart_at_once(stage: &mut Stage, victim: u16) {
     stage.strike(&[victim], Some(2));
     stage.cluster.restart(Process::Instance(victim));
@@ -82,7 +95,7 @@ pub fn restart_at_once(stage: &mut Stage, victim: u16) {
 }
 
 pub fn pause(stage: &mut Stage, victims: &[u16]) {
-    stage.strike(victims, Some(4));
+    stage.silence(victims);
     stage.excuse_victims();
     processes(victims).into_iter().for_each(|victim| stage.cluster.pause(victim));
     outlast(stage, victims);
@@ -139,7 +152,7 @@ pub fn kill_while_sealing(stage: &mut Stage, control: u16, hub: u16) {
 }
 
 pub fn isolate(stage: &mut Stage, victim: u16, at_least: Duration) {
-    stage.strike(&[victim], Some(4));
+    stage.silence(&[victim]);
     stage.cluster.isolate(Process::Instance(victim));
     stage.await_eviction();
     sleep(at_least);

@@ -18,6 +18,7 @@ const DAY_SECONDS: i64 = 86_400;
 /// restart must then need no space. Payments may be refused until the files are removed.
 pub fn fill_disks(stage: &mut Stage, hub: u16) {
     let (cluster, mut fillers) = (stage.cluster, Vec::new());
+    stage.excuse_error(DISKS_FULL);
     for size in (22..36).rev().map(|power| (1_u64 << power).to_string()) {
         let create =
             |name: &String| cluster.run(["fs", "create", name, &size], &[]).status.success();

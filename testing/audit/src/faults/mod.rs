@@ -1,10 +1,12 @@
 //! Everything that the audit does to a cluster. Each fault is repaired before the next.
 
+mod age;
 mod backups;
 mod damage;
 mod disks;
 mod drains;
 mod instances;
+mod lanes;
 mod limits;
 mod logs;
 mod office;
@@ -16,6 +18,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use conclave_testbed::Lane;
 
 pub use self::backups::Taken;
 use self::disks::Return;
@@ -53,6 +56,12 @@ pub enum Fault {
     PauseInLargeWork,
     /// Instances other than the hub die in turn, while their clients write under advisory locks
     KillLockHolders,
+    /// An instance dies while its payments wait on the hub for a row
+    KillBehindLockedRow,
+    /// An instance dies and is started again, every 2 s
+    CrashLoop,
+    /// The hub is drained again and again, up to epoch 400, and then dies
+    HundredsOfEpochs,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -120,6 +129,24 @@ pub enum Fault {
     Mute,
     /// An instance reaches its peers, but no vote disk
     CutFromVoteDisks,
+    /// All heartbeats to the vote disks are 5 s late, and nothing else is wrong
+    LateHeartbeats,
+    /// Those of one instance are now and then up to 1 s late
+    UnevenHeartbeats,
+    /// All are 5 s late, and the hub dies
+    KillBehindLateHeartbeats,
+    /// The hub's heartbeats reach the disks, but its blocks do not
+    CutBlocksOfHub,
+    /// The same for another instance
+    CutBlocksOfOne,
+    /// An instance exchanges heartbeats with the others, but no pages or locks
+    CutMeshOfOne,
+    /// The reverse
+    CutHeartbeatsOfOne,
+    /// A round trip from the hub to a disk takes 4 s
+    SlowDisksOfHub,
+    /// A round trip between the hub and one other instance takes 0.8 s
+    SlowLinkBetweenTwo,
     KillDisk,
     KillVoteDisk,
     PauseDisk,
@@ -142,6 +169,10 @@ pub enum Fault {
     OldDiskWithoutTwo,
     /// The same for only the disk and its mirror, while the instances live on
     OldDiskRestartsAlone,
+    /// Of three vote disks, one returns old and one has missed the same epochs. The third is late
+    OldVoteMajority,
+    /// Runs rot on a disk while its mirror is away, which is then compared with it in full
+    RotBeforeResync,
     /// An old copy is put in the place of a disk while its server runs
     SwapUnderServer,
     /// A disk answers late, so that redo goes round it
@@ -248,6 +279,9 @@ impl Fault {
             Self::KillInLargeWork => office::kill_at_each_step(stage),
             Self::PauseInLargeWork => office::pause_manager(stage, any(&[one, hub])),
             Self::KillLockHolders => office::kill_lock_holders(stage),
+            Self::KillBehindLockedRow => instances::kill_behind_locked_row(stage, one, hub),
+            Self::CrashLoop => age::crash_in_a_loop(stage, one),
+            Self::HundredsOfEpochs => age::drain_for_hundreds_of_epochs(stage),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),
@@ -284,6 +318,15 @@ impl Fault {
             Self::Deafen => instances::cut_one_direction(stage, hub, false),
             Self::Mute => instances::cut_one_direction(stage, hub, true),
             Self::CutFromVoteDisks => instances::cut_from_vote_disks(stage, one),
+            Self::LateHeartbeats => lanes::late_heartbeats(stage),
+            Self::UnevenHeartbeats => lanes::uneven_heartbeats(stage, one),
+            Self::KillBehindLateHeartbeats => lanes::kill_behind_late_heartbeats(stage, hub),
+            Self::CutBlocksOfHub => lanes::cut_lane(stage, hub, Lane::DiskData),
+            Self::CutBlocksOfOne => lanes::cut_lane(stage, one, Lane::DiskData),
+            Self::CutMeshOfOne => lanes::cut_lane(stage, one, Lane::Mesh),
+            Self::CutHeartbeatsOfOne => lanes::cut_lane(stage, one, Lane::Heartbeat),
+            Self::SlowDisksOfHub => lanes::slow_links_to_disks(stage, hub),
+            Self::SlowLinkBetweenTwo => lanes::slow_one_link(stage, hub, one),
             Self::KillDisk => disks::kill(stage, plain_disk, Return::Intact),
             Self::KillVoteDisk => disks::kill(stage, vote_disk, Return::Intact),
             Self::PauseDisk => disks::pause(stage, plain_disk),
@@ -299,6 +342,8 @@ impl Fault {
             Self::OldDiskWithoutMirror => logs::start_without_mirror(stage, plain_disk),
             Self::OldDiskWithoutTwo => logs::start_without_two(stage, plain_disk),
             Self::OldDiskRestartsAlone => logs::restart_without_mirror(stage, plain_disk),
+            Self::OldVoteMajority => disks::start_with_old_vote_majority(stage),
+            Self::RotBeforeResync => damage::rot_before_resync(stage, plain_disk),
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
             Self::KillBehindHedgeLog => logs::kill_behind_hedge_log(stage),

@@ -19,6 +19,7 @@ fn outlast(stage: &mut Stage, victim: u16) {
         status.instances.iter().any(|it| it.id.0 == victim && it.slow.is_some())
     });
     sleep(LINGER);
+    stage.let_victims_convalesce();
     stage.repair();
 }
 

@@ -6,8 +6,8 @@ use conclave_types::HashMap;
 
 use crate::clients::ACCOUNTS;
 use crate::record::{
-    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, Moment, OPENING_BALANCE, Record, Remains, Totals,
-    Transfer, TransferKey, Work,
+    CHECK_VIOLATED, DUPLICATE_KEY, Exchange, Moment, OPENING_BALANCE, Outcome, Record, Remains,
+    Totals, Transfer, TransferKey, Work,
 };
 use crate::{Claim, Findings};
 
@@ -16,6 +16,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
     check_accounts(remains, Claim::Books, findings);
     let booked = check_answers(record, remains, findings);
     check_reports(record, &booked, findings);
+    check_absences(record, &booked, findings);
     super::history::check(record, remains, &booked, findings);
 }
 
@@ -91,6 +92,17 @@ pub fn check_answers<'a>(
     booked.into_values().collect()
 }
 
+fn check_absences(record: &Record, booked: &[&Exchange], findings: &mut Findings) {
+    for exchange in booked.iter().filter(|it| it.outcome == Outcome::Unknown) {
+        let is_of_it = |(absent, at): &&(Transfer, Moment)| {
+            matches!(exchange.work, Work::Transfer(it) if it == *absent) && exchange.answered < *at
+        };
+        if let Some((_, at)) = record.absences.iter().find(is_of_it) {
+            findings.note(Claim::Settled, format!("it was absent at {at:.2?}: {exchange}"));
+        }
+    }
+}
+
 fn check_reports(record: &Record, booked: &[&Exchange], findings: &mut Findings) {
     let mut starts: Vec<Moment> = booked.iter().map(|transfer| transfer.sent).collect();
     let mut ends: Vec<Moment> = booked.iter().map(|transfer| record.deadline(transfer)).collect();
@@ -115,7 +127,7 @@ fn check_reports(record: &Record, booked: &[&Exchange], findings: &mut Findings)
 mod tests {
     use super::*;
     use crate::judge::fixture::{exchange, refused};
-    use crate::record::Outcome::{self, Committed, Unknown};
+    use crate::record::Outcome::{Committed, Unknown};
     use crate::record::{Account, Entry};
 
     const PAYMENT: Transfer = Transfer { key: (1, 1), payer: 0, payee: 1, amount: 5 };
@@ -155,6 +167,16 @@ mod tests {
         );
         let early = exchange(0, 1, refused(DUPLICATE_KEY), Work::Transfer(PAYMENT));
         assert_eq!(judged(&[early, attempt(5, Committed)]), [Claim::Durable]);
+    }
+
+    #[test]
+    fn a_payment_that_was_absent_after_the_recovery_stays_so() {
+        let (late, mut findings) = (attempt(5, Unknown), Findings::default());
+        let record = Record { absences: vec![(PAYMENT, late.answered * 2)], ..Record::default() };
+        check_absences(&record, &[&attempt(6, Unknown)], &mut findings);
+        assert_eq!(findings.broken(), []);
+        check_absences(&record, &[&late], &mut findings);
+        assert_eq!(findings.broken(), [Claim::Settled]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod backups;
 mod books;
+mod excuses;
 #[cfg(test)]
 mod fixture;
 mod history;
@@ -11,6 +12,7 @@ mod office;
 mod order;
 mod service;
 pub mod stalls;
+mod trades;
 
 use crate::Findings;
 use crate::record::Record;
@@ -30,8 +32,15 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     books::check(record, &mut findings);
     office::check(record, &mut findings);
     locks::check(record, &mut findings);
+    trades::check(record, &mut findings);
     backups::check(record, &mut findings);
     service::check(record, faults, &mut findings);
     service::check_amount_of_work(record, &mut findings);
     findings
+}
+
+/// The claims that only a machine with processors to spare can be held to.
+pub fn judge_strictly(record: &Record, stalls: &stalls::Stalls, findings: &mut Findings) {
+    excuses::check(record, findings);
+    stalls.check(findings);
 }

@@ -26,6 +26,10 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
                 true
             }
             (outcome, Work::Deed(_)) if outcome.code() == Some(KEY_VIOLATED) => true,
+            (Outcome::Refused { code, .. }, Work::Errand(errand)) if errand.due.allows(code) => {
+                true
+            }
+            (Outcome::Refused { code, .. }, _) if is_excused(record, exchange, code) => true,
             (outcome, _) => exchange.is_committed() || outcome.is_inconclusive(),
         };
         if !is_earned {
@@ -69,6 +73,11 @@ pub fn check(record: &Record, faults: Faults, findings: &mut Findings) {
     }
 }
 
+fn is_excused(record: &Record, exchange: &Exchange, code: &str) -> bool {
+    let episodes = record.episodes.iter().filter(|it| it.excused == Some(code));
+    episodes.into_iter().any(|it| it.opened <= exchange.answered && exchange.sent <= it.whole)
+}
+
 /// A client that is idle while its instance stops learns of that only from its next request.
 fn is_old_news(record: &Record, exchange: &Exchange) -> bool {
     let own = record.exchanges.iter().filter(|it| it.client == exchange.client);
@@ -104,7 +113,7 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
             Work::Deed(_) => ("changes beside large jobs", None),
             Work::Survey(_) => ("surveys", None),
             Work::Lock => ("advisory locks", None),
-            Work::OwnRow | Work::Knock => continue,
+            Work::Errand(_) | Work::OwnRow | Work::Knock => continue,
         };
         *counts.entry(kind).or_default() += 1;
     }

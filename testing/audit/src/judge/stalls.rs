@@ -1,5 +1,5 @@
-//! How long clients waited. These are measurements, which depend on the machine: a bound that is
-//! missed is marked, and fails nothing.
+//! How long clients waited. That depends on the machine too, so a bound that is missed is always
+//! marked, but fails only a strict run.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::record::{Episode, Exchange, Form, Moment, NOT_SERVING, Outcome, Record, Work};
+use crate::{Claim, Findings};
 
 const REJOIN_BOUND: Duration = Duration::from_secs(10);
 
 /// Even for a request that a failure blocks.
-const ANSWER_BOUND: Duration = Duration::from_secs(10);
+pub const ANSWER_BOUND: Duration = Duration::from_secs(10);
 
 const LATE_EXAMPLES_MAX: usize = 3;
 
@@ -81,6 +82,22 @@ impl Stalls {
         let stall = |episode| Stall::of(record, episode, &payments, &own_rows);
         Self { episodes: record.episodes.iter().map(stall).collect(), standstill, outcomes }
     }
+
+    pub fn check(&self, findings: &mut Findings) {
+        for Stall { episode, payments, own_rows, rejoin, .. } in &self.episodes {
+            let rejoin_bound = (!episode.victims_convalesce).then_some(REJOIN_BOUND);
+            for (what, time, bound) in [
+                ("a payment", payments, episode.stall_bound),
+                ("an instance's own row", own_rows, episode.stall_bound),
+                ("the victims' return", rejoin, rejoin_bound),
+            ] {
+                if let Some((time, bound)) = time.zip(bound).filter(|(time, bound)| time > bound) {
+                    let evidence = format!("in {}, {what} took {time:.2?}", episode.name);
+                    findings.note(Claim::Prompt, format!("{evidence}, against {bound:?}"));
+                }
+            }
+        }
+    }
 }
 
 impl Stall {
@@ -94,11 +111,7 @@ impl Stall {
         let exchanges = || record.exchanges.iter().filter(|it| it.answered > began);
         let is_excused = |instance| episode.victims_sleep && victims.contains(&instance);
         let answers = exchanges().filter(|it| !is_excused(it.instance) && it.sent < repaired);
-        let is_long = |it: &Exchange| {
-            matches!(it.work, Work::Report(_) | Work::Deed(_) | Work::Survey(_) | Work::Lock)
-                || it.form == Form::Dawdling
-        };
-        let answers = answers.filter(|it| !is_long(it));
+        let answers = answers.filter(|it| !it.is_long());
         let refusals =
             exchanges().filter(|it| victims.contains(&it.instance) && it.answered < repaired);
         let refusals = refusals.filter(|it| it.outcome.code() == Some(NOT_SERVING));
@@ -184,9 +197,13 @@ mod tests {
             exchange(11, 12, Outcome::Unknown, payment()),
             exchange(12, 13, Outcome::Committed, payment()),
         ];
-        let episode = Episode { began: seconds(10), repaired: seconds(20), ..Episode::default() };
+        let (began, repaired, stall_bound) = (seconds(10), seconds(20), Some(seconds(2)));
+        let episode = Episode { began, repaired, stall_bound, ..Episode::default() };
         let stalls =
             Stalls::of(&Record { exchanges, episodes: vec![episode], ..Record::default() });
         assert_eq!(stalls.episodes[0].payments, Some(seconds(3)));
+        let mut findings = Findings::default();
+        stalls.check(&mut findings);
+        assert_eq!(findings.broken(), [Claim::Prompt]);
     }
 }

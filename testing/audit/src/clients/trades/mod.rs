@@ -1,0 +1,132 @@
+//! Applications other than the ledger. Each has tables of its own, and says what must be true of
+//! them at the end, whichever of its requests took effect.
+
+mod intruders;
+mod migrations;
+mod moves;
+mod numbers;
+mod sessions;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result};
+use conclave_runtime::Runtime;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+pub use self::intruders::SECRET;
+use super::tables::select;
+use super::{Client, Crowd, files, numbers as integers, only_row};
+use crate::deeds::Ticket;
+use crate::errands::{Due, Errand, Trade};
+use crate::record::{Form, Outcome, Remains, Work};
+use crate::session::{Request, Rows, Statement};
+
+type Staff = Vec<BoxFuture<'static, ()>>;
+
+struct Charter {
+    /// Makes the tables, replacing those of an earlier run.
+    setup: &'static str,
+    /// Selects the ticket of each request that took effect, once.
+    tickets: Option<&'static str>,
+    /// What must not be there, and how to count it.
+    flaws: &'static [(&'static str, &'static str)],
+    /// Given clients by a number, which goes round the instances.
+    staff: fn(&dyn Fn(u16) -> Client) -> Staff,
+}
+
+fn charter(trade: Trade) -> Charter {
+    match trade {
+        Trade::Batches => moves::BATCHES,
+        Trade::Queues => moves::QUEUES,
+        Trade::Balances => numbers::BALANCES,
+        Trade::Sequences => numbers::SEQUENCES,
+        Trade::Migrations => migrations::MIGRATIONS,
+        Trade::Uploads => migrations::UPLOADS,
+        Trade::Guards => sessions::GUARDS,
+        Trade::Claims => sessions::CLAIMS,
+        Trade::Scripts => sessions::SCRIPTS,
+        Trade::Intruders => intruders::INTRUDERS,
+        Trade::Documents => Charter {
+            setup: "",
+            tickets: None,
+            flaws: &[],
+            staff: |at| vec![files::keep_document(at(1)).boxed()],
+        },
+    }
+}
+
+pub async fn create(client: &mut Client) -> Result<()> {
+    for &trade in client.crowd.load.trades {
+        let done = client.chore(charter(trade).setup.into()).await;
+        done.with_context(|| format!("cannot make the tables of {trade:?}"))?;
+    }
+    Ok(())
+}
+
+pub fn staff(crowd: &Arc<Crowd>, runtime: &Runtime) -> Staff {
+    let at = |number: u16| crowd.client(runtime, (number - 1) % crowd.instances() + 1);
+    crowd.load.trades.iter().flat_map(|&trade| (charter(trade).staff)(&at)).collect()
+}
+
+pub async fn read_back(client: &mut Client, remains: &mut Remains) -> Result<()> {
+    for &trade in client.crowd.load.trades {
+        let Charter { tickets, flaws, .. } = charter(trade);
+        for (flaw, query) in flaws {
+            let count = select(client, query).await?;
+            if only_row(&count) != Some([0]) {
+                client.crowd.object(trade.claim(), format!("{trade:?}: {flaw}: {count:?}"));
+            }
+        }
+        let Some(query) = tickets else { continue };
+        for row in select(client, query).await? {
+            let [ticket] = integers(&row).context("a ticket is garbled")?;
+            *remains.tickets.entry(ticket).or_default() += 1;
+        }
+    }
+    Ok(())
+}
+
+fn errand(trade: Trade, what: &'static str, due: Due) -> Errand {
+    Errand { trade, what, ticket: None, due, is_long: false, number: None }
+}
+
+fn long_errand(trade: Trade, what: &'static str, due: Due) -> Errand {
+    Errand { is_long: true, ..errand(trade, what, due) }
+}
+
+fn request(form: Form, statements: &[&str]) -> Request {
+    Request::new(form, statements.iter().map(|&sql| Statement::new(sql, &[])).collect())
+}
+
+impl Client {
+    fn next_ticket(&self) -> Ticket {
+        self.crowd.tickets.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Returns the results if it committed.
+    async fn run(&mut self, errand: Errand, request: Request) -> Option<Vec<Rows>> {
+        let (request, mut kept) = (Request { is_long: errand.is_long, ..request }, Vec::new());
+        let describe = |results: &[Rows]| {
+            kept = results.to_vec();
+            Work::Errand(errand)
+        };
+        (self.ask(&request, describe).await == Outcome::Committed).then_some(kept)
+    }
+
+    /// The same for a request whose last statement must give this number.
+    async fn expect(&mut self, errand: Errand, request: Request, wanted: i64) -> bool {
+        let Some(results) = self.run(errand, request).await else { return false };
+        if results.last().and_then(only_row) != Some([wanted]) {
+            let evidence = format!("{errand:?} gave {:?}, and not {wanted}", results.last());
+            self.crowd.object(errand.trade.claim(), evidence);
+        }
+        true
+    }
+
+    /// Goes on through the next instance.
+    fn move_on(&mut self) {
+        (self.instance, self.session) = (self.instance % self.crowd.instances() + 1, None);
+    }
+}

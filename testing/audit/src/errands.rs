@@ -1,0 +1,90 @@
+//! The trades' part of the record. A trade is a kind of application, with tables of its own.
+
+use clap::ValueEnum;
+
+use crate::Claim;
+use crate::deeds::Ticket;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Trade {
+    /// Batches move between two tables by `WITH`
+    Batches,
+    /// Workers take jobs with `SKIP LOCKED`
+    Queues,
+    /// Each entry takes its balance from the latest, by time or by number
+    Balances,
+    /// Sequences are drawn from, widened and restarted
+    Sequences,
+    /// A table is retyped, rekeyed and indexed beside its writers
+    Migrations,
+    /// Large loads and deletes, each followed by a small insert that must be refused
+    Uploads,
+    /// Triggers guard a balance
+    Guards,
+    /// Routines that are run again take and release advisory locks
+    Claims,
+    /// Clients go on after an error, flush without a Sync, or ask for nothing stored
+    Scripts,
+    /// Roles try to exceed their rights, and to crash or hold up the cluster
+    Intruders,
+    /// A plain file is rewritten for as long as the run lasts
+    Documents,
+}
+
+impl Trade {
+    /// What a flaw in its answers or its tables disproves.
+    pub fn claim(self) -> Claim {
+        match self {
+            Self::Batches | Self::Queues => Claim::Moves,
+            Self::Balances | Self::Sequences => Claim::Numbers,
+            Self::Migrations => Claim::Schema,
+            Self::Uploads => Claim::LargeWork,
+            Self::Guards => Claim::Triggers,
+            Self::Claims => Claim::Exclusive,
+            Self::Scripts => Claim::Once,
+            Self::Intruders => Claim::Rights,
+            Self::Documents => Claim::Durable,
+        }
+    }
+}
+
+/// One request of a trade.
+#[derive(Clone, Copy, Debug)]
+pub struct Errand {
+    pub trade: Trade,
+    pub what: &'static str,
+    /// The trade's tables have this once if the request took effect, and otherwise not at all.
+    pub ticket: Option<Ticket>,
+    pub due: Due,
+    /// It is large work, or may wait for some, so no bound on waits applies.
+    pub is_long: bool,
+    /// A value of a sequence that it was given.
+    pub number: Option<i64>,
+}
+
+/// The answer that a request must get, unless a failure comes between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Due {
+    Success,
+    /// It is interactive or large, and others change what it reads.
+    SuccessOrConflict,
+    Refusal(&'static str),
+    AnyRefusal,
+    AnyAnswer,
+}
+
+impl Due {
+    pub fn allows_success(self) -> bool {
+        !matches!(self, Self::Refusal(_) | Self::AnyRefusal)
+    }
+
+    /// Errors of class XX are the server's own confusion, which no request earns.
+    pub fn allows(self, code: &str) -> bool {
+        match self {
+            Self::Success => false,
+            Self::SuccessOrConflict => ["40001", "40P01"].contains(&code),
+            Self::Refusal(due) => code == due,
+            Self::AnyRefusal | Self::AnyAnswer => !code.starts_with("XX"),
+        }
+    }
+}
