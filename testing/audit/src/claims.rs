@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-/// One broken thing tends to show thousands of times.
-const EXAMPLES_MAX: usize = 5;
+/// One broken thing tends to show thousands of times, and must not crowd out another. So examples
+/// are kept only if they differ in more than their numbers.
+const EXAMPLES_MAX: usize = 10;
 
 macro_rules! claims {
     ($($name:ident: $text:literal,)*) => {
@@ -77,7 +78,11 @@ impl Findings {
         let Evidence { count, examples } = self.evidence.entry(claim).or_default();
         *count += 1;
         if examples.len() < EXAMPLES_MAX {
-            examples.push(evidence.to_string());
+            let evidence = evidence.to_string();
+            let words = |text: &str| text.replace(|it: char| it.is_ascii_digit(), "");
+            if examples.iter().all(|example| words(example) != words(&evidence)) {
+                examples.push(evidence);
+            }
         }
     }
 

@@ -331,6 +331,7 @@ impl Record {
         let mut file = io::BufWriter::new(file);
         self.episodes.iter().try_for_each(|episode| writeln!(file, "{episode:?}"))?;
         self.filings.iter().try_for_each(|filing| writeln!(file, "{filing:?}"))?;
+        self.absences.iter().try_for_each(|absence| writeln!(file, "absent: {absence:?}"))?;
         self.exchanges.iter().try_for_each(|exchange| writeln!(file, "{exchange}"))?;
         for (list, items) in self.remains.iter().flat_map(|remains| &remains.lists) {
             writeln!(file, "at the end {list:?} held {items:?}")?;

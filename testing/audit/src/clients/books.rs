@@ -13,6 +13,9 @@ use crate::session::{Request, Rows, Statement};
 pub const ACCOUNTS: i64 = 40_000;
 pub const HOT_ACCOUNTS: i64 = 8;
 
+/// It is seldom used, but lies beside the hot ones, so its payments go to the hub.
+const QUIET_ACCOUNT: i64 = HOT_ACCOUNTS;
+
 /// Well within the time that a drain allows an open transaction.
 const DWELL_MAX: Duration = Duration::from_secs(3);
 
@@ -75,10 +78,18 @@ pub async fn look_up(client: &mut Client, transfers: Vec<Transfer>) {
     }
 }
 
-pub async fn hold_hot_account(client: &mut Client) {
-    let lock = Statement::new("SELECT balance FROM audit_accounts WHERE id = 0 FOR UPDATE", &[]);
-    let fidget = Statement::new("SELECT pg_sleep(0.01) FROM audit_own_1 WHERE id = 1", &[]);
-    let statements = [vec![lock], vec![fidget; 250]].concat();
+pub async fn pay_from_quiet_account(client: &mut Client) {
+    let (key, amount) = ((client.id.into(), 1), random_range(1..1_000_000));
+    let transfer = Transfer { key, payer: QUIET_ACCOUNT, payee: QUIET_ACCOUNT + 1, amount };
+    client.ask(&request_in(Form::Routine, transfer), |_| Work::Transfer(transfer)).await;
+}
+
+pub async fn hold_quiet_account(client: &mut Client) {
+    let lock =
+        Statement::new("SELECT 1 FROM audit_accounts WHERE id = $1 FOR UPDATE", &[QUIET_ACCOUNT]);
+    let fidget =
+        Statement::new("SELECT pg_sleep(0.01) FROM audit_accounts WHERE id = $1", &[QUIET_ACCOUNT]);
+    let statements = [vec![lock], vec![fidget; 150]].concat();
     let request = Request { rolls_back: true, ..Request::new(Form::Interactive, statements) };
     client.ask(&request, |_| Work::Lock).await;
 }

@@ -212,9 +212,13 @@ impl Crowd {
         self.as_client(instance, async |client| books::look_up(client, doubts).await);
     }
 
-    /// Keeps a hot account locked for some seconds, and is never silent for long.
-    pub fn hold_hot_account(self: &Arc<Self>, instance: u16) {
-        self.as_client(instance, books::hold_hot_account);
+    /// Keeps that account locked for some seconds, and is never silent for long.
+    pub fn hold_quiet_account(self: &Arc<Self>, instance: u16) {
+        self.as_client(instance, books::hold_quiet_account);
+    }
+
+    pub fn pay_from_quiet_account(self: &Arc<Self>, instance: u16) {
+        self.as_client(instance, books::pay_from_quiet_account);
     }
 
     /// Has large jobs run on this instance, or on any.

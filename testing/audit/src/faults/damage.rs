@@ -4,12 +4,13 @@ use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 
-use conclave_storage::{FileMap, Kind};
+use conclave_storage::Kind;
 use conclave_testbed::Process;
 use conclave_types::BLOCK_SIZE;
 
-use super::disks::mirror_of;
+use super::disks::{self, mirror_of};
 use super::reshaping::{self, Mishap};
+use super::runs::owners_of_extents;
 use super::{LINGER, instances, sleep_up_to};
 use crate::Claim;
 use crate::draws::{chance, fill, random_range};
@@ -53,26 +54,33 @@ pub fn replace_beside_rot(stage: &mut Stage, disk: u16) {
 /// The mirror has the only sound copies, and nobody who returns knows what it has missed. Until it is
 /// back, those blocks are errors.
 pub fn rot_before_resync(stage: &mut Stage, disk: u16) {
-    let (cluster, mirror) = (stage.cluster, Process::Disk(mirror_of(stage, disk)));
-    let is_run = |file: &FileMap| file.name.starts_with("db/runs/");
-    let runs = || Some(extents_of(stage, disk, is_run)).filter(|extents| extents.len() > 2);
-    let earlier = cluster.await_until("the disk has some runs", runs);
+    let (cluster, mirror) = (stage.cluster, mirror_of(stage, disk));
+    let on_disk = |stage: &Stage| {
+        let mut runs = owners_of_extents(stage);
+        runs.retain(|&(holder, _), _| holder == disk);
+        runs
+    };
+    let some = || Some(on_disk(stage)).filter(|runs| runs.len() > 2);
+    let mut runs = cluster.await_until("the disk has some runs", some);
+    // By then they have been written to the mirror too.
     sleep(LINGER);
-    // Those that are still being written may have reached this disk alone.
-    let mut extents = extents_of(stage, disk, is_run);
-    extents.retain(|extent| earlier.contains(extent));
+    cluster.kill(Process::Disk(mirror));
+    disks::outlast(stage, mirror);
+    let now = on_disk(stage);
+    runs.retain(|extent, run| now.get(extent) == Some(run));
     stage.strike(&Vec::from_iter(stage.instances()), None);
     stage.excuse_error(DAMAGED);
-    cluster.kill_all(&[cluster.instances(), vec![mirror]].concat());
-    damage_starts(stage, disk, &extents);
+    cluster.kill_all(&cluster.instances());
+    damage_starts(stage, disk, &Vec::from_iter(runs.keys().map(|&(_, extent)| extent.into())));
     cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
     sleep(4 * LINGER);
     stage.repair();
-    cluster.launch(mirror);
+    cluster.launch(Process::Disk(mirror));
     stage.await_whole();
-    stage.repeat();
-    cluster.run(["check", "--repair"], &[]);
-    stage.repair();
+    let check = cluster.run(["check", "--repair"], &[]);
+    if !check.status.success() {
+        stage.crowd.object(Claim::Mended, String::from_utf8_lossy(&check.stdout));
+    }
 }
 
 /// Flips a bit in the first block of each extent.
@@ -108,12 +116,8 @@ fn mend(stage: &Stage) {
 }
 
 fn database_extents(stage: &Stage, disk: u16) -> Vec<u64> {
-    extents_of(stage, disk, |file| file.options.kind == Kind::Database)
-}
-
-fn extents_of(stage: &Stage, disk: u16, is_wanted: impl Fn(&FileMap) -> bool) -> Vec<u64> {
     let files = list_files(stage.cluster);
-    let files = files.iter().filter(|file| is_wanted(file));
+    let files = files.iter().filter(|file| file.options.kind == Kind::Database);
     let copies = files.flat_map(|file| file.extents()).flatten().filter(|copy| copy.disk.0 == disk);
     copies.map(|copy| u64::from(copy.extent)).collect()
 }

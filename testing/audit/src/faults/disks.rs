@@ -21,7 +21,7 @@ pub enum Return {
     Old,
 }
 
-fn outlast(stage: &mut Stage, disk: u16) {
+pub fn outlast(stage: &mut Stage, disk: u16) {
     stage.cluster.await_status("the disk is offline", |status| {
         status.disks.iter().any(|it| it.id.0 == disk && it.state == DiskState::Offline)
     });

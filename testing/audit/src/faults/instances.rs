@@ -75,12 +75,14 @@ pub fn kill_index_builder(stage: &mut Stage, builder: u16) {
     relaunch(stage, &[builder]);
 }
 
-/// Those payments must not commit once their instance has been recovered, when the row comes free.
+/// Its payment must not commit once it has been recovered, when the row comes free.
 pub fn kill_behind_locked_row(stage: &mut Stage, victim: u16, hub: u16) {
     let crowd = stage.crowd.clone();
     thread::scope(|scope| {
-        scope.spawn(|| crowd.hold_hot_account(hub));
-        sleep(Duration::from_millis(400));
+        scope.spawn(|| crowd.hold_quiet_account(hub));
+        sleep(Duration::from_millis(200));
+        scope.spawn(|| crowd.pay_from_quiet_account(victim));
+        sleep(Duration::from_millis(200));
         stage.strike(&[victim], None);
         stage.cluster.kill(Process::Instance(victim));
         stage.await_recovery();

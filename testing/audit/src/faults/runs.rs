@@ -49,7 +49,7 @@ pub fn pause_until_its_runs_are_reused(stage: &mut Stage, victim: u16) {
 }
 
 /// The run in each extent of each disk that holds one.
-fn owners_of_extents(stage: &Stage) -> BTreeMap<(u16, u32), String> {
+pub fn owners_of_extents(stage: &Stage) -> BTreeMap<(u16, u32), String> {
     let mut owners = BTreeMap::new();
     for file in list_files(stage.cluster).iter().filter(|it| it.name.starts_with("db/runs/")) {
         let copies = file.extents().flatten();
