@@ -1,7 +1,7 @@
 //! Transactions that read lists and append to them. One read of a list shows the order of every
 //! write before it, which is what lets the judge work out who depended on whom.
 
-use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering};
 use std::time::Duration;
 
 use rand::{random_bool, random_range};
@@ -37,6 +37,7 @@ const WIDE_ITEM_DIGITS: usize = 400;
 pub struct Shared {
     items: AtomicU32,
     hot_steps: AtomicI64,
+    pub schema_rests: AtomicBool,
 }
 
 impl Shared {
@@ -121,7 +122,8 @@ pub async fn watch(mut home: Client, mut away: Client, shape: Shape) {
 pub async fn shift_schema(mut client: Client) {
     let crowd = client.crowd.clone();
     while client.rest(Duration::from_millis(60) * crowd.instances().into()).await {
-        if crowd.load.changes_schema && random_bool(0.1) {
+        let is_resting = crowd.lists.schema_rests.load(Ordering::Relaxed);
+        if crowd.load.changes_schema && !is_resting && random_bool(0.1) {
             let item = crowd.lists.next_item();
             let steps = vec![Step::Append(SCHEMA_LIST, item)];
             let mut request = request_for(any_of(&[Form::Message, Form::Interactive]), &steps);

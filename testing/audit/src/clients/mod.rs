@@ -212,9 +212,12 @@ impl Crowd {
         self.as_client(instance, async |client| books::look_up(client, doubts).await);
     }
 
-    /// Keeps that account locked for some seconds, and is never silent for long.
+    /// Keeps an account locked for some seconds, and is never silent for long. The schema is left
+    /// alone meanwhile, since a change would send whoever waits on the hub back to their origin.
     pub fn hold_quiet_account(self: &Arc<Self>, instance: u16) {
+        self.lists.schema_rests.store(true, Ordering::Relaxed);
         self.as_client(instance, books::hold_quiet_account);
+        self.lists.schema_rests.store(false, Ordering::Relaxed);
     }
 
     pub fn pay_from_quiet_account(self: &Arc<Self>, instance: u16) {
