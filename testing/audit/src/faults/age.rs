@@ -6,10 +6,11 @@ use std::time::Duration;
 use conclave_testbed::Process;
 
 use super::instances;
+use crate::record::Outcome;
 use crate::stage::Stage;
 
 /// Whatever grows with each epoch has had time to outgrow its place.
-const EPOCHS: u64 = 400;
+const EPOCHS: u64 = 500;
 
 /// As a service manager does with an instance that keeps crashing.
 pub fn crash_in_a_loop(stage: &mut Stage, victim: u16) {
@@ -23,11 +24,21 @@ pub fn crash_in_a_loop(stage: &mut Stage, victim: u16) {
     stage.repair();
 }
 
-/// The hub is drained each time, so that whatever it hands over is handed on. Then it dies.
+/// Every other drain is the hub's, so that whatever it hands over is handed on. Then it dies.
 pub fn drain_for_hundreds_of_epochs(stage: &mut Stage) {
-    stage.plan(&Vec::from_iter(stage.instances()));
-    while stage.cluster.status().epoch.is_none_or(|epoch| epoch.0 < EPOCHS) {
+    let staging = "CREATE TABLE audit_staging (id int PRIMARY KEY, note text); \
+        INSERT INTO audit_staging SELECT g, 'a table that has grown' FROM generate_series(1, 5000) g";
+    for sql in [staging, "DROP TABLE audit_staging"] {
+        assert_eq!(stage.crowd.attempt(1, sql).0, Outcome::Committed);
+    }
+    let all = Vec::from_iter(stage.instances());
+    stage.plan(&all);
+    for &next in all.iter().cycle() {
+        if stage.cluster.status().epoch.is_some_and(|epoch| epoch.0 >= EPOCHS) {
+            break;
+        }
         stage.cluster.drain_and_restart(stage.hub());
+        stage.cluster.drain_and_restart(next);
     }
     stage.repair();
     stage.repeat();

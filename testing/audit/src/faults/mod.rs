@@ -60,7 +60,7 @@ pub enum Fault {
     KillBehindLockedRow,
     /// An instance dies and is started again, every 2 s
     CrashLoop,
-    /// The hub is drained again and again, up to epoch 400, and then dies
+    /// Instances are drained again and again, up to epoch 500, and then the hub dies
     HundredsOfEpochs,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
