@@ -17,7 +17,8 @@ scorecard: build
 test: lint test-tools
 	cargo test --workspace --locked --no-fail-fast
 
-# Every fault of docs/guarantees.md, in about half an hour, and then the planted bugs. `make test` runs a short form.
+# Every fault and trade, in about an hour, and then the planted bugs. `make test` runs a short form. It fails on any wait
+# beyond its bound, so it needs an idle machine, or FLAGS=--lenient.
 # Pass flags as in: make audit FLAGS="--history 1500000 --at-once 3"
 audit: auditor
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
