@@ -111,6 +111,8 @@ bugs! {
     SessionsOutliveTheirLocks,
     /// Writing a row that has the text `panic` stops the process. The other instances must survive it.
     PanicOnRequest,
+    /// `random()` gives a value of another type than it is bound with. No table may take it.
+    MistypedValue,
 
     // Large work.
     /// A draft commits although what it read has changed.

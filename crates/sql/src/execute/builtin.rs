@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_runtime::Bug;
 use conclave_value::{Result, Value};
 
 use super::tape::Source;
@@ -66,6 +67,7 @@ impl Executor<'_> {
         }
         let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
+            Builtin::Random if self.engine.runtime().planted(Bug::MistypedValue) => Value::Int(1),
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
             Builtin::RandomUuid => {
                 let mut bytes =

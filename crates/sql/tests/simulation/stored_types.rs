@@ -1,5 +1,6 @@
 //! Nothing is stored that does not have its column's type.
 
+use conclave_runtime::Bug;
 use conclave_simulator::simulate;
 
 use crate::{assert_sound, connect, start};
@@ -25,6 +26,36 @@ fn no_value_passes_for_one_of_another_type() {
             connection.query(wide).await.map_err(drop),
         ];
         assert_eq!(outcomes, [Err(()), Err(()), Ok(vec!["-1|{-1}".into()])]);
+        assert_sound(&cluster, 1).await;
+    });
+}
+
+#[test]
+fn a_mistyped_value_is_refused_on_every_way_in() {
+    simulate(0..1, |world| async move {
+        world.plant(Bug::MistypedValue);
+        let (cluster, mut connection, _) = crate::pair(&world).await;
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, x float8 DEFAULT random());
+            INSERT INTO t SELECT g, 0 FROM generate_series(1, 1000) g;
+            CREATE TABLE keyed (x float8 PRIMARY KEY)";
+        connection.run(schema).await;
+        connection.supply((2000..4000).map(|id| id.to_string()), true);
+        for text in [
+            "COPY t (id) FROM STDIN",
+            "INSERT INTO t VALUES (0)",
+            "INSERT INTO keyed VALUES (random())",
+            "INSERT INTO t SELECT generate_series(2000, 2040)",
+            "INSERT INTO t SELECT g, CASE g WHEN 9000 THEN random() END FROM generate_series(2000, 9000) g",
+            "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET x = random()",
+            "UPDATE t SET x = random() WHERE id = 1",
+            "UPDATE t SET x = CASE id WHEN 1000 THEN random() END",
+            "CREATE TABLE u AS SELECT random()",
+            "CREATE TABLE u AS SELECT ARRAY[random()]",
+            "ALTER TABLE t ADD COLUMN y float8 DEFAULT random()",
+            "ALTER TABLE t ALTER COLUMN x TYPE float8 USING random()",
+        ] {
+            assert_eq!(connection.refusal(text).await, "42804", "{text}");
+        }
         assert_sound(&cluster, 1).await;
     });
 }
