@@ -9,8 +9,7 @@ changed a table that the role may not touch.
 **Fix.** An executor now has a `Principal`, which is `Nobody` until something sets it. Rights are looked up from it at each use,
 and never kept (`execute::authority`). `Block::discharge` acts for the session, and workers inherit their query's principal.
 
-The first version of this left a large change with no rights while it caught up at a lone `COMMIT`, so that its `nextval` was
-refused; `commit_draft` now acts for the session too.
+A large change that catches up at a lone `COMMIT` may call `nextval`, and so keeps the principal of its own statement.
 
 **Test.** `rights::what_is_deferred_to_a_lone_commit_runs_as_the_role`.
 

@@ -95,7 +95,7 @@ impl Definer<'_, '_> {
             _ => find_object(self.catalog(), kind, name),
         };
         if let Ok(mut object @ (Object::View(_) | Object::Routine(_))) = found {
-            let role = self.catalog().role(owner).map(|_| owner);
+            let role = self.new_owner(&object, owner)?;
             object.grants_mut().expect("it can be granted").set_owner(role);
             self.executor.work.put_object(object).await?;
         }
@@ -109,6 +109,21 @@ impl Definer<'_, '_> {
         }
         let (objects, roles) = (Some(vec![name.clone()]), vec![owner.to_owned()]);
         self.grant(&ast::Grant { privileges: None, kind, objects, schema: None, roles }, true).await
+    }
+
+    /// Absent for the administrator. A name that nobody has must not lend it those rights by mistake.
+    fn new_owner<'n>(&self, object: &Object, name: &'n str) -> Flow<Option<&'n str>> {
+        if self.catalog().role(name).is_some() {
+            return Ok(Some(name));
+        }
+        let is_administrator = name == self.executor.engine.settings().administrator
+            || matches!(name, "postgres" | "current_user" | "current_role" | "session_user");
+        let is_definer = matches!(object, Object::Routine(routine) if routine.security_definer);
+        if !is_administrator && (is_definer || object.grants().and_then(|it| it.owner()).is_some())
+        {
+            crate::stop::fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
+        }
+        Ok(None)
     }
 
     pub(super) async fn rename(

@@ -544,8 +544,6 @@ async fn take_step(
 }
 
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
-    // Catching up may draw from sequences, and a lone `COMMIT` has begun no statement.
-    executor.act_for_session()?;
     let settled = Changer::new(executor).settle_draft().await?;
     // Others' rows may have got values from its own sequences meanwhile.
     executor.store_places().await?;

@@ -73,6 +73,10 @@ fn a_routine_or_a_view_has_the_rights_of_its_owner() {
             GRANT SELECT ON inner_view, outer_view TO bank"
         );
         let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
+        for object in ["FUNCTION lent", "VIEW inner_view"] {
+            let mistake = format!("ALTER {object} OWNER TO clerck");
+            assert_eq!(administrator.refusal(&mistake).await, "42704");
+        }
         let uses = ["SELECT lent()", "TABLE inner_view", "TABLE outer_view"];
         for text in uses {
             assert_eq!(bank.refusal(text).await, "42501", "{text}");
