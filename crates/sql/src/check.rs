@@ -164,9 +164,17 @@ pub(crate) async fn check(engine: &Engine) -> Flow<Vec<String>> {
     Ok(problems)
 }
 
+/// Those of the table and of its parents. Writers of the others keep no before-images for the check.
+fn trees_to_check(catalog: &Catalog, oid: Oid) -> Vec<TreeId> {
+    let Some(Object::Table(table)) = catalog.owner_of(oid) else { return Vec::new() };
+    let parents = table.foreign_keys.iter().filter_map(|key| catalog.table(&key.parent).ok());
+    parents.chain([table]).flat_map(|it| it.trees()).collect()
+}
+
 /// It may have another name by now, or have been dropped.
 async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
     let mut transaction = engine.database().begin();
+    transaction.expect_trees(&trees_to_check(&*engine.current_catalog().await?, oid));
     transaction.use_snapshot().await?;
     let catalog = engine.read_catalog(&mut transaction).await?;
     let Some(Object::Table(table)) = catalog.owner_of(oid) else { return Ok(Vec::new()) };

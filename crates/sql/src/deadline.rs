@@ -61,7 +61,7 @@ impl Deadline {
         scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
     }
 
-    fn is_long_by_nature(&self) -> bool {
+    pub fn is_long_by_nature(&self) -> bool {
         self.began.load(Ordering::Relaxed) == u64::MAX
             && !self.is_behind_another.load(Ordering::Relaxed)
     }

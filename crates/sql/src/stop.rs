@@ -78,6 +78,12 @@ pub(crate) fn not_serializable(detail: &str) -> SqlError {
         .with_hint("The transaction might succeed if retried.")
 }
 
+pub(crate) fn snapshot_too_old() -> SqlError {
+    error!(SNAPSHOT_TOO_OLD, "snapshot too old")
+        .with_detail("There was no room left for the rows that others have changed since it began.")
+        .with_hint("Read less in one transaction, add disks, or raise snapshot_memory.")
+}
+
 impl Stop {
     /// What to tell a client when nothing more can be tried.
     pub fn into_error(self) -> SqlError {

@@ -49,7 +49,7 @@ struct Sorter {
 }
 
 /// Takes entries in ascending order.
-struct Output {
+pub(crate) struct Output {
     database: Database,
     sink: Sink,
     last_key: KeyBuffer,
@@ -146,12 +146,12 @@ impl BulkLoad {
             database.list_first_runs(tree.id(), &self.into_patch().await?).await?;
             return Ok(tree);
         }
-        let mut output = Output::new(&database, Sink::Leaves(database.0.forest.builder(tree.id())));
+        let mut output = Output::to_leaves(&database, &tree);
         if self.bytes == 0 {
             output.push_all(&self.unsorted, &sorted(&database, &self.unsorted).await).await?;
         } else {
             let inputs = self.idle().await?.finish(&self.unsorted).await?;
-            merge(inputs, &mut output).await?;
+            merge(inputs, &mut output, Twins::Refuse).await?;
         }
         output.finish().await.map(|_| tree)
     }
@@ -166,6 +166,22 @@ impl BulkLoad {
         self.database.runs().stamp(patch.runs()).await?;
         Ok(patch)
     }
+
+    /// In place of any rows of its own: one patch that has the effect of `patches`, which are newest first.
+    pub(crate) async fn overlay(mut self, patches: Vec<Patch>) -> Result<Patch> {
+        let mut output = self.idle().await?.output(true);
+        merge(patches, &mut output, Twins::KeepFirst).await?;
+        let patch = output.finish().await?;
+        self.database.runs().stamp(patch.runs()).await?;
+        Ok(patch)
+    }
+}
+
+/// What a merge does with a key that several inputs have.
+#[derive(Clone, Copy, PartialEq)]
+enum Twins {
+    Refuse,
+    KeepFirst,
 }
 
 async fn sorted(database: &Database, rows: &Rows) -> Vec<u32> {
@@ -228,12 +244,12 @@ impl Sorter {
 }
 
 async fn merge_into(inputs: Vec<Patch>, mut output: Output) -> Result<Patch> {
-    merge(inputs, &mut output).await?;
+    merge(inputs, &mut output, Twins::Refuse).await?;
     output.finish().await
 }
 
 /// Frees the inputs afterwards.
-async fn merge(inputs: Vec<Patch>, output: &mut Output) -> Result<()> {
+async fn merge(inputs: Vec<Patch>, output: &mut Output, twins: Twins) -> Result<()> {
     let database = output.database.clone();
     if inputs.len() > 1 {
         database.0.runtime.probe("bulk load: runs were merged");
@@ -248,7 +264,9 @@ async fn merge(inputs: Vec<Patch>, output: &mut Output) -> Result<()> {
     while let Some(mut head) = heads.peek_mut() {
         let Reverse((key, number)) = &mut *head;
         let (reader, rows, index) = &mut sources[*number];
-        output.push(key, rows.row(*index).1).await?;
+        if twins == Twins::Refuse || !output.ends_with(key) {
+            output.push(key, rows.row(*index).1).await?;
+        }
         *index += 1;
         if *index == rows.len() {
             (*rows, *index) = (reader.next(&database).await?, 0);
@@ -266,6 +284,17 @@ impl Output {
         Self { database: database.clone(), sink, last_key: KeyBuffer::new(), rows: 0 }
     }
 
+    pub fn to_leaves(database: &Database, tree: &FreshTree) -> Self {
+        Self::new(database, Sink::Leaves(database.0.forest.builder(tree.id())))
+    }
+
+    /// A single file, that is never to be listed.
+    pub fn to_file(database: &Database, purpose: Purpose) -> Self {
+        let (prefixer, writer, written) = Default::default();
+        let files = Files { prefixer, purpose, full_bytes: u64::MAX, writer, written };
+        Self::new(database, Sink::Runs(files.into()))
+    }
+
     async fn push_all(&mut self, rows: &Rows, order: &[u32]) -> Result<()> {
         for (key, stored) in order.iter().map(|&index| rows.row(index as usize)) {
             self.push(key, stored).await?;
@@ -273,8 +302,12 @@ impl Output {
         Ok(())
     }
 
-    async fn push(&mut self, key: &[u8], stored: &[u8]) -> Result<()> {
-        if self.rows > 0 && key == &self.last_key[..] {
+    fn ends_with(&self, key: &[u8]) -> bool {
+        self.rows > 0 && key == &self.last_key[..]
+    }
+
+    pub async fn push(&mut self, key: &[u8], stored: &[u8]) -> Result<()> {
+        if self.ends_with(key) {
             return Err(Error::DuplicateKey(key.to_vec()));
         }
         self.last_key.clear();
@@ -299,7 +332,7 @@ impl Output {
     }
 
     /// Returns when all is written, with the runs if there are any.
-    async fn finish(self) -> Result<Patch> {
+    pub async fn finish(self) -> Result<Patch> {
         let runs = match self.sink {
             Sink::Leaves(builder) => builder.finish().await.map(|_| Vec::new())?,
             Sink::Runs(mut files) => files.end_run().await.map(|()| files.written)?,

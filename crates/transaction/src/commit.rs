@@ -60,6 +60,8 @@ enum Obstacle {
     Late,
     /// Its before-images must wait for a spill of earlier ones.
     Spill,
+    /// It is large, and its before-images had better wait for one.
+    Crowded,
     Turn(Blocker),
     /// Another transaction may have been shown a row that this one changes.
     Held,
@@ -273,7 +275,9 @@ impl Transaction {
             let began = is_large.then(|| self.database.0.runtime.now());
             let outcome = self.try_validate_and_apply(goal, &located, &mut supplies);
             began.inspect(|&began| self.database.rest_after_large_commit(began));
-            turn.take_if(|_| matches!(outcome, Err(Obstacle::Held | Obstacle::Turn(_))));
+            turn.take_if(|_| {
+                matches!(outcome, Err(Obstacle::Held | Obstacle::Turn(_) | Obstacle::Crowded))
+            });
             match outcome {
                 Ok(validated) => {
                     self.let_go();
@@ -339,6 +343,13 @@ impl Transaction {
                 self.claim.release();
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);
                 shared.snapshots.await_room().await;
+            }
+            Obstacle::Crowded => {
+                self.claim.release();
+                let limit = shared.runtime.now() + shared.settings.blocked_limit / 2;
+                let until = *self.attempt.makes_way_until.get_or_insert(limit);
+                let _waiting = self.stopwatch.wait(Wait::Snapshot);
+                _ = shared.runtime.timeout_at(until, shared.snapshots.await_spill()).await;
             }
             Obstacle::Turn(blocker) => {
                 self.attempt.waited_for_a_turn = true;
@@ -444,8 +455,11 @@ impl Transaction {
         let Some(mut before_images) = shared.snapshots.before_image_writer(stamp) else {
             return Ok(());
         };
-        if before_images.lacks_room() && writes.iter().any(|it| before_images.covers(it.tree)) {
+        let is_covered = || writes.iter().any(|it| before_images.covers(it.tree));
+        if before_images.lacks_room() && is_covered() {
             return Err(Obstacle::Spill);
+        } else if before_images.is_crowded() && self.may_make_way() && is_covered() {
+            return Err(Obstacle::Crowded);
         }
         let (read, mut unread) = (reads.lookup(), Vec::new());
         for (index, write) in (reads.len()..).zip(writes.iter()) {
@@ -473,6 +487,15 @@ impl Transaction {
         drop(before_images);
         let is_in_time = Stamp(shared.pages.clock().now()).era() == stamp.era();
         if is_in_time { Ok(()) } else { Err(Obstacle::Late) }
+    }
+
+    /// Payments never wait for a report, nor does a commit that others are waiting for.
+    fn may_make_way(&self) -> bool {
+        let Attempt { writes, makes_way_until, .. } = &self.attempt;
+        // A delete is small, and leaves its whole row.
+        self.memory_bytes() > LARGE_COMMIT_BYTES
+            && makes_way_until.is_none_or(|until| self.database.0.runtime.now() < until)
+            && !TreeId::FIXED.iter().any(|&tree| writes.touches(tree))
     }
 
     /// Nothing, unless this commit is large or falls into the sample.

@@ -19,6 +19,7 @@
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
 //! | `turns`, `queue`, `large` | fairness to those that keep losing, lock a row, or are small |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
+//! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
 //! | `hooks` | all that it knows of the layer that decides where it runs |
 //!
@@ -74,6 +75,7 @@ mod reads;
 mod rows;
 mod sample;
 mod scan;
+mod scratch;
 mod settings;
 mod snapshot;
 #[cfg(feature = "testing")]
@@ -91,7 +93,7 @@ pub use conclave_runs::{Prefixer, Purpose};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
 pub use database::{Counts, Database};
-pub use draft::{Changed, Changes, Round};
+pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};
 pub use fresh::FreshTree;
 pub use growth::Growth;
@@ -101,6 +103,7 @@ pub use manifest::Manifest;
 pub use patch::{FlushRequest, Patch, PatchReader};
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
+pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
 pub use snapshot::Bequest;
 pub use transaction::Transaction;

@@ -111,6 +111,10 @@ impl WriteSet {
         Savepoint(self.undo.get_or_insert_default().len())
     }
 
+    pub fn has_savepoints(&self) -> bool {
+        self.undo.is_some()
+    }
+
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         while let Some(undo) = self.undo.as_mut().filter(|undo| undo.len() > savepoint.0) {
             let (tree, key, replaced) = undo.pop().expect("it is longer than something");

@@ -15,6 +15,10 @@ use crate::key::{Place, Side};
 use crate::node::{self, Bearing, Node};
 use crate::{Error, Forest, Leaf, Result, TreeId};
 
+/// A search whose leaves keep being taken away is given up after so many waves and so long.
+const WAVES_WITHOUT_LIMIT: usize = 16;
+const ACQUIRING_LIMIT: Duration = Duration::from_secs(8);
+
 /// Links followed without waiting, before a lookup counts as a miss.
 const CACHED_LINKS_MAX: usize = 16;
 
@@ -187,8 +191,11 @@ impl Forest {
                 lost.push((index, Descent::Cached));
             }
         }
-        let mut were_guesses_good = lost.is_empty();
-        loop {
+        let (mut were_guesses_good, began) = (lost.is_empty(), self.0.runtime.now());
+        for waves in 0.. {
+            if waves > WAVES_WITHOUT_LIMIT && self.0.runtime.now() - began > ACQUIRING_LIMIT {
+                return Err(conclave_pages::Error::Unavailable.into());
+            }
             if !lost.is_empty() {
                 self.descend_all(wants, &std::mem::take(&mut lost)).await?;
             }

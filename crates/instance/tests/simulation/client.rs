@@ -175,6 +175,7 @@ impl Client {
                 true
             }
             "53100" => self.run.expects(Trouble::FullGroup),
+            "72000" => self.run.world.probe_count("snapshot: given up for lack of memory") > 0,
             "57014" => self.has_timeout,
             code => self.expected.contains(&code),
         };

@@ -22,6 +22,11 @@ use crate::locks::interest::{Claimant, Interest, Interests, Pins, Removal, Wave}
 use crate::locks::{Locks, Source};
 use crate::page::{Mode, PageId};
 
+/// Whoever names many pages, or one many times, needs longer to use them all. With a fixed time it would
+/// lose a hot one again and again.
+const HOLD_PER_USE: Duration = Duration::from_micros(10);
+const HOLD_FOR_USES_MAX: Duration = Duration::from_secs(4);
+
 /// Brings pages here and keeps them for a short while. Only a courtesy: a latch can still fail after
 /// `acquire`, and then the page must be acquired again. Never use or drop a claim under a latch.
 pub struct Claim {
@@ -116,6 +121,7 @@ impl Claim {
         if std::mem::take(&mut self.is_first_call) && wanted.iter().all(is_here) {
             return Ok(());
         }
+        let hold = (HOLD_PER_USE * wanted.len() as u32).min(HOLD_FOR_USES_MAX);
         let mut wanted: SmallVec<[_; 8]> = SmallVec::from_slice(wanted);
         wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
         wanted.dedup_by_key(|(page, _)| *page);
@@ -123,7 +129,7 @@ impl Claim {
             return Err(Error::TooLarge);
         }
         let fetching = Fetching(self);
-        fetching.0.fetch(&wanted).await?;
+        fetching.0.fetch(&wanted, hold).await?;
         std::mem::forget(fetching);
         Ok(())
     }
@@ -133,10 +139,7 @@ impl Claim {
     pub async fn insist(&mut self, wanted: &[(PageId, Mode)], hold: Duration) -> Result<(), Error> {
         self.is_first_call = false;
         self.acquire(wanted).await?;
-        if let Some(claimant) = &self.claimant {
-            let mut wave = claimant.wave.lock();
-            wave.hold = wave.hold.max(hold);
-        }
+        self.claimant.as_ref().inspect(|claimant| claimant.lengthen_hold(hold));
         Ok(())
     }
 
@@ -156,9 +159,10 @@ impl Claim {
         self.kept.clear();
     }
 
-    async fn fetch(&mut self, wanted: &[(PageId, Mode)]) -> Result<(), Error> {
+    async fn fetch(&mut self, wanted: &[(PageId, Mode)], hold: Duration) -> Result<(), Error> {
         let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::Disk));
         self.claimant = Some(claimant.clone());
+        claimant.lengthen_hold(hold);
         self.note_kept(wanted);
         let (locks, runtime) = (&self.locks, &self.locks.context.runtime);
         let started = runtime.now();
@@ -233,6 +237,11 @@ impl Claim {
 }
 
 impl Claimant {
+    fn lengthen_hold(&self, hold: Duration) {
+        let mut wave = self.wave.lock();
+        wave.hold = wave.hold.max(hold);
+    }
+
     async fn end_of_wave(&self) -> Result<(), Error> {
         poll_fn(|context| {
             let mut wave = self.wave.lock();

@@ -147,7 +147,8 @@ impl Changer<'_, '_> {
     ) -> Flow<Staged> {
         let is_alone = self.executor.open_statements == 0
             && !frame.is_disturbed
-            && !self.needs_each_row(modify);
+            && !self.needs_each_row(modify)
+            && self.executor.work.tape.failures.allows_bulk(self.executor.work.statement);
         let may_load = is_alone && plan.preludes.is_empty() && self.is_loadable(modify);
         let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
@@ -167,6 +168,12 @@ impl Changer<'_, '_> {
         {
             return self.install(modify, load.built).await.map(|()| Staged::Loaded(load.count));
         }
+        if let Node::CopyIn(_) = modify.source {
+            // One that fails has no load, and yet is run again if a savepoint catches that.
+            let Work { tape, transaction, statement, is_replayable, .. } = &mut *self.executor.work;
+            tape.copy_data(*statement).may_be_spent =
+                !*is_replayable || (recipe.is_some() && !transaction.has_set_savepoints());
+        }
         let limit = Staging {
             bytes_max: self.staged_bytes_max(modify, may_patch),
             rows_max: if may_patch { self.staged_rows_max(&modify.table) } else { usize::MAX },
@@ -175,6 +182,7 @@ impl Changer<'_, '_> {
         if limit.admits(&staged) {
             return Ok(Staged::Rows(staged));
         }
+        self.executor.work.tape.failures.note_bulk(self.executor.work.statement);
         let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_patch)).await? {
             let (patches, count) =
                 self.build_patches(modify, (staged, &mut changes), frame, returned).await?;

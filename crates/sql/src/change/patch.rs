@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::{Cursor, Direction, Intent, Patch, Rows, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, Patch, Purpose, Rows, TreeId};
 
 use super::Changer;
 use super::load::Loader;
@@ -111,6 +111,7 @@ impl Changer<'_, '_> {
         self.begin_writing(table).await?;
         self.executor.enter_stage(Stage::Checking);
         for (path, patch) in table.paths().zip(patches) {
+            self.merge_patches(table, path).await?;
             let claims_keys = modify.is_insert() && table.is_unique(path);
             if claims_keys && !self.is_vacant(table.tree_of(path), patch).await? {
                 self.require_free_keys(table, path, patch).await?;
@@ -130,6 +131,20 @@ impl Changer<'_, '_> {
         );
         if matches!(modify.action, Action::Delete { .. }) {
             self.unchecked.push(Unchecked::Children(table.clone(), patches.to_vec()));
+        }
+        Ok(())
+    }
+
+    async fn merge_patches(&mut self, table: &Table, path: Path) -> Flow<()> {
+        let engine = self.executor.engine;
+        while let Some(merge) = self.executor.work.transaction.due_merge(table.tree_of(path)) {
+            let load = engine.database().bulk_load_with(table.prefixer(path), Purpose::Tidying);
+            let merging = engine.runtime().spawn_owned(merge.run(load));
+            match self.executor.await_workers(merging).await?.map_err(|_| Error::Unavailable)? {
+                // They are as good apart.
+                Err(Error::NoSpace) => break,
+                merged => self.executor.work.transaction.install_merge(merged?),
+            }
         }
         Ok(())
     }

@@ -76,7 +76,7 @@ impl Changer<'_, '_> {
     pub(super) async fn settle_references(&mut self) -> Flow<()> {
         if self.executor.work.is_draft() {
             Box::pin(self.check_patched()).await?;
-            Box::pin(self.require_all_parents()).await?;
+            Box::pin(self.find_many_parents()).await?;
         }
         while let Some((referrer, event)) = self.pending.0.pop_front() {
             self.executor.tick().await?;
@@ -139,31 +139,50 @@ impl Changer<'_, '_> {
         self.executor.admit_reader(&parent).map(|()| parent)
     }
 
-    /// On a snapshot each look-up takes long, so those that come first in the queue are done together.
-    async fn require_all_parents(&mut self) -> Flow<()> {
-        let mut all = Vec::<(Referrer, Parents)>::new();
-        while let Some((referrer, Event::Refers(values))) = self.pending.0.pop_front_if(|it| {
+    /// On a snapshot each look-up takes long, so those that come first in the queue are done together. A
+    /// few around the first missing parent are left in it, so that a draft blames the row that others do.
+    async fn find_many_parents(&mut self) -> Flow<()> {
+        const FEW: usize = 128;
+        let is_plain = |it: &&(Referrer, Event)| {
             matches!(it.1, Event::Refers(_)) && !it.0.key().deferral.is_deferrable
-        }) {
+        };
+        let mut left = self.pending.0.iter().take_while(is_plain).count();
+        let mut count = left;
+        while count > 0 {
+            if self.have_parents(count).await? {
+                self.pending.0.drain(..count);
+                left -= count;
+                count = count.min(left);
+            } else {
+                count = if count > FEW { count / 2 } else { 0 };
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether so many of the first rows in the queue do.
+    async fn have_parents(&mut self, count: usize) -> Flow<bool> {
+        let mut all = Vec::<(Referrer, Parents)>::new();
+        for at in 0..count {
+            let referrer = self.pending.0[at].0.clone();
             let is_same = |it: &(Referrer, _)| {
                 Arc::ptr_eq(&it.0.child, &referrer.child) && it.0.position == referrer.position
             };
             let position = all.iter().position(is_same).unwrap_or(all.len());
             if position == all.len() {
                 let parent = self.parent_of(referrer.key())?;
-                all.push((
-                    referrer.clone(),
-                    Parents::new(self.executor, referrer.key(), &parent, true),
-                ));
+                let parents = Parents::new(self.executor, referrer.key(), &parent, true);
+                all.push((referrer, parents));
             }
-            all[position].1.add_values(&values)?;
+            let Event::Refers(values) = &self.pending.0[at].1 else { unreachable!("it is plain") };
+            all[position].1.add_values(values)?;
         }
-        for (referrer, mut parents) in all {
-            if let Some(values) = parents.find_missing(self.executor).await? {
-                return Err(self.lacks_parent(&referrer.child, referrer.key(), &values));
+        for (_, mut parents) in all {
+            if parents.find_missing(self.executor).await?.is_some() {
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn has_parent(
@@ -224,8 +243,11 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         const REMEMBERED_MAX: usize = 100_000;
         if self.executor.work.is_draft() {
-            let orphan = self.find_orphan(child, key, None).await?;
-            return orphan.map_or(Ok(()), |values| Err(self.lacks_parent(child, key, &values)));
+            let Some(values) = self.find_orphan(child, key, None).await? else { return Ok(()) };
+            // Before it became a draft it may have blamed a small table's first orphan.
+            if !self.is_small(child).await? {
+                return Err(self.lacks_parent(child, key, &values));
+            }
         }
         let (mut reader, mut verified) =
             (TableReader::whole(child), conclave_types::HashSet::default());

@@ -14,9 +14,13 @@ use conclave_types::codec;
 use conclave_value::Value;
 
 use crate::answers::{Hash, Hasher};
+use crate::catalog::Table;
 use crate::execute::{Built, Drawn, Executor, Load, Positions, TableReader};
-use crate::plan::Modify;
+use crate::plan::{Modify, Node};
 use crate::stop::Flow;
+
+/// Each takes disk space until the commit. Beyond these, only those are kept that cannot be made again.
+const LOADS_MAX: usize = 16;
 
 /// All that a load is made from.
 pub(super) struct Recipe<'a> {
@@ -59,11 +63,17 @@ impl<'a> Recipe<'a> {
 
     /// Must precede the change of the table.
     pub async fn keep(&self, executor: &mut Executor<'_>, built: &Built, count: u64) -> Flow<()> {
+        let work = &mut *executor.work;
+        // What an earlier run built here did not fit, and takes space.
+        work.tape.loads.retain(|load| load.statement != work.statement);
+        let is_copy = matches!(self.statement.0.source, Node::CopyIn(_));
+        let is_last_chance = is_copy && work.tape.copy_data(work.statement).is_spent;
+        if !work.is_replayable || (work.tape.loads.len() >= LOADS_MAX && !is_last_chance) {
+            return Ok(());
+        }
         let recipe = self.hash(executor, built).await?;
         let (work, built) = (&mut *executor.work, built.clone());
         let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
-        // What an earlier run built here did not fit, and takes space.
-        work.tape.loads.retain(|load| load.statement != work.statement);
         work.tape.loads.push(Load {
             statement: work.statement,
             recipe,
@@ -77,22 +87,23 @@ impl<'a> Recipe<'a> {
 
     async fn hash(&self, executor: &mut Executor<'_>, built: &Built) -> Flow<Hash> {
         let (work, mut hasher) = (&executor.work, Hasher::default());
-        let mut buffer = codec::encode(&(&self.statement, &self.positions, &self.drawn));
+        let (Modify { table, source, action, old, new, carried, returning }, arguments) =
+            &self.statement;
+        let statement = (source, action, old, new, carried, returning, arguments);
+        let mut buffer = codec::encode(&(statement, &self.positions, &self.drawn));
         let session = (&work.context.zone, work.context.now, &work.configuration);
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
         if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
             hasher.add(&buffer);
         }
-        // A definition names the table's trees, which are all there is to one that stands still.
-        // A patch does not depend on the rows: it is checked against them each time.
-        let (table, is_patch) = (&self.statement.0.table, matches!(built, Built::Patches(_)));
-        let is_still = !is_patch && executor.is_still(table);
-        hasher.add(&codec::encode(&(table, is_patch, is_still)));
+        // A load depends on no tree, and an earlier statement may make new ones in each run.
+        let mut definition = Table::clone(table);
+        table.paths().for_each(|path| definition.set_tree(path, Table::NO_TREE));
+        // A patch does not depend on the rows either: it is checked against them each time.
+        let is_patch = matches!(built, Built::Patches(_));
+        hasher.add(&codec::encode(&(definition, is_patch)));
         let mut reader = TableReader::whole(table);
-        while !is_patch
-            && !is_still
-            && let Some(row) = reader.next(executor).await?
-        {
+        while !is_patch && let Some(row) = reader.next(executor).await? {
             buffer.clear();
             // An opaque key differs from run to run, and nothing depends on it.
             codec::encode_into(&row[..table.columns.len()], &mut buffer);

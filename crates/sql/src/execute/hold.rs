@@ -15,8 +15,8 @@ use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 
-use super::Executor;
 use super::oversight::Oversight;
+use super::{Executor, Work};
 use crate::Engine;
 use crate::activity::Blockage;
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
@@ -246,6 +246,23 @@ impl Executor<'_> {
             Some(obstacle) => self.wait_out(obstacle).await,
             None => Err(Stop::Conflict),
         }
+    }
+
+    /// For a slow transaction that keeps losing to the writers of a table that it writes too: holds all
+    /// that it has written, and forgets the run. Returns false, and does nothing, if that would not help.
+    pub async fn hold_against_rivals(&mut self) -> Flow<bool> {
+        let Work { catalog, transaction, written, .. } = &*self.work;
+        let is_shared = |table: &&Arc<Table>| written.contains(&table.tree) && !self.is_held(table);
+        let tables = Vec::from_iter(catalog.tables().filter(is_shared));
+        let is_contested = |tree| tables.iter().any(|it| it.trees().any(|own| own == tree));
+        if !transaction.changed_tree().is_some_and(is_contested) {
+            return Ok(false);
+        }
+        let trees = Vec::from_iter(tables.iter().map(|table| table.tree));
+        self.engine.runtime().probe("sql: a starving transaction held its tables");
+        self.work.transaction.rewind();
+        // If another has one of them, the next run waits for that.
+        self.try_hold(&trees, Exclusion::Writers).await.map(|_| true)
     }
 
     /// Before a draft runs again, it keeps other drafts from spoiling it once more. Otherwise large work

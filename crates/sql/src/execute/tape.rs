@@ -4,6 +4,8 @@
 //! case. When it may do so is decided by whoever draws (invariant 13). A kept load stands for the draws
 //! that it was made of.
 
+use std::collections::BTreeSet;
+
 use conclave_transaction::{FreshTree, Patch, TreeId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,7 @@ use super::hold::Holds;
 use crate::activity::{Pid, Signal};
 use crate::answers::Hash;
 use crate::catalog::{SchemaVersion, Sequence, SequenceId};
+use crate::spill::Spool;
 
 /// Of each source. Later draws are not repeated.
 const SERIES_MAX: usize = 1 << 18;
@@ -26,6 +29,29 @@ pub(crate) struct Tape {
     pub(super) holds: Option<Holds>,
     /// Until the next answers leave, the statements from this one on repeat no ordered value for their sake.
     pub redraws_from: Option<u32>,
+    pub(crate) failures: Failures,
+}
+
+/// The statements whose errors the client has seen. In bulk they might blame another row, so they are
+/// run again as they were at first.
+#[derive(Default)]
+pub(crate) struct Failures {
+    last_in_bulk: Option<u32>,
+    row_by_row: BTreeSet<u32>,
+}
+
+impl Failures {
+    pub fn note_bulk(&mut self, statement: u32) {
+        self.last_in_bulk = Some(statement);
+    }
+
+    pub fn note_failure(&mut self, statement: u32) {
+        self.row_by_row.extend(Some(statement).filter(|&it| self.last_in_bulk != Some(it)));
+    }
+
+    pub fn allows_bulk(&self, statement: u32) -> bool {
+        !self.row_by_row.contains(&statement)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -99,8 +125,12 @@ pub(crate) struct Positions(Vec<(usize, Position)>);
 #[derive(Default)]
 pub(crate) struct CopyData {
     statement: u32,
+    /// What came before `bytes`, if that was too much for memory.
+    pub spilled: Spool,
     pub bytes: Vec<u8>,
     pub is_complete: bool,
+    /// Its load will stand for it in a later run.
+    pub may_be_spent: bool,
     /// The data went into a bulk load and was not kept.
     pub is_spent: bool,
 }
@@ -143,7 +173,7 @@ impl Tape {
     }
 
     pub fn copied_bytes(&self) -> usize {
-        self.copies.iter().map(|copy| copy.bytes.len()).sum()
+        self.copies.iter().map(|copy| copy.bytes.len() + copy.spilled.memory_bytes()).sum()
     }
 
     pub fn memory_bytes(&self) -> usize {

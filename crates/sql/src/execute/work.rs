@@ -413,6 +413,7 @@ impl Work {
     /// The mode, unlike any other setting, does not outlive the savepoint within which it was set.
     pub fn release(&mut self, mark: &Mark) {
         self.set_read_only(mark.configuration.is_read_only);
+        self.transaction.release_savepoint(mark.savepoint);
     }
 
     /// Gives up the locks that were taken for the transaction since the mark.

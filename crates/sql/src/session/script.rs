@@ -20,7 +20,7 @@ use crate::catalog::Table;
 use crate::change::Changer;
 use crate::execute::{Executor, Origin, Patience, Work};
 use crate::plan::Body;
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, snapshot_too_old};
 use crate::{Client, Engine, Response, routine};
 
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
@@ -318,15 +318,24 @@ impl Script {
             Phase::Running => self.first,
             Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
         };
+        let mut was_too_old = false;
         loop {
-            let is_long = match self.attempt(engine, origin.as_mut(), start, access_set).await {
+            let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
+            was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
+            let is_long = match outcome {
                 Err(Stop::Again) if self.work.is_replayable => {
                     self.work.begin_again(engine);
                     (start, self.block) = (0, Block::default());
                     continue;
                 }
                 Err(Stop::Conflict) if self.work.is_replayable => {
-                    self.work.is_long_writer(engine) || self.work.spare_other_tables()
+                    self.work.is_long_writer(engine)
+                        || self.work.spare_other_tables()
+                        || self.is_starving(origin.as_ref())
+                            && !Box::pin(self.relieve(engine, origin.as_mut())).await?
+                }
+                Err(Stop::Conflict | Stop::Diverged) if was_too_old => {
+                    return Err(Stop::Lost(snapshot_too_old()));
                 }
                 Err(Stop::Lost(error))
                     if error.state == SqlState::DISK_FULL && self.work.spare_space() =>
@@ -354,9 +363,33 @@ impl Script {
             if self.work.answers.given().is_some() {
                 engine.runtime().probe("sql: replayed an interactive transaction");
             }
-            Box::pin(self.work.restart(engine)).await?;
+            match Box::pin(self.work.restart(engine)).await {
+                Err(Stop::Lost(error))
+                    if was_too_old && error.state == SqlState::SERIALIZATION_FAILURE =>
+                {
+                    return Err(Stop::Lost(snapshot_too_old()));
+                }
+                outcome => outcome?,
+            }
             (start, self.block) = (0, Block::default());
         }
+    }
+
+    /// A short request that loses for long is blocked by a failure, and must not stop all others.
+    fn is_starving(&self, origin: Option<&Origin<'_>>) -> bool {
+        self.work.transaction.is_starving()
+            && origin.is_some_and(|it| it.identity.deadline.is_long_by_nature())
+    }
+
+    /// Has the next run read a snapshot, or keep its rivals out. Returns false if only a draft can help.
+    async fn relieve(&mut self, engine: &Engine, origin: Option<&mut Origin<'_>>) -> Flow<bool> {
+        self.phase = Phase::Running;
+        if !self.work.expects_writes {
+            self.work.wants_snapshot = true;
+            return Ok(true);
+        }
+        let origin = origin.map(Origin::reborrow);
+        Executor::new(engine, &mut self.work, origin, routine::call).hold_against_rivals().await
     }
 
     async fn attempt(
@@ -505,6 +538,7 @@ impl Script {
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.answers.deliver(client, &self.work.configuration, true);
+        failed.inspect(|_| self.work.tape.failures.note_failure(self.work.statement));
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_transaction::{Cursor, Direction, FreshTree, Intent};
+use conclave_transaction::{self as transaction, KeyRange};
 use conclave_value::Result;
 
 use super::{Lease, Pool, Record};
@@ -27,12 +27,12 @@ struct Block {
 #[derive(Clone)]
 enum Chunk {
     Memory(Arc<Block>),
-    /// Records end to end, cut into the rows of a tree that have these numbers.
+    /// Records end to end, cut into the pieces that have these numbers.
     Disk(Arc<Scratch>, Range<u32>),
 }
 
 struct Scratch {
-    tree: FreshTree,
+    pieces: transaction::Scratch,
     pool: Pool,
     _space: Reservation,
 }
@@ -128,12 +128,14 @@ impl Spool {
     }
 }
 
-/// Moves all that the spools have in memory to one new tree.
+/// Moves all that the spools have in memory to the disks.
 pub(crate) async fn spill(spools: &mut [Spool], pool: &Pool) -> Flow<()> {
     let engine = pool.engine();
     engine.runtime().probe("sql: an operator spilled");
-    let (mut load, mut next, mut places) = (engine.database().bulk_load(), 0u32, Vec::new());
-    let _space = Reservation::on_disk(spools.iter().map(Spool::memory_bytes).sum(), engine)?;
+    let bytes = spools.iter().map(Spool::memory_bytes).sum();
+    let _space = Reservation::on_disk(bytes, engine)?;
+    let (mut load, mut next, mut places) =
+        (engine.database().scratch(bytes).await?, 0u32, Vec::new());
     let mut pending = Vec::new();
     for spool in spools.iter_mut() {
         spool.close();
@@ -156,7 +158,7 @@ pub(crate) async fn spill(spools: &mut [Spool], pool: &Pool) -> Flow<()> {
         spool.memory_bytes = 0;
         places.push(first..next);
     }
-    let scratch = Arc::new(Scratch { tree: load.finish().await?, pool: pool.clone(), _space });
+    let scratch = Arc::new(Scratch { pieces: load.finish().await?, pool: pool.clone(), _space });
     for (spool, pieces) in spools.iter_mut().zip(places).filter(|(_, pieces)| !pieces.is_empty()) {
         spool.chunks.push(Chunk::Disk(scratch.clone(), pieces));
     }
@@ -204,25 +206,17 @@ impl Reader {
     }
 
     async fn fetch(&mut self, scratch: Arc<Scratch>, pieces: Range<u32>) -> Flow<()> {
-        let Scratch { tree, pool, .. } = &*scratch;
         // A record that is longer than a read must not be copied once for each.
         let mut bytes = self.bytes()[self.end..].to_vec();
         let count = PIECES_PER_READ.max((bytes.len() / PIECE_BYTES) as u32);
         let end = pieces.end.min(pieces.start + count);
-        let (low, high) = (pieces.start.to_be_bytes(), end.to_be_bytes());
-        let mut cursor =
-            Cursor::new(tree.id(), &low, Some(&high), Direction::Forward, Intent::Read);
-        bytes.reserve_exact((end - pieces.start) as usize * PIECE_BYTES);
-        let mut missing = (end - pieces.start) as usize;
-        while missing > 0 {
-            let rows = pool.engine().database().scan_still(&mut cursor).await?;
-            if rows.is_empty() {
-                fail!(DATA_CORRUPTED, "rows that a query had spilled are missing");
-            }
-            rows.iter().for_each(|(_, piece)| bytes.extend_from_slice(piece));
-            missing -= rows.len();
+        let range = KeyRange::new(&pieces.start.to_be_bytes(), &end.to_be_bytes());
+        let wanted = (end - pieces.start) as usize;
+        bytes.reserve_exact(wanted * PIECE_BYTES);
+        if scratch.pieces.read(range, &mut bytes).await? != wanted {
+            fail!(DATA_CORRUPTED, "rows that a query had spilled are missing");
         }
-        let mut lease = pool.lease();
+        let mut lease = scratch.pool.lease();
         lease.resize(bytes.len())?;
         (self.block, self.end) = (Some(Arc::new(Block { bytes, _lease: Some(lease) })), 0);
         if end < pieces.end {

@@ -5,10 +5,11 @@
 //! `round`s that its reads still stand, and has an ordinary transaction [`Transaction::adopt`] its writes.
 
 mod footprint;
+mod merge;
 mod overlay;
 mod round;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use conclave_runtime::Bug;
@@ -17,6 +18,7 @@ use conclave_types::{KeyRange, codec};
 use parking_lot::Mutex;
 
 pub(crate) use self::footprint::Footprint;
+pub use self::merge::{Merge, Merged};
 pub use self::round::{Changed, Changes, Round};
 use crate::fresh::reference_key;
 use crate::patch::{PATCHED_KEY, Patch};
@@ -24,7 +26,8 @@ use crate::snapshot::Coverage;
 use crate::transaction::PieceCounts;
 use crate::{Error, RESERVED, Result, Savepoint, Transaction};
 
-/// Each is a layer that the draft's reads, and later everyone's, have to consider.
+/// Each is a layer that the draft's reads, and later everyone's, have to consider. Only savepoints that
+/// keep them from being merged can make so many.
 const PATCHES_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -37,6 +40,8 @@ pub(crate) struct Draft {
     excused: Vec<TreeId>,
     /// Oldest first.
     patches: Vec<Applied>,
+    /// How often each has been given out, and not released.
+    savepoints: BTreeMap<Savepoint, usize>,
 }
 
 struct Applied {
@@ -47,12 +52,14 @@ struct Applied {
     /// Its keys had to be free, which counts as read even if it is undone.
     claims_keys: bool,
     is_undone: bool,
+    /// How often its entries have been merged.
+    tier: u32,
 }
 
 impl Draft {
     pub fn fork(&self) -> Self {
         let (footprint, piece_counts) = (self.footprint.clone(), self.piece_counts.clone());
-        Self { footprint, piece_counts, excused: self.excused.clone(), patches: Vec::new() }
+        Self { footprint, piece_counts, excused: self.excused.clone(), ..Self::default() }
     }
 
     /// Returns false if there is no use in going on.
@@ -76,6 +83,7 @@ impl Draft {
 
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.patches.iter_mut().for_each(|it| it.is_undone |= it.after >= savepoint);
+        self.patches.retain(|it| !it.is_undone || it.claims_keys);
     }
 }
 
@@ -150,13 +158,14 @@ impl Transaction {
         if self.draft().patches.len() == PATCHES_MAX {
             return Err(Error::TooLarge);
         }
-        let after = self.savepoint();
+        let after = self.attempt.writes.savepoint();
         self.supersede_writes(tree, patch).await?;
         // It has writes now, and the next savepoint is a later one.
         self.write(TreeId::ROOT, PATCHED_KEY, Some(&[]))?;
         patch.levels.put_in_use();
         self.attempt.read_ahead = Default::default();
-        let applied = Applied { tree, patch: patch.clone(), after, claims_keys, is_undone: false };
+        let applied =
+            Applied { tree, patch: patch.clone(), after, claims_keys, is_undone: false, tier: 0 };
         self.attempt.draft.as_mut().expect("it is a draft").patches.push(applied);
         Ok(())
     }

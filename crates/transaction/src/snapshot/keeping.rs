@@ -3,7 +3,7 @@
 mod room;
 mod succession;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -56,6 +56,8 @@ pub(super) struct Keeping {
 #[derive(Default)]
 struct State {
     open: BTreeMap<SnapshotId, Open>,
+    /// Those that were given up for lack of room, until they are closed.
+    too_old: BTreeSet<SnapshotId>,
     before_images: BeforeImages,
     /// How many have been handed in that some snapshot needed.
     filed: u64,
@@ -89,6 +91,11 @@ impl BeforeImageWriter<'_> {
     /// Whether a commit that this covers must wait for a spill.
     pub fn lacks_room(&self) -> bool {
         self.keeping.room.is_lacking()
+    }
+
+    /// Whether a large one had better.
+    pub fn is_crowded(&self) -> bool {
+        self.keeping.room.is_crowded()
     }
 
     pub fn keep(&mut self, tree: TreeId, key: &[u8], old: Option<&[u8]>) {
@@ -221,6 +228,7 @@ impl Keeping {
                 Reply::Prepared(era)
             }
             Request::Close => {
+                state.too_old.remove(&id);
                 state.open.remove(&id);
                 self.publish(&mut state);
                 Reply::Done
@@ -239,7 +247,8 @@ impl Keeping {
             }
             Request::BeforeImages { cut, tree, range, keys } => {
                 let Some(predecessors) = self.predecessors(&state, id) else {
-                    return ready(Reply::GivenUp).boxed();
+                    let is_too_old = state.too_old.contains(&id);
+                    return ready(if is_too_old { Reply::TooOld } else { Reply::GivenUp }).boxed();
                 };
                 let ignores_patches = self.runtime.planted(Bug::SnapshotsIgnorePatches);
                 let patched = state.before_images.since(cut, tree, Mark::all(), Vec::new());
@@ -301,6 +310,7 @@ impl Keeping {
         while let Ok(next) = self.membership.view_after(view.epoch).await {
             view = next;
             let mut state = self.state.lock();
+            state.too_old.retain(|id| !view.has_evicted(id.opener));
             state.open.retain(|id, open| match open.released {
                 true => !view.has_evicted(id.opener),
                 false => open.members_since >= view.members_since,

@@ -16,7 +16,7 @@
 //! above every reported era. And no answer from beyond the cut leaves until every member is beyond
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
-//! Before-images live in memory, and when there are many, in trees of their own (`spill`). A member that
+//! Before-images live in memory, and when there are many, on the disks (`spill`). A member that
 //! runs out of room for them, or of patience with the held answers, or sees the membership change
 //! during the three rounds, gives the snapshot up, and says so when next asked. For one that *insists*,
 //! commits wait for a spill instead (`keeping::room`). Once open, it outlives
@@ -181,8 +181,13 @@ enum Reply {
     GivenUp,
     Done,
     Prepared(Era),
-    BeforeImages { page: Page, predecessors: Vec<Member> },
+    BeforeImages {
+        page: Page,
+        predecessors: Vec<Member>,
+    },
     Listed(Vec<Listing>),
+    /// It was given up for lack of room.
+    TooOld,
 }
 
 type Waiter = (Demand, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -227,6 +232,11 @@ impl Snapshots {
     /// Waits, for a bounded time, until before-images may be kept again.
     pub async fn await_room(&self) {
         self.keeping.await_room().await;
+    }
+
+    /// Waits until half of the memory for before-images is free.
+    pub async fn await_spill(&self) {
+        self.keeping.await_spill().await;
     }
 
     /// Waits until an answer with this stamp cannot spoil a snapshot that is being opened.
@@ -285,6 +295,7 @@ impl Opener {
                 demand: demand.clone(),
                 cut: Era::default(),
                 quiet_trees: QuietTrees::default(),
+                is_too_old: AtomicBool::new(false),
                 blocked_limit: self.settings.blocked_limit,
             };
             if snapshot.establish(patience).await.is_ok() {
@@ -309,6 +320,7 @@ pub(crate) struct Snapshot {
     demand: Demand,
     cut: Era,
     quiet_trees: QuietTrees,
+    is_too_old: AtomicBool,
     blocked_limit: Duration,
 }
 
@@ -339,8 +351,17 @@ impl Snapshot {
         let reply = reply.map_err(|_| Error::Unavailable)?.map_err(|_| Error::Conflict)?;
         match codec::decode(&reply).expect("a member sends only replies") {
             Reply::GivenUp => Err(Error::Conflict),
+            Reply::TooOld => {
+                self.is_too_old.store(true, Ordering::SeqCst);
+                Err(Error::Conflict)
+            }
             reply => Ok(reply),
         }
+    }
+
+    /// Whether a member has said that it had no room for its before-images.
+    pub fn is_too_old(&self) -> bool {
+        self.is_too_old.load(Ordering::SeqCst)
     }
 
     pub fn covers(&self, tree: TreeId) -> bool {

@@ -1,25 +1,23 @@
-//! Before-images that have been moved out of memory, into a tree that nothing else refers to.
+//! Before-images that have been moved out of memory, into scratch space.
 //!
-//! The tree is only a place for bytes: blocks of rows in order, each cut into pieces that fit a
-//! leaf. Like any fresh tree it is reclaimed when it is dropped, or when this instance dies.
+//! They lie there as blocks of rows in order, each cut into pieces that fit a leaf.
 
 use std::ops::Range;
 
-use conclave_tree::{Builder, Direction, ENTRY_SIZE_MAX, Forest, TreeId};
+use conclave_tree::{ENTRY_SIZE_MAX, TreeId};
 use conclave_types::codec;
 use futures::future::try_join_all;
 
 use super::before_images::{Arrival, BeforeImage, Eras, Key, Page};
 use super::{Era, Stamp};
 use crate::rows::{KeyRange, key_after};
-use crate::{Database, Error, FreshTree, KeyBuffer, Result};
+use crate::{Database, Error, KeyBuffer, Result, Scratch, ScratchWriter};
 
 /// The least that is read back of a spill, and so what one entry in memory stands for.
 pub(super) const BLOCK_BYTES: usize = 16 << 10;
 
 const PIECE_BYTES: usize = ENTRY_SIZE_MAX - size_of::<u64>();
 const BLOCKS_AT_ONCE: usize = 16;
-const LEAVES_AT_ONCE: usize = 128;
 
 /// All the before-images of some keys of one tree.
 struct Block {
@@ -30,8 +28,7 @@ struct Block {
 }
 
 pub(super) struct Spill {
-    forest: Forest,
-    place: FreshTree,
+    place: Scratch,
     blocks: Vec<Block>,
     pub last_era: Era,
 }
@@ -42,10 +39,10 @@ fn key_of(block: usize, piece: usize) -> [u8; 8] {
 
 impl Spill {
     pub async fn write(database: &Database, eras: &Eras, block_bytes: usize) -> Result<Self> {
-        let (forest, place) = (database.0.forest.clone(), database.create_tree().await?);
-        let mut builder = forest.builder(place.id());
         let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
         let rows = database.0.runtime.aside(async { eras.sorted() }).await;
+        let size = rows.iter().map(|(_, key, change)| key.len() + change.encoded().len()).sum();
+        let mut writer = database.scratch(size).await?;
         for rows in rows.chunk_by(|one, other| one.0 == other.0) {
             let mut first = 0;
             for (index, &(tree, key, change)) in rows.iter().enumerate() {
@@ -53,7 +50,7 @@ impl Spill {
                 bytes.extend_from_slice(change.encoded());
                 let is_full = |next: &(_, &Key, _)| bytes.len() >= block_bytes && next.1 != key;
                 if rows.get(index + 1).is_none_or(is_full) {
-                    store(&mut builder, blocks.len(), &bytes).await?;
+                    store(&mut writer, blocks.len(), &bytes).await?;
                     let (first_key, last) = (rows[first].1.clone(), key.clone());
                     blocks.push(Block { tree, first: first_key, last, bytes: bytes.len() });
                     bytes.clear();
@@ -61,8 +58,7 @@ impl Spill {
                 }
             }
         }
-        builder.finish().await?;
-        Ok(Self { forest, place, last_era: eras.last(), blocks })
+        Ok(Self { place: writer.finish().await?, last_era: eras.last(), blocks })
     }
 
     /// The first rows of `range` that were replaced from `cut` on.
@@ -133,30 +129,17 @@ impl Spill {
 
     async fn read(&self, blocks: Range<usize>) -> Result<Vec<u8>> {
         let expected = self.blocks[blocks.clone()].iter().map(|block| block.bytes).sum();
-        let (mut from, to) = (key_of(blocks.start, 0).to_vec(), key_of(blocks.end, 0));
-        let (tree, mut bytes) = (self.place.id(), Vec::with_capacity(expected));
-        while from[..] < to[..] {
-            let copies = self.forest.borrow_leaves(
-                tree,
-                &from,
-                Some(&to),
-                Direction::Forward,
-                LEAVES_AT_ONCE,
-            );
-            for copy in copies.await? {
-                let leaf = copy.leaf();
-                leaf.range(&from, Some(&to)).for_each(|(_, piece)| bytes.extend_from_slice(piece));
-                from = leaf.high().unwrap_or(&to).min(&to).to_vec();
-            }
-        }
-        // Once this instance has been evicted, the others take the tree apart.
+        let range = KeyRange::new(&key_of(blocks.start, 0), &key_of(blocks.end, 0));
+        let mut bytes = Vec::with_capacity(expected);
+        self.place.read(range, &mut bytes).await?;
+        // Once this instance has been evicted, the others reclaim the space.
         if bytes.len() == expected { Ok(bytes) } else { Err(Error::Conflict) }
     }
 }
 
-async fn store(builder: &mut Builder, block: usize, bytes: &[u8]) -> Result<()> {
+async fn store(writer: &mut ScratchWriter, block: usize, bytes: &[u8]) -> Result<()> {
     for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
-        builder.push(&key_of(block, number), piece).await?;
+        writer.push(&key_of(block, number), piece).await?;
     }
     Ok(())
 }

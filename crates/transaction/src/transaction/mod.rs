@@ -80,6 +80,8 @@ pub(crate) struct Attempt {
     pub unconfirmed: bool,
     prefetched: bool,
     pub waited_for_a_turn: bool,
+    /// When its commit will have waited long enough for before-images to be spilled.
+    pub makes_way_until: Option<Instant>,
     /// Where its validation found a read changed.
     pub changed_tree: Option<TreeId>,
     /// Trees whose writers it has no right to hold up.
@@ -414,7 +416,16 @@ impl Transaction {
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
-        self.attempt.writes.savepoint()
+        let savepoint = self.attempt.writes.savepoint();
+        self.attempt.draft.iter_mut().for_each(|draft| draft.keep_savepoint(savepoint));
+        savepoint
+    }
+
+    pub fn has_set_savepoints(&self) -> bool {
+        match &self.attempt.draft {
+            Some(draft) => draft.has_savepoints(),
+            None => self.attempt.writes.has_savepoints(),
+        }
     }
 
     /// Undoes the writes made since `savepoint`. The reads still count.
@@ -494,6 +505,11 @@ impl Transaction {
         let Attempt { reads, writes, .. } = &self.attempt;
         let rows = reads.len().saturating_sub(READS_PER_WRITE * writes.len());
         reads.scanned_bytes() / conclave_types::BLOCK_SIZE + rows / ROWS_PER_LEAF
+    }
+
+    /// Whether its snapshot has been given up for lack of room.
+    pub fn is_snapshot_too_old(&self) -> bool {
+        self.attempt.snapshot.as_ref().is_some_and(|it| it.is_too_old())
     }
 
     pub fn is_on_snapshot(&self) -> bool {

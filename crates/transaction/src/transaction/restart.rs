@@ -31,6 +31,9 @@ const SPARED_PATIENCE: Duration = Duration::from_millis(200);
 /// The longest that either measure keeps writers off a tree that is to be spared.
 const SPARED_HOLD_MAX: Duration = Duration::from_millis(10);
 
+/// One that has lost so many runs, over half of `blocked_limit`, is too slow for these measures.
+const CONFLICTS_OF_STARVING: u32 = 2;
+
 impl Attempt {
     fn has_lost_on_spared_tree(&self) -> bool {
         self.changed_tree.is_some_and(|tree| self.spared.contains(&tree))
@@ -41,6 +44,20 @@ impl Transaction {
     /// Whether it has met a conflict before this one, so that [`Self::restart`] will take measures.
     pub fn keeps_losing(&self) -> bool {
         self.conflicts > 0 && !self.is_on_snapshot()
+    }
+
+    /// Whether it has kept losing for so long that the layer above must keep its rivals away.
+    pub fn is_starving(&self) -> bool {
+        let (now, limit) =
+            (self.database.0.runtime.now(), self.database.0.settings.blocked_limit / 2);
+        self.conflicts >= CONFLICTS_OF_STARVING
+            && !self.is_on_snapshot()
+            && self.conflicting_since.is_some_and(|since| now - since > limit)
+    }
+
+    /// The tree in which its validation found a read changed.
+    pub fn changed_tree(&self) -> Option<TreeId> {
+        self.attempt.changed_tree
     }
 
     /// Has the next [`Self::restart`] hold up the writers of these trees for a moment at most. Returns

@@ -1,5 +1,7 @@
 //! The rows of a `COPY FROM`, decoded as the client sends them.
 
+use std::mem::take;
+
 use conclave_value::Value;
 use conclave_value::copy::CopyDecoder;
 
@@ -8,14 +10,19 @@ use super::rows::state;
 use crate::CopyInput;
 use crate::execute::{Executor, Frame};
 use crate::plan::CopyIn;
+use crate::spill::{Reader, Record, spill};
 use crate::stop::{Flow, Stop, not_serializable};
 
 /// How much of the data that was kept is decoded at a time.
 const FEED_BYTES: usize = 64 << 10;
+/// So much of it is spilled at a time.
+const PARTS_OF_OPERATOR_MEMORY: usize = 16;
 
 pub(crate) struct CopyState {
     decoder: CopyDecoder,
     row: Vec<Value>,
+    /// What an earlier run has spilled, and the decoder has yet to have.
+    spilled: Reader,
     /// How many of the kept bytes the decoder has had.
     position: usize,
     is_finished: bool,
@@ -34,7 +41,8 @@ pub(super) async fn next_of_copy(
             )));
         }
         let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
-        CopyState { decoder, row: Vec::new(), position: 0, is_finished: false }
+        let spilled = executor.work.tape.copy_data(executor.work.statement).spilled.reader();
+        CopyState { decoder, spilled, row: Vec::new(), position: 0, is_finished: false }
     });
     while !state.decoder.next_row(&mut state.row, &executor.work.context)? {
         if state.is_finished {
@@ -48,6 +56,9 @@ pub(super) async fn next_of_copy(
 
 /// Gives the decoder more: what an earlier run received, or else what the client sends next.
 async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
+    if state.spilled.advance().await? {
+        return Ok(state.decoder.push(state.spilled.record().payload)?);
+    }
     let statement = executor.work.statement;
     let data = executor.work.tape.copy_data(statement);
     if let Some(chunk) =
@@ -68,7 +79,8 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
     let data = executor.work.tape.copy_data(statement);
     match input {
         CopyInput::Data(chunk) if executor.is_loading => {
-            (data.bytes, data.is_spent) = (Vec::new(), true);
+            set_aside(executor, &chunk).await;
+            state.position = 0;
             state.decoder.push(&chunk)?;
         }
         CopyInput::Data(_)
@@ -81,4 +93,26 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
         CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
     }
     Ok(())
+}
+
+/// Takes all the data so far, and `chunk`, out of memory. It is spent unless it is needed and there is room.
+async fn set_aside(executor: &mut Executor<'_>, chunk: &[u8]) {
+    let (pool, statement) = (executor.pool(), executor.work.statement);
+    let data = executor.work.tape.copy_data(statement);
+    let (bytes, mut spools) = (take(&mut data.bytes), [take(&mut data.spilled)]);
+    if std::mem::replace(&mut data.is_spent, true) || data.may_be_spent {
+        return;
+    }
+    let keep = async {
+        for payload in bytes.chunks(FEED_BYTES).chain(chunk.chunks(FEED_BYTES)) {
+            spools[0].push(Record { key: &[], payload }, &pool)?;
+            if spools[0].memory_bytes() > pool.limit() / PARTS_OF_OPERATOR_MEMORY {
+                spill(&mut spools, &pool).await?;
+            }
+        }
+        Ok::<_, Stop>(())
+    };
+    if keep.await.is_ok() {
+        (data.spilled, data.is_spent) = (take(&mut spools[0]), false);
+    }
 }

@@ -2,8 +2,10 @@
 
 mod holds;
 mod memory;
+mod progress;
 mod rebuilds;
 mod shortcuts;
+mod space;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,8 @@
 //! Keeping before-images within their memory.
 //!
-//! From half of it on they are spilled. If writers outrun the spills, snapshots are given up, the oldest
-//! first, since a report must not slow a payment. But a snapshot that insists stays, and the commits that
+//! From half of it on they are spilled, and large commits wait for that. If writers still outrun the spills,
+//! snapshots are given up, the oldest first, since a report must not slow a payment.
+//! But a snapshot that insists stays, and the commits that
 //! it covers wait for the spill. It too is given up if spilling has stopped.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,9 @@ pub(super) struct Room {
     spill_is_due: Notify,
     /// Whether the memory is overdrawn. Written under the lock of the state.
     is_lacking: AtomicBool,
-    /// Counts the times that it has ceased to be.
+    /// Whether over half of it is taken, and a spill can help. Likewise.
+    is_crowded: AtomicBool,
+    /// Counts the times that either has ceased to be so.
     reliefs: Watched<u64>,
 }
 
@@ -37,6 +40,7 @@ impl Room {
             spill_bytes: settings.snapshot_spill_bytes,
             spill_is_due: Notify::new(),
             is_lacking: AtomicBool::new(false),
+            is_crowded: AtomicBool::new(false),
             reliefs: Watched::new(0),
         }
     }
@@ -45,9 +49,17 @@ impl Room {
         self.is_lacking.load(Ordering::SeqCst)
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Ordering::SeqCst)
+    }
+
     pub fn note_use(&self, before_images: &BeforeImages) {
-        let is_lacking = self.is_overdrawn_by(before_images);
-        if self.is_lacking.swap(is_lacking, Ordering::SeqCst) && !is_lacking {
+        let is_crowded =
+            before_images.memory_bytes() > self.memory_bytes / 2 && self.may_spill(before_images);
+        let ceases = |flag: &AtomicBool, is_so: bool| flag.swap(is_so, Ordering::SeqCst) && !is_so;
+        if ceases(&self.is_lacking, self.is_overdrawn_by(before_images))
+            | ceases(&self.is_crowded, is_crowded)
+        {
             self.reliefs.update(|count| *count += 1);
         }
     }
@@ -85,7 +97,9 @@ impl Keeping {
             let candidates = state.open.values().filter(|open| may_go(open));
             let Some(oldest) = candidates.map(|open| open.first_era).min() else { return };
             self.runtime.probe("snapshot: given up for lack of memory");
-            state.open.retain(|_, open| open.first_era != oldest || !may_go(open));
+            let going =
+                state.open.extract_if(.., |_, open| open.first_era == oldest && may_go(open));
+            state.too_old.extend(going.map(|(id, _)| id));
             self.publish(state);
         }
     }
@@ -97,6 +111,11 @@ impl Keeping {
         if self.runtime.timeout(SPILL_PATIENCE, relief).await.is_err() {
             self.give_up_while_overdrawn(&mut self.state.lock(), |_| true);
         }
+    }
+
+    pub async fn await_spill(&self) {
+        self.runtime.probe("snapshot: a large commit made way for a spill");
+        self.room.reliefs.wait_until(|_| !self.room.is_crowded()).await;
     }
 
     pub async fn keep_spilling(&self, database: &Database) {

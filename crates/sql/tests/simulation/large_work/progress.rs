@@ -1,0 +1,152 @@
+//! Honest large work commits: alone, and beside busy rows.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use futures::future::select;
+
+use super::{fill, start};
+use crate::connection::Connection;
+use crate::{assert_sound, connect};
+
+async fn copy(connection: &mut Connection, table: &str, ids: Range<i32>) {
+    connection.supply(ids.map(|id| format!("{id}\tname {id}")), true);
+    connection.run(&format!("COPY {table} FROM STDIN")).await;
+}
+
+#[test]
+fn two_tables_are_reloaded_in_one_transaction() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE a (id int PRIMARY KEY, s text); CREATE TABLE b (LIKE a INCLUDING ALL)")
+            .await;
+        for ids in [0..1000, 500..1600] {
+            a.run("BEGIN").await;
+            for table in ["a", "b"] {
+                a.run(&format!("DELETE FROM {table}")).await;
+                copy(&mut a, table, ids.clone()).await;
+            }
+            a.run("COMMIT").await;
+        }
+        a.run("BEGIN; CREATE TABLE c (id int PRIMARY KEY, s text); CREATE INDEX ON c (s)").await;
+        copy(&mut a, "c", 0..1000).await;
+        a.run("CREATE TABLE d (id int PRIMARY KEY REFERENCES c, s text)").await;
+        copy(&mut a, "d", 0..1000).await;
+        a.run("COMMIT").await;
+        assert_eq!(a.run("SELECT count(*) FROM a JOIN d USING (id)").await, "500");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn an_error_that_was_caught_is_the_same_in_a_draft() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE days (); CREATE TABLE t (id int PRIMARY KEY)").await;
+        a.run("CREATE TABLE child (id int REFERENCES t); CREATE TABLE loose (id int)").await;
+        a.run(&(fill("t", "g", 1, 100) + &fill("loose", "-g", 1, 3))).await;
+        for (statement, state) in [
+            (fill("t", "120 - g", 1, 80), "23505"),
+            (fill("child", "-g", 1, 3), "23503"),
+            ("ALTER TABLE loose ADD FOREIGN KEY (id) REFERENCES t".to_owned(), "23503"),
+        ] {
+            a.run("BEGIN; SAVEPOINT s").await;
+            assert_eq!(a.refusal(&statement).await, state);
+            a.run("ROLLBACK TO s; LOCK days; COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_copy_whose_load_is_not_kept_can_run_again() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE FUNCTION one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'").await;
+        a.run("CREATE TABLE days (); CREATE TABLE plain (id int PRIMARY KEY, s text)").await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, s text, n int DEFAULT one())").await;
+        a.run("INSERT INTO plain VALUES (900); BEGIN").await;
+        copy(&mut a, "t (id, s)", 0..12_000).await;
+        a.run("SAVEPOINT s").await;
+        a.supply((0..1000).map(|id| format!("{id}\tname")), true);
+        assert_eq!(a.refusal("COPY plain FROM STDIN").await, "23505");
+        a.run("ROLLBACK TO s; LOCK days; COMMIT").await;
+        assert_eq!(a.run("SELECT sum(n), sum(id) FROM t").await, "12000|71994000");
+    });
+}
+
+#[test]
+fn a_transaction_takes_any_number_of_batches() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text); CREATE INDEX ON t (n)").await;
+        a.run(&fill("t", "-g, 0", 1, 100)).await;
+        a.run("BEGIN; LOCK t").await;
+        for batch in 0..530 {
+            let rows = fill("t", "g, 1, repeat('x', 300)", batch * 5, batch * 5 + 4);
+            a.run(&format!("SAVEPOINT s; {rows} RELEASE s")).await;
+        }
+        a.run("COMMIT").await;
+        assert_eq!(a.run("SELECT count(*) FROM t WHERE n = 1").await, "2650");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn merged_patches_keep_the_last_change_of_each_row_and_their_savepoints() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text); CREATE INDEX ON t (n)").await;
+        a.run(&fill("t", "g, 0, repeat('x', 100 * (g % 30))", 1, 200)).await;
+        a.run("BEGIN; LOCK t").await;
+        for round in 1..=24 {
+            a.run("UPDATE t SET n = n + 1, pad = left(pad, -90) WHERE id > 100").await;
+            a.run(&format!("DELETE FROM t WHERE id BETWEEN {round} * 4 - 3 AND {round} * 4")).await;
+            if round == 13 {
+                a.run("SAVEPOINT s").await;
+            }
+        }
+        let totals = "SELECT count(*), sum(n) FROM t";
+        assert_eq!(a.run(totals).await, "104|2400");
+        assert_eq!(a.run(&format!("ROLLBACK TO s; COMMIT; {totals}")).await, "148|1300");
+        assert_sound(&cluster, 2).await;
+    })
+    .assert_reached(&["transaction: a draft's patches were merged"]);
+}
+
+/// Runs `slow` through `node`, while another client keeps changing the row 1 of `busy`.
+async fn run_beside_a_busy_row(world: &World, node: u16, slow: &str) {
+    let cluster = start(world).await;
+    let (mut payer, mut own) = (connect(&cluster, 1).await, connect(&cluster, node).await);
+    payer.run("CREATE TABLE busy (id int PRIMARY KEY, n int); CREATE TABLE notes (n int)").await;
+    payer.run("INSERT INTO busy VALUES (1, 0)").await;
+    let pay = async {
+        loop {
+            payer.run("UPDATE busy SET n = n + 1 WHERE id = 1").await;
+            world.sleep(Duration::from_millis(10)).await;
+        }
+    };
+    select(pin!(world.within(Duration::from_secs(30), own.run(slow))), pin!(pay)).await;
+}
+
+#[test]
+fn a_slow_transaction_on_a_busy_row_commits() {
+    const READ: &str = "SELECT n FROM busy WHERE id = 1;";
+    for (node, slow) in [
+        (1, "UPDATE busy SET n = 0 WHERE id = 1; SELECT pg_sleep(0.05)".to_owned()),
+        (2, "UPDATE busy SET n = n - 1 WHERE id = 1; SELECT pg_sleep(2)".to_owned()),
+        (2, format!("{READ} SELECT pg_sleep(0.1); INSERT INTO notes VALUES (1)")),
+        (2, format!("{READ} SELECT pg_sleep(0.1); {READ}")),
+    ] {
+        simulate(0..1, move |world| {
+            let slow = slow.clone();
+            async move { run_beside_a_busy_row(&world, node, &slow).await }
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! What reports keep, in memory and on the disks.
+
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use conclave_sql::Settings;
+use futures::future::join_all;
+
+use super::{fill, start_with};
+use crate::connection::Outcome;
+use crate::{connect, small_settings};
+
+/// The second answer of a report, after a burst of updates of another table.
+async fn report_after_a_burst(world: &World, snapshot_spill_bytes: u64) -> Outcome {
+    let below = conclave_transaction::Settings {
+        snapshot_memory_bytes: 600 << 10,
+        snapshot_spill_bytes,
+        ..Default::default()
+    };
+    let cluster = start_with(world, Settings::default(), below).await;
+    let (mut a, mut report) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    a.run("CREATE TABLE total AS SELECT 1 AS n; CREATE TABLE t (id int PRIMARY KEY, pad text)")
+        .await;
+    for first in (0..1600).step_by(50) {
+        a.run(&fill("t", "g, repeat('x', 900)", first, first + 49)).await;
+    }
+    report.run("BEGIN READ ONLY; SELECT n FROM total").await;
+    a.run("UPDATE total SET n = 2").await;
+    let write = async |first: i32| {
+        let mut own = connect(&cluster, 1).await;
+        for low in (first..1600).step_by(400) {
+            own.run(&format!("UPDATE t SET pad = '' WHERE id BETWEEN {low} AND {low} + 49")).await;
+        }
+    };
+    join_all((0..400).step_by(50).map(write)).await;
+    report.query("SELECT n FROM total").await
+}
+
+#[test]
+fn a_burst_of_updates_does_not_end_a_report() {
+    simulate(0..2, |world| async move {
+        assert_eq!(report_after_a_burst(&world, u64::MAX).await, Ok(vec!["1".to_owned()]));
+    })
+    .assert_reached(&["snapshot: before-images were spilled"]);
+}
+
+#[test]
+fn a_report_that_must_be_given_up_is_told_why() {
+    simulate(0..1, |world| async move {
+        assert_eq!(report_after_a_burst(&world, 1).await, Err("72000".to_owned()));
+    });
+}
+
+#[test]
+fn the_disks_get_back_what_a_sort_has_spilled() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            let engine =
+                crate::Engine::start(runtime, crate::Router::small(&database), small_settings());
+            (engine, database)
+        };
+        let cluster = crate::testing::start(&world, 1, Default::default(), open).await;
+        let (engine, database) = cluster.next_life(1).await.layers;
+        let group = database.forest().pages().group();
+        let used = async || {
+            let mut bytes = 0;
+            for name in group.names("").await.unwrap() {
+                bytes += group.open_file(&name).await.map_or(0, |file| file.size());
+            }
+            bytes
+        };
+        let mut own = crate::Connection::new(engine, "conclave", true);
+        own.run("CREATE TABLE t ()").await;
+        let before = used().await;
+        let sorted = "SELECT repeat(md5(g::text), 30) FROM generate_series(1, 6000) g ORDER BY 1";
+        assert_eq!(own.query(sorted).await.unwrap().len(), 6000);
+        world.sleep(Duration::from_secs(30)).await;
+        // A few small spills go into the file of pages.
+        assert!(used().await < before + (1 << 20));
+    })
+    .assert_reached(&["sql: an operator spilled"]);
+}

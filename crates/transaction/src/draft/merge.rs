@@ -1,0 +1,83 @@
+//! Merging a draft's patches, so that a load in many statements takes few files and few layers.
+//!
+//! The latest patches of a tree become one if no savepoint that may still be used lies between them.
+
+use conclave_tree::TreeId;
+
+use super::{Applied, Draft};
+use crate::patch::Patch;
+use crate::{BulkLoad, Result, Savepoint, Transaction};
+
+/// So many are merged if they fill no more than a few extents each,
+const SMALL_FAN_IN: usize = 8;
+const EXTENTS_OF_SMALL: u64 = 4;
+/// and so many whatever their size.
+const FAN_IN: usize = 32;
+
+/// Patches of one tree that should become one. Newest first.
+pub struct Merge {
+    positions: Vec<usize>,
+    inputs: Vec<Patch>,
+}
+
+pub struct Merged {
+    positions: Vec<usize>,
+    patch: Patch,
+}
+
+impl Merge {
+    /// `load` must be empty.
+    pub async fn run(self, load: BulkLoad) -> Result<Merged> {
+        Ok(Merged { positions: self.positions, patch: load.overlay(self.inputs).await? })
+    }
+}
+
+impl Draft {
+    pub fn keep_savepoint(&mut self, savepoint: Savepoint) {
+        *self.savepoints.entry(savepoint).or_default() += 1;
+    }
+
+    pub fn has_savepoints(&self) -> bool {
+        !self.savepoints.is_empty()
+    }
+
+    /// The positions of the latest patches of `tree` that are of one tier, and that no savepoint parts.
+    fn latest_peers(&self, tree: TreeId) -> Vec<usize> {
+        let all = self.patches.iter().enumerate().rev();
+        let mut own = all.filter(|(_, it)| it.tree == tree && !it.is_undone).peekable();
+        let Some(&(_, last)) = own.peek() else { return Vec::new() };
+        let parting = self.savepoints.range(..=last.after).next_back().map(|(&it, _)| it);
+        let is_peer = |it: &Applied| it.tier <= last.tier && Some(it.after) >= parting;
+        own.take_while(|(_, it)| is_peer(it)).map(|(position, _)| position).collect()
+    }
+}
+
+impl Transaction {
+    /// Says that one who was given `savepoint` will neither roll back to it nor read as of it.
+    pub fn release_savepoint(&mut self, savepoint: Savepoint) {
+        let Some(draft) = &mut self.attempt.draft else { return };
+        let users = draft.savepoints.remove(&savepoint).filter(|&users| users > 1);
+        draft.savepoints.extend(users.map(|users| (savepoint, users - 1)));
+    }
+
+    /// The draft must do nothing else until it has the result for [`Self::install_merge`], or gives it up.
+    pub fn due_merge(&self, tree: TreeId) -> Option<Merge> {
+        let positions = self.draft().latest_peers(tree);
+        let inputs =
+            Vec::from_iter(positions.iter().map(|&it| self.draft().patches[it].patch.clone()));
+        let small_bytes = EXTENTS_OF_SMALL * self.database.0.pages.group().extent_size();
+        let are_small = inputs.iter().all(|it| it.levels.bytes() <= small_bytes);
+        let fan_in = if are_small { SMALL_FAN_IN } else { FAN_IN };
+        (inputs.len() >= fan_in).then_some(Merge { positions, inputs })
+    }
+
+    pub fn install_merge(&mut self, Merged { positions, patch }: Merged) {
+        self.database.0.runtime.probe("transaction: a draft's patches were merged");
+        let patches = &mut self.attempt.draft.as_mut().expect("it is a draft").patches;
+        let claims_keys = positions.iter().any(|&it| patches[it].claims_keys);
+        patch.levels.put_in_use();
+        let latest = &mut patches[positions[0]];
+        (latest.patch, latest.claims_keys, latest.tier) = (patch, claims_keys, latest.tier + 1);
+        positions[1..].iter().for_each(|&position| drop(patches.remove(position)));
+    }
+}
