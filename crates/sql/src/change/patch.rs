@@ -109,6 +109,9 @@ impl Changer<'_, '_> {
     pub(super) async fn apply_patches(&mut self, modify: &Modify, patches: &[Patch]) -> Flow<()> {
         let table = &modify.table;
         self.begin_writing(table).await?;
+        if modify.is_insert() {
+            self.executor.note_new_rows_in_draft(table);
+        }
         self.executor.enter_stage(Stage::Checking);
         for (path, patch) in table.paths().zip(patches) {
             self.merge_patches(table, path).await?;

@@ -345,6 +345,17 @@ impl Executor<'_> {
         old
     }
 
+    /// A late child would be judged by parents that came only after its watch's statement. So none may come.
+    pub fn note_new_rows_in_draft(&mut self, table: &Table) {
+        let Work { draft, transaction, .. } = &mut *self.work;
+        for watch in draft.iter().flat_map(|draft| &draft.watches) {
+            if matches!(&watch.concern, Concern::Parent { parent, .. } if parent.tree == table.tree)
+            {
+                transaction.read_whole(watch.table.tree);
+            }
+        }
+    }
+
     /// What is read from a tree that is being built cannot be told from the changes that it has yet to
     /// follow. So none may come.
     pub(super) fn note_use_in_draft(&mut self, table: &Table, may_use_indexes: bool) {

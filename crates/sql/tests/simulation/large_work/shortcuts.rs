@@ -119,6 +119,21 @@ fn a_large_update_obeys_the_constraints_on_generated_columns() {
     });
 }
 
+/// The child saw its parent as it was, so it came first. Then the delete would have failed.
+#[test]
+fn a_late_child_is_not_saved_by_a_parent_that_comes_again() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+        a.run("CREATE TABLE child (id int REFERENCES t, n int)").await;
+        a.run(&fill("t", "g, 0", 1, 1000)).await;
+        a.run("BEGIN; DELETE FROM t WHERE id > 1; INSERT INTO t VALUES (5, 1)").await;
+        b.run("INSERT INTO child SELECT * FROM t WHERE id = 5").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
+
 #[test]
 fn the_first_report_after_a_reload_finds_the_new_trees() {
     simulate(0..2, |world| async move {
