@@ -87,9 +87,11 @@ impl<'a> Recipe<'a> {
 
     async fn hash(&self, executor: &mut Executor<'_>, built: &Built) -> Flow<Hash> {
         let (work, mut hasher) = (&executor.work, Hasher::default());
-        let (Modify { table, source, action, old, new, carried, returning }, arguments) =
-            &self.statement;
-        let statement = (source, action, old, new, carried, returning, arguments);
+        let (
+            Modify { table, source, action, old, new, carried, returning, is_postponed },
+            arguments,
+        ) = &self.statement;
+        let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
         let mut buffer = codec::encode(&(statement, &self.positions, &self.drawn));
         let session = (&work.context.zone, work.context.now, &work.configuration);
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
