@@ -10,9 +10,10 @@ that stored something else with no error. Each is given here with its cause and 
 - `IN` gave all its items one type. Now only those that name no column get one, and each is compared by `=`.
 - Clauses were bound in another order than PostgreSQL's, which gave a parameter another type. They are bound in the same order.
 - A comparison of rows was expanded by the parser, so each copy of a call ran. The binder expands it, and copies share their calls.
-- `COLLATE "C"` was ignored by `lower`. It is refused on a column or a domain, and within an operand for which letters matter.
+- `COLLATE "C"` was ignored by `lower`. It is refused on a column or a domain, in a subquery but for its order, and where letters matter.
 - A CSV file with CR line ends was all taken for its header. That is error 22P04 now, as it was without a header.
-- A write ran an open cursor to its end, and so called its functions for rows never fetched. A volatile cursor now reads on as of that moment.
+- A write ran an open cursor to its end, and so called its functions for rows never fetched. A volatile cursor now reads on as of its start.
+  So does any cursor beside one whose functions write, which it used to see.
 - A change in `WITH` ran before the main statement. One that nothing reads now runs after it, and an upsert of a row that
   another part has changed is refused like any second change.
 - `$user` in the search path was ignored. It names the role's schema while there is one that it may use.

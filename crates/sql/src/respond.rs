@@ -174,9 +174,8 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// Readies the frame of a query that other statements may overtake: see [`Self::drain_portals`].
     fn enter_portal(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<()> {
         self.executor.enter(&plan.uses, frame)?;
-        if matches!(&plan.body, Body::Query(query) if !query.is_steady()) {
-            frame.as_of.get_or_insert_with(|| self.executor.work.transaction.savepoint());
-        }
+        // Even one that will be drained before the next statement: another cursor's functions may write.
+        frame.as_of.get_or_insert_with(|| self.executor.work.transaction.savepoint());
         Ok(())
     }
 

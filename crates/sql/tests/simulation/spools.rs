@@ -97,3 +97,34 @@ fn a_long_query_gives_its_rows_in_the_same_order_each_time() {
         }
     });
 }
+
+/// PostgreSQL's main statement pulls one row at a time from the change, and gives 1 2 3.
+#[test]
+#[should_panic(expected = "a change in WITH ran ahead of its reader")]
+fn known_issue_a_change_in_with_is_complete_before_its_rows_are_read() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run("CREATE TABLE t (n int)").await;
+        client
+            .run("CREATE FUNCTION so_far() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'")
+            .await;
+        let query =
+            "WITH i AS (INSERT INTO t VALUES (1), (2), (3) RETURNING n) SELECT so_far() FROM i";
+        assert_eq!(client.run(query).await, "1 2 3", "a change in WITH ran ahead of its reader");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a record has other fields than the text gives it")]
+fn known_issue_a_record_filled_in_two_branches_is_refused() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut client, _) = pair(&world).await;
+        let block = "DO $$ DECLARE r record; BEGIN
+            IF true THEN SELECT 0.5 AS rate INTO r; ELSE SELECT 0 AS rate INTO r; END IF;
+            PERFORM r.rate; END $$";
+        assert!(
+            client.query(block).await.is_ok(),
+            "a record has other fields than the text gives it"
+        );
+    });
+}

@@ -183,10 +183,10 @@ impl Parser<'_> {
         }
     }
 
-    /// For an operation that must know what a letter is, whose operands began at this size.
+    /// For a subquery or an operation on letters, which began at this size.
     pub(super) fn refuse_ascii_collation(&self, start: usize) -> Result<()> {
         match self.ascii_collation.is_some_and(|size| size > start) {
-            true => Err(self.unsupported("this collation where case or classes of letters matter")),
+            true => Err(self.unsupported("this collation in a subquery, or where letters matter,")),
             false => Ok(()),
         }
     }

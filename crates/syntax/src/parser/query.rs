@@ -13,9 +13,12 @@ use crate::lexer::{Kind, Token};
 const COMMON_TABLES_MAX: usize = 1024;
 
 impl Parser<'_> {
+    /// One within another statement. Its columns keep no collation, so only its order may name one.
     pub(super) fn query(&mut self) -> Result<Query> {
-        let (outside, with) = (self.common_tables.len(), self.with_clause()?);
-        self.query_after(with).inspect(|_| self.common_tables.truncate(outside))
+        let (outside, start, with) = (self.common_tables.len(), self.size(), self.with_clause()?);
+        let query = self.query_after(with)?;
+        self.common_tables.truncate(outside);
+        self.refuse_ascii_collation(start).map(|()| query)
     }
 
     /// Whether the parenthesis that comes next holds a query and nothing else. In
@@ -73,7 +76,8 @@ impl Parser<'_> {
         };
         let outside = self.common_tables.len();
         self.common_tables.extend(is_recursive.then(|| name.clone()));
-        let statement = self.parenthesized(Self::row_statement)?;
+        let (start, statement) = (self.size(), self.parenthesized(Self::row_statement)?);
+        self.refuse_ascii_collation(start)?;
         self.common_tables.truncate(outside);
         self.common_tables.extend(self.references.is_some().then(|| name.clone()));
         self.refuse(&["cycle"])?;
@@ -310,7 +314,8 @@ impl Parser<'_> {
     }
 
     pub(super) fn order_item(&mut self) -> Result<OrderItem> {
-        let expr = self.expression()?;
+        let (before, expr) = (self.ascii_collation, self.expression()?);
+        self.ascii_collation = before;
         self.refuse(&["using"])?;
         let (descending, nulls_first) = self.direction();
         Ok(OrderItem { expr, descending, nulls_first })

@@ -30,6 +30,9 @@ select currval('s'), (1, null) < (2, 0), (1, null) <= (1, 0), (1, 2, 3) > (1, 2,
 refused: create table named (name text collate "C")
 refused: select lower('É' collate "C")
 refused: select 'É' collate "C" ilike 'é'
+refused: select lower(name) from (select 'É' collate "C" as name) s
+refused: with s as (values ('É' collate "C")) select lower(column1) from s
+select * from (select * from (values ('b'), ('a')) v order by lower(column1) collate "C") s
 select lower('É') collate "C", 'b' collate "C" > 'a', upper('é')
 
 -- A built-in function comes before a user's with the same parameters, unless the path says otherwise.
@@ -52,6 +55,8 @@ begin; declare c cursor for select id, amount, settle(id) from entries order by 
 begin; declare c cursor for select id, amount, nextval('s') from entries order by id; update entries set amount = 0; insert into entries values (4); select nextval('s'); fetch 2 from c; rollback
 create table long as select g id, 0 n from generate_series(1, 1000) g; alter table long add primary key (id)
 begin; declare c cursor for select id, n, random() < 1 from long order by id; fetch 1 from c; update long set n = 1; insert into long values (2000, 1); move 997 in c; fetch all from c; rollback
+create function lengthen() returns int language sql as 'insert into long values (3000, 1) returning 1'
+begin; declare a cursor for select id from long order by id; declare b cursor for select lengthen(); fetch 1 from a; fetch 1 from b; move all in a; rollback
 
 -- A change in WITH that nothing reads comes after the main statement.
 create table keyed (id int primary key, n int); insert into keyed values (1, 0), (2, 0)
