@@ -7,6 +7,7 @@
 **Fix.** Each plain file has a second, `sums/ID`, with two sums for each block. A write adds the new sum, writes the data, and drops the old, all in its turn. So a
 writer may die at any step, and a lost write is noticed like rot. Every read, resync, move and repair takes a copy that matches, or else leaves
 the block as it is; reading it is then an error that names the offset. If the sums themselves are lost, all copies must be there and agree.
+At first the zeros of a blank disk matched the zeros of lost sums; such a disk now gets its mirror's blocks as they are.
 
 **Tests.** `plain` (storage). Two tests demanded an error, or no repair, for rot on one of two copies: `a_rotten_copy_of_a_plain_file_is_passed_over` now demands
 the right bytes, and `what_nothing_can_repair_is_reported_and_never_guessed` rots both copies.

@@ -9,6 +9,7 @@ use conclave_types::Epoch;
 
 use crate::control::Log;
 use crate::metadata::layout::{Geometry, Root};
+use crate::mirror::Estate;
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
 use crate::{
@@ -192,6 +193,9 @@ impl DiskGroup {
     /// where it has written, so that a disk that is away need not be compared in full.
     pub async fn bequeath(&self) -> Result<(), Error> {
         let (view, bequests) = self.node.disks.bequeath()?;
+        if let Some(estate) = Estate::of(&view, &bequests) {
+            self.node.ask_control::<()>(ControlRequest::Leave(estate)).await?;
+        }
         let tell = |(disk, bequest)| {
             self.node.ask_all::<()>(&view, MemberRequest::Bequeath { disk, bequest })
         };

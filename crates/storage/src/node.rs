@@ -26,6 +26,7 @@ pub(crate) struct Node {
     pub membership: Membership,
     pub settings: Settings,
     pub root: Root,
+    pub first_view: Arc<View>,
     pub disks: Disks,
     pub stamps: Stamps,
     pub maps: MapCache,
@@ -83,10 +84,17 @@ impl Node {
         root: Root,
         metadata: ExtentMap,
     ) -> Result<Arc<Self>, Error> {
+        let view = membership.view();
         let node = Arc::new(Self {
+            first_view: view.clone(),
             runtime: runtime.clone(),
             membership: membership.clone(),
-            disks: Disks::new(runtime, membership, &settings, Grain::new(root.extent_size)),
+            disks: Disks::new(
+                runtime,
+                (membership, &view),
+                &settings,
+                Grain::new(root.extent_size),
+            ),
             stamps: Stamps::default(),
             maps: MapCache::new(root.metadata_file(metadata)),
             plain_writes: Semaphore::new(settings.plain_writes_max),
@@ -94,7 +102,6 @@ impl Node {
             settings,
             root,
         });
-        let view = membership.view();
         node.adopt(&view, true)?;
         runtime.spawn(Running(node.clone()).run(view));
         Ok(node)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
-use crate::mirror::{Bequest, Chunks};
+use crate::mirror::{Bequest, Chunks, Estate};
 use crate::{Purpose, Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub(crate) enum ControlRequest {
     BeginWrite(Intent),
     /// `()`.
     EndWrite(RequestId),
+    /// `()`.
+    Leave(Estate),
     /// `u64`: about how many bytes are left to move.
     Reshape(Reshape),
 }

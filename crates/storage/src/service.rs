@@ -97,6 +97,7 @@ async fn answer_as_control(
         // These answers rest on the log, not on this node's still being in control.
         ControlRequest::BeginWrite(intent) => return reply(control.begin_write(intent).await),
         ControlRequest::EndWrite(request) => return reply(control.end_write(request).await),
+        ControlRequest::Leave(estate) => return reply(control.leave_estate(estate).await),
         ControlRequest::Change { request, name, change } => {
             reply(control.change(request, &name, change).await)
         }

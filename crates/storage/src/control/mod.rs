@@ -25,6 +25,7 @@ use crate::metadata::catalog::{Catalog, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
 use crate::metadata::sums;
+use crate::mirror::Estate;
 use crate::node::Node;
 use crate::protocol::FileState;
 use crate::{DiskUsage, Error, FileMap, Obstacle, Problem, ResyncProgress, Status};
@@ -68,6 +69,8 @@ impl Control {
         tracing::info!(files = catalog.contents().files.len(), "took over the disk group");
         let shrinking: Vec<FileId> = catalog.contents().quarantine.keys().copied().collect();
         node.runtime.observe(|| catalog.clone());
+        let estate = catalog.contents().estate.clone();
+        estate.iter().try_for_each(|it| node.disks.inherit_estate(it, &node.first_view))?;
         let (queue, queued) = mpsc::channel(BATCH_RECORDS);
         let control = Arc::new(Self {
             node: node.clone(),
@@ -85,6 +88,9 @@ impl Control {
             resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });
         control.spawn(control.clone().write_log(queued));
+        if estate.is_some() {
+            control.commit(Record::Leave(None)).await?;
+        }
         control.spawn(control.clone().end_dead_turns());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
@@ -94,6 +100,14 @@ impl Control {
         }
         node.runtime.probe("storage: step took over");
         Ok(control)
+    }
+
+    /// One that is too large for the catalog is dropped, which costs a full comparison.
+    pub async fn leave_estate(&self, estate: Estate) -> Result<(), Error> {
+        match codec::encode(&estate).len() <= self.contents_limit / 4 {
+            true => self.commit(Record::Leave(Some(estate))).await,
+            false => Ok(()),
+        }
     }
 
     /// Runs a duty that must be done for as long as this member is in control.

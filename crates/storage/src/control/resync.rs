@@ -165,6 +165,7 @@ impl Resync<'_> {
                 for changes in answers {
                     all.merge(&changes.ok_or(Stop::Interrupted)?);
                 }
+                all.anywhere |= all.before_joining;
                 return Ok(all);
             }
         }

@@ -261,6 +261,9 @@ impl File {
         let access = self.access_to(offset, data.len()).await?;
         let (blocks, mut puts) = (offset..offset + data.len() as u64, SmallVec::<[Put; 3]>::new());
         self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+        if self.cached.id == METADATA_FILE {
+            return self.node.disks.write_metadata(&puts, priority).await;
+        }
         let was_alone = self.is_last_copy_of_a_log(&access, &blocks)?;
         self.node.disks.write(&puts, priority).await?;
         if was_alone || self.is_last_copy_of_a_log(&access, &blocks)? {

@@ -13,6 +13,7 @@ use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence}
 use super::space::Space;
 use super::sums::{self, groups_of};
 use crate::Error;
+use crate::mirror::Estate;
 use crate::reshape::Goal;
 
 /// Names a request, however often it is sent.
@@ -98,6 +99,8 @@ pub(crate) enum Record {
         file: FileId,
     },
     ReleaseMove,
+    /// Leaves the last member's estate, or removes it once it has been inherited.
+    Leave(Option<Estate>),
 }
 
 impl Record {
@@ -123,6 +126,7 @@ pub(crate) struct Contents {
     /// The copies that a move has given up, but that some member may still write.
     pub vacated: Option<(FileId, Vec<Run>)>,
     pub goal: Option<Goal>,
+    pub estate: Option<Estate>,
 }
 
 impl Contents {
@@ -255,6 +259,7 @@ impl Catalog {
                 self.contents.intents.retain(|intent| intent.request != *request);
             }
             Record::Aim(goal) => self.contents.goal.clone_from(goal),
+            Record::Leave(estate) => self.contents.estate.clone_from(estate),
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),
@@ -329,7 +334,8 @@ impl Catalog {
         self.take(file, &extents.runs_from(0));
         let count = size.div_ceil(self.extent_size);
         let file = self.resize(file, size);
-        if file.options.format.is_labelled() && extents.len() > 0 {
+        let has_tenure = file.options.kind == Kind::Plain || file.options.format.is_labelled();
+        if has_tenure && extents.len() > 0 {
             file.tenure.note_growth(file.extents.len(), stamp);
         }
         file.extents.append(extents);

@@ -94,7 +94,7 @@ pub struct FileMap {
     pub size: u64,
     pub(crate) extents: ExtentMap,
     pub(crate) moving: Option<Move>,
-    /// Kept only for labelled blocks. Those of another file pass for no others.
+    /// Kept only for plain files and labelled blocks. What another file left passes for no others.
     pub(crate) tenure: Tenure,
 }
 

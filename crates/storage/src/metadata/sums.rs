@@ -144,10 +144,12 @@ impl Sums {
     /// first copy that matches. If the checksums are lost, all copies must be there and agree.
     pub fn pick<'a>(&self, place: u64, copies: &'a Copies, index: usize) -> Option<&'a [u8]> {
         let (entry, (group, _)) = (self.entry(place), self.locate(place));
-        let is_agreed = |copy: &[u8]| {
-            let may_vote = self.0[group].is_in_doubt && copies.complete && copy != UNREADABLE;
-            may_vote && copies.of_block(index).all(|other| other == copy)
-        };
-        copies.of_block(index).find(|copy| entry.admits(copy) || is_agreed(copy))
+        if !self.0[group].is_in_doubt {
+            return copies.of_block(index).find(|copy| entry.admits(copy));
+        }
+        let agreed = copies.of_block(index).next().filter(|first| {
+            *first != UNREADABLE && copies.of_block(index).all(|other| other == *first)
+        });
+        agreed.filter(|block| copies.complete || entry.admits(block))
     }
 }

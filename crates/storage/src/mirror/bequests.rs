@@ -7,18 +7,20 @@
 //! Against its death, each member makes a *will* for a disk that is behind, whenever it adopts a view.
 //! That lists its writes so far. Its later ones reach the disk's mirrors under that view's fence or a
 //! later one, and the mirrors remember where. None reaches the disk itself unless that is fenced too.
+//!
+//! The last member to leave has no heir, so it puts its bequests in the catalog, as its *estate*.
 
 use std::collections::BTreeMap;
 
 use conclave_cluster::{Stamp, View};
-use conclave_types::{DiskId, Epoch, Member};
+use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Changes;
 
 /// What one disk may lack of one member's writes, and of those that it had inherited.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bequest {
     /// Whoever leaves after this epoch is not spoken for.
     pub members_since: Epoch,
@@ -27,6 +29,41 @@ pub(crate) struct Bequest {
     pub relied_on: Stamp,
     /// A will holds only while the disk stays as it was in this epoch.
     pub made_in: Option<Epoch>,
+}
+
+/// What the disks that were behind lacked when the last member left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Estate {
+    latest_lives: BTreeMap<NodeId, Incarnation>,
+    /// With the epoch since which each disk was behind.
+    bequests: BTreeMap<DiskId, (Epoch, Bequest)>,
+}
+
+impl Estate {
+    /// `None` unless their maker is alone in `view`, and some disk is behind.
+    pub fn of(view: &View, bequests: &BTreeMap<DiskId, Bequest>) -> Option<Self> {
+        let if_behind = |(disk, bequest): (&DiskId, &Bequest)| {
+            Some((*disk, (view.disks[disk].behind?.since, bequest.clone())))
+        };
+        let bequests: BTreeMap<_, _> = bequests.iter().filter_map(if_behind).collect();
+        let latest_lives = view.latest_lives.clone();
+        (view.members.len() == 1 && !bequests.is_empty()).then_some(Self { latest_lives, bequests })
+    }
+
+    /// What it says of `disk`, if that accounts for everyone who is absent from `first`.
+    pub(super) fn bequest_for(&self, first: &View, disk: DiskId) -> Option<&Bequest> {
+        let (since, bequest) = self.bequests.get(&disk)?;
+        let is_same_absence = first.disks.get(&disk)?.behind?.since == *since;
+        (is_same_absence && !came_and_went(&self.latest_lives, first)).then_some(bequest)
+    }
+}
+
+/// Whether some life began after `earlier`, and had ended by `view`.
+fn came_and_went(earlier: &BTreeMap<NodeId, Incarnation>, view: &View) -> bool {
+    view.latest_lives.iter().any(|(node, &last)| {
+        let next = earlier.get(node).copied().unwrap_or_default().next();
+        last > next || last == next && view.member_on(*node).is_none()
+    })
 }
 
 /// Those that this member has been given.
@@ -45,12 +82,11 @@ impl Bequests {
         new: &View,
         disk: DiskId,
     ) -> Option<Vec<Bequest>> {
-        let came_and_went = new.latest_lives.iter().any(|(node, &last)| {
-            let next = old.latest_lives.get(node).copied().unwrap_or_default().next();
-            last > next || last == next && new.member_on(*node).is_none()
-        });
         // In its first view a member has heard from none of those before it.
-        if came_and_went || new.epoch == old.epoch || new.founded != old.founded {
+        if came_and_went(&old.latest_lives, new)
+            || new.epoch == old.epoch
+            || new.founded != old.founded
+        {
             return None;
         }
         let (mut all, gone) = (self.0.lock(), old.members.iter().filter(|it| !new.contains(**it)));

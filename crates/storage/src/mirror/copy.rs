@@ -59,7 +59,10 @@ impl Verifier<'_> {
         if sources.of_block(index).all(|source| source == found) {
             return found.into();
         }
-        if is_suspect && self.may_be_foreign {
+        // Zeros also match checksums that were never written, or have turned to zeros themselves.
+        let is_proven =
+            self.sums.is_some() && found != ZEROS && self.quality(index, found).is_sound();
+        if is_suspect && self.may_be_foreign && !is_proven {
             return self.for_new_copy(sources, index).into();
         }
         let ((best, offered), held) = (self.best(sources, index), self.quality(index, found));

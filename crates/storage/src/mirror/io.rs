@@ -198,6 +198,12 @@ impl Disks {
         self.send(puts, priority).await
     }
 
+    /// Like [`Disks::write`], but it goes on after this member's bequest.
+    pub async fn write_metadata(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
+        let _tracked = self.track_as(puts, true).await?;
+        self.send(puts, priority).await
+    }
+
     /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
     pub async fn write_many(&self, mut puts: Vec<Put>, priority: Priority) -> Result<(), Error> {
         let _tracked = self.track(&puts).await?;
@@ -243,10 +249,16 @@ impl Disks {
 
     /// This comes before the look at the routes, so a resync waits for any write that skips a disk.
     async fn track(&self, puts: &[Put]) -> Result<Few<TrackedWrite>, Error> {
+        self.track_as(puts, false).await
+    }
+
+    async fn track_as(&self, puts: &[Put], of_metadata: bool) -> Result<Few<TrackedWrite>, Error> {
         self.count_ios(puts.len());
         let mut tracked = Few::new();
         for put in puts {
-            tracked.push(self.tracker(put.disk).await?.begin(&self.runtime, put.bytes()).await);
+            tracked.push(
+                self.tracker(put.disk).await?.begin(&self.runtime, put.bytes(), of_metadata).await,
+            );
         }
         Ok(tracked)
     }

@@ -11,7 +11,7 @@ mod sectors;
 mod stamps;
 mod tracker;
 
-pub(crate) use bequests::{Bequest, Bequests};
+pub(crate) use bequests::{Bequest, Bequests, Estate};
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
 pub(crate) use copy::Verifier;
 pub(crate) use io::{Payload, Put, Span};

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use super::ChunkMask;
 use super::hedge::ReadTimes;
 use super::tracker::Tracker;
-use super::{Bequest, Bequests, Changes, Grain};
+use super::{Bequest, Bequests, Changes, Estate, Grain};
 use crate::Mirrors;
 use crate::{Error, Settings};
 
@@ -97,7 +97,12 @@ impl State {
 
 /// Notes what `disk` may lack of the finished writes of members that have left. Their unfinished
 /// ones are written again by whoever tidies up, and so are tracked like any other.
-fn inherit_writes(view: &View, disk: DiskId, tracker: &Tracker, bequests: Option<Vec<Bequest>>) {
+fn inherit_writes(
+    (view, is_first_view): (&View, bool),
+    disk: DiskId,
+    tracker: &Tracker,
+    bequests: Option<Vec<Bequest>>,
+) {
     match view.disks[&disk].behind {
         // The fence that shut them out was a stamp.
         None => tracker.rely_on(Stamp { epoch: view.epoch, count: 0 }),
@@ -105,6 +110,7 @@ fn inherit_writes(view: &View, disk: DiskId, tracker: &Tracker, bequests: Option
         Some(behind) if behind.since >= view.founded && view.members_since == view.founded => {}
         Some(_) => match bequests {
             Some(bequests) => bequests.iter().for_each(|bequest| tracker.inherit(bequest)),
+            None if is_first_view => tracker.start_without_past(),
             None => tracker.lose_track(),
         },
     }
@@ -114,11 +120,11 @@ impl Disks {
     /// Knows no disk until it has adopted a view.
     pub fn new(
         runtime: &Runtime,
-        membership: &Membership,
+        (membership, view): (&Membership, &Arc<View>),
         settings: &Settings,
         grain: Grain,
     ) -> Self {
-        let (view, links) = (membership.view(), BTreeMap::new());
+        let (view, links) = (view.clone(), BTreeMap::new());
         let routes = Some(Arc::new(Routes { view, links, adopted_by_all: Epoch(0) }));
         Self {
             runtime: runtime.clone(),
@@ -148,7 +154,7 @@ impl Disks {
         if inherit {
             for (id, link) in &links {
                 let bequests = self.bequests.of_those_gone(&old.view, &view, *id);
-                inherit_writes(&view, *id, &link.tracker, bequests);
+                inherit_writes((&view, old.links.is_empty()), *id, &link.tracker, bequests);
             }
         }
         self.bequests.forget_those_gone(&view);
@@ -196,6 +202,17 @@ impl Disks {
         let bequest =
             |(id, link): (&DiskId, &Link)| (*id, link.tracker.bequeath(routes.view.members_since));
         Ok((routes.view.clone(), routes.links.iter().map(bequest).collect()))
+    }
+
+    /// Takes over `estate`, as far as it holds for this member's `first` view.
+    pub fn inherit_estate(&self, estate: &Estate, first: &View) -> Result<(), Error> {
+        for (disk, link) in &self.routes()?.links {
+            if let Some(bequest) = estate.bequest_for(first, *disk) {
+                self.runtime.probe("storage: the last member's estate was inherited");
+                link.tracker.inherit_past(bequest);
+            }
+        }
+        Ok(())
     }
 
     /// For each disk that is behind in the view that has just been adopted.

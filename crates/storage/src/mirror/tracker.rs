@@ -15,13 +15,15 @@ use super::{Bequest, Blocks, Chunks, Grain};
 use crate::protocol::WatchId;
 
 /// Where a disk may differ from its mirrors.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Changes {
     pub chunks: Chunks,
     /// Within those chunks, the disk's other blocks are as good as its mirrors', and may be better.
     pub blocks: Blocks,
     /// There may have been writes that nobody remembers.
     pub anywhere: bool,
+    /// The same for the time before the control node joined, unless an estate accounts for that.
+    pub before_joining: bool,
     /// There may have been writes that only its mirrors remember: any from this epoch on.
     pub mirrored_since: Option<Epoch>,
 }
@@ -31,6 +33,7 @@ impl Changes {
         self.chunks.merge(&other.chunks);
         self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
+        self.before_joining |= other.before_joining;
         self.mirrored_since = self.mirrored_since.into_iter().chain(other.mirrored_since).min();
         self.keep_within_bounds();
     }
@@ -49,7 +52,10 @@ impl Changes {
     }
 
     fn is_empty(&self) -> bool {
-        self.chunks.is_empty() && !self.anywhere && self.mirrored_since.is_none()
+        self.chunks.is_empty()
+            && !self.anywhere
+            && !self.before_joining
+            && self.mirrored_since.is_none()
     }
 }
 
@@ -121,10 +127,16 @@ impl Tracker {
     }
 
     /// Notes that `bytes` are about to be written, first giving way to a resync that asked for it.
-    pub async fn begin(&self, runtime: &Runtime, bytes: Range<u64>) -> TrackedWrite {
+    /// After a bequest only a write `of_metadata` begins: a resync writes that anew in any case.
+    pub async fn begin(
+        &self,
+        runtime: &Runtime,
+        bytes: Range<u64>,
+        of_metadata: bool,
+    ) -> TrackedWrite {
         loop {
             let begun = self.0.update(|state| match state.watch_over(&bytes) {
-                _ if state.is_bequeathed => Err(None),
+                _ if state.is_bequeathed && !of_metadata => Err(None),
                 Some(watch) if runtime.now() < watch.held_until => Err(Some(watch.held_until)),
                 _ => {
                     state.writes_begun += 1;
@@ -160,6 +172,20 @@ impl Tracker {
     /// Notes that the disk may differ anywhere, until a later stamp covers that too.
     pub fn lose_track(&self) {
         self.0.update(|state| state.recent.anywhere = true);
+    }
+
+    /// The same, for the writes of those who were gone before this member joined.
+    pub fn start_without_past(&self) {
+        self.0.update(|state| state.recent.before_joining = true);
+    }
+
+    /// Takes `bequest` for all of those.
+    pub fn inherit_past(&self, bequest: &Bequest) {
+        self.rely_on(bequest.relied_on);
+        self.0.update(|state| {
+            (state.recent.before_joining, state.older.before_joining) = (false, false);
+            state.recent.merge(&bequest.changes);
+        });
     }
 
     /// Lets no more writes begin, ever, and returns all that the disk may lack of the others.

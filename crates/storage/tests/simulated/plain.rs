@@ -87,12 +87,7 @@ fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
 fn damage_to_the_checksums_loses_nothing() {
     simulate(0..12, |world| async move {
         let (cluster, file, _) = prepare(&world, Options::plain()).await;
-        let on_disk = |disk| {
-            let drive = cluster.drive(disk);
-            let mut blocks = drive.used_blocks().into_iter();
-            blocks.find(|at| drive.peek(at + 4, 4) == b"sum1"[..]).map(|at| (disk, at))
-        };
-        let sums = Vec::from_iter((1..=4).filter_map(on_disk));
+        let sums = copies_of_sums(&cluster);
         let [bad, good] = [0, 1].map(|index| sums[(index + world.seed() as usize) % 2]);
         damage(&world, &cluster.drive(bad.0), bad.1);
         resync_in_full(&cluster, good.0).await;
@@ -100,5 +95,27 @@ fn damage_to_the_checksums_loses_nothing() {
         write_block(&file, 1, 5).await;
         assert!(first_block(&file).await == Ok(sealed_block(1)));
         assert_sound(&cluster).await;
+    });
+}
+
+fn copies_of_sums(cluster: &Cluster) -> Vec<(u16, u64)> {
+    let on_disk = |disk| {
+        let drive = cluster.drive(disk);
+        let mut blocks = drive.used_blocks().into_iter();
+        blocks.find(|at| drive.peek(at + 4, 4) == b"sum1"[..]).map(|at| (disk, at))
+    };
+    (1..=4).filter_map(on_disk).collect()
+}
+
+#[test]
+fn a_blank_disk_beside_damaged_checksums_does_not_make_the_file_read_as_zeros() {
+    simulate(0..8, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::plain()).await;
+        for (disk, offset) in copies_of_sums(&cluster) {
+            damage(&world, &cluster.drive(disk), offset);
+        }
+        let blank = copies[world.seed() as usize % 2].0;
+        while_away(&cluster, blank, async { cluster.drive(blank).wipe() }).await;
+        assert!(first_block(&file).await.ok().is_none_or(|block| block == sealed_block(1)));
     });
 }

@@ -230,3 +230,36 @@ fn what_an_earlier_database_left_on_a_disk_does_not_pass_for_newer() {
         assert!(drive.peek(offset, 2 * BLOCK_SIZE) == [sealed_block(1), block_of(0)].concat());
     });
 }
+
+/// Unless a life that left no word comes between, after which its write must still reach the disk.
+#[test]
+fn a_clean_stop_of_every_member_does_not_put_a_good_copy_in_doubt() {
+    simulate(0..6, |world| async move {
+        let cluster = Cluster::start(&world, Shape::new(1, 4), settings()).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 1 << 20, LABELLED).await.unwrap();
+        file.write(0, sealed_block(1).repeat(3).into(), Priority::Read).await.unwrap();
+        world.sleep(Duration::from_secs(6)).await;
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let [(away, target), (present, source)] =
+            [0, 1].map(|it| (copies[it].disk.0, device_offset(&group, copies[it])));
+        let crashes = world.seed() % 3;
+        while_away(&cluster, away, async {
+            for life in 1..=2 {
+                let (Life { membership, layers, .. }, file) =
+                    (cluster.next_life(1).await, cluster.file(1, "file").await);
+                file.write(life * BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+                if life != crashes {
+                    layers.bequeath().await.unwrap();
+                    membership.leave().await;
+                }
+                cluster.node(1).restart();
+            }
+            cluster.drive(present).poke(source, &block_of(77));
+        })
+        .await;
+        let found = cluster.drive(away).peek(target, 3 * BLOCK_SIZE);
+        assert!(found[BLOCK_SIZE..] == sealed_block(2).repeat(2));
+        assert_eq!(found[..BLOCK_SIZE] == sealed_block(1), crashes == 0);
+    });
+}
