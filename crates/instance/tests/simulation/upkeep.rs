@@ -125,8 +125,16 @@ fn a_bad_copy_of_a_run_is_found_and_mended_and_the_loss_of_all_is_reported() {
             0 => copies[copy].0.corrupt(copies[copy].1),
             _ => copies[copy].0.poke(copies[copy].1, &[0; BLOCK_SIZE]),
         };
-        rot(1);
-        assert_only_problem(&check(&cluster, false).await, "a damaged copy");
+        // An instance that loads the run into its memory may come upon the block first, and mend it.
+        let mended = || world.probe_count("runs: a block was mended from its mirror");
+        let report = loop {
+            rot(1);
+            let (before, report) = (mended(), check(&cluster, false).await);
+            if !report.problems.is_empty() || mended() == before {
+                break report;
+            }
+        };
+        assert_only_problem(&report, "a damaged copy");
         rot(1);
         assert!(check(&cluster, true).await.sound);
         rot(0);
