@@ -13,6 +13,6 @@ columns are computed again. Tables are found again by their oids.
 invariant 5 a page is free only if it says so itself, and lists may name too many: one that a ledger still names is used again after it
 has been freed. A tree that leads to a page which does say so was reported already.
 
-**Test.** `check::orphans_and_wrong_generated_values_are_found_even_during_a_rename`.
+**Tests.** `check::orphans_and_wrong_generated_values_are_found_even_during_a_rename`, and `check::tests` in `conclave-tree`.
 
 **Cost.** One look-up for each distinct key among 2,048 rows.

@@ -372,3 +372,37 @@ impl Walk {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use conclave_pages::Pages;
+    use conclave_pages::testing::{self, Setup, Shape};
+
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn a_page_that_is_both_in_a_tree_and_free_is_found() {
+        conclave_simulator::simulate(0..1, |world| async move {
+            let open = |pages: Pages| Forest::open(pages, Settings::small());
+            let (shape, setup) = (Shape::new(1, 3), Setup::small(100));
+            let cluster = testing::start_with(&world, shape, setup, crate::apply, open).await;
+            let forest = cluster.next_life(1).await.layers;
+            let tree = forest.create_tree().await.unwrap();
+            for key in 0..12 {
+                forest.write(tree, &[(&[key], Some(&[0; 900]))]).await.unwrap();
+            }
+            assert_eq!(forest.check_all().await.unwrap().problems, Vec::<String>::new());
+            let leaf = Node::new(forest.borrow_page(tree.root).await.unwrap().body()).child(1);
+            let (mut claim, pages) = (forest.claim(), [SPACE_PAGE, leaf]);
+            let freeing = forest.rewrite(&mut claim, &pages, |latches, changes| {
+                let mut space = Space::of(latches.body(SPACE_PAGE));
+                space.free(leaf, forest.0.settings.batch_pages, changes);
+                space.write(SPACE_PAGE, changes);
+            });
+            freeing.await.unwrap();
+            drop(claim);
+            assert!(!forest.check_all().await.unwrap().problems.is_empty());
+        });
+    }
+}

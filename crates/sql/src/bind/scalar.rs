@@ -15,7 +15,7 @@ use crate::stop::{error, fail, unsupported};
 impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &Expr) -> Result<Expression> {
         let bound = self.descend(1, |binder| binder.expression_kind(&expr.kind));
-        bound.map_err(|error| error.at(expr.position))
+        bound.map(|it| self.trace_literal(it, expr)).map_err(|error| error.at(expr.position))
     }
 
     pub(super) fn expressions(&mut self, exprs: &[Expr]) -> Result<Vec<Expression>> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use conclave_syntax::ast::{self, FromItem};
 use conclave_syntax::quote_identifier as quote;
-use conclave_value::{DeclaredType, Result, Type, Value};
+use conclave_value::{DeclaredType, Modifier, Result, Type, Value};
 
 use super::Binder;
 use super::scope::{Name, Names, Relation, Scope};
@@ -61,6 +61,8 @@ pub(crate) enum Origin {
 /// A quoted one, and the type as which it was read.
 #[derive(PartialEq)]
 pub(crate) struct Literal {
+    /// Its own, or that of parentheses around it.
+    pub position: u32,
     pub text: String,
     pub base: Type,
 }
@@ -85,8 +87,10 @@ impl Meaning {
 
 impl Trace {
     pub(super) fn note_conversion(&mut self, value: &Expression, base: Type) {
-        if let (Type::Unknown, Some(Value::Text(text))) = (value.base(), value.as_constant()) {
-            self.literals.push(Literal { text: text.to_string(), base });
+        if let (Type::Unknown, Some(Modifier::Length(position)), Some(Value::Text(text))) =
+            (value.base(), value.declared.modifier, value.as_constant())
+        {
+            self.literals.push(Literal { position, text: text.to_string(), base });
         }
     }
 
@@ -104,6 +108,18 @@ impl Binder<'_> {
         if let Some(trace) = &mut self.trace {
             note(trace);
         }
+    }
+
+    /// A literal is converted far from where it is met, so it takes its position along. It has no type
+    /// yet, and so no use for a length.
+    #[inline]
+    pub(super) fn trace_literal(&self, mut bound: Expression, expr: &ast::Expr) -> Expression {
+        if self.trace.is_some()
+            && matches!(expr.kind, ast::ExprKind::Literal(Value::Text(_), Type::Unknown))
+        {
+            bound.declared.modifier = Some(Modifier::Length(expr.position));
+        }
+        bound
     }
 
     pub(super) fn trace_read(&mut self, column: &Name) {

@@ -1,6 +1,9 @@
 //! A quoted literal takes its type, and a time its zone, from where it is read. PostgreSQL reads it
 //! once. Here it is kept as text, so what it meant is written into that text before it could change.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use conclave_syntax::Referent;
 use conclave_value::{Context, Result, Type, Value};
 
@@ -39,23 +42,31 @@ pub(super) fn pin(
     is_loose: impl Fn(&Literal) -> bool,
     context: &Context,
 ) -> Result<String> {
-    let mut pinned = Vec::new();
+    let strings = RefCell::new(BTreeMap::new());
+    conclave_syntax::rewrite_at(text, |referent, string, position| {
+        if matches!(referent, Referent::Literal | Referent::TypedLiteral) {
+            strings.borrow_mut().insert(position, (referent, string.to_owned()));
+        }
+        None
+    })?;
+    let (strings, mut pinned) = (strings.into_inner(), BTreeMap::new());
     for literal in literals.iter().filter(|it| is_loose(it)) {
-        if literals.iter().any(|other| other.text == literal.text && other.base != literal.base) {
+        // Shorthand such as `BETWEEN` reads one string twice.
+        if literals.iter().any(|it| it.position == literal.position && it.base != literal.base) {
             unsupported!("keeping the meaning of '{}', which has two types here,", literal.text);
         }
+        let string = strings.range(literal.position..).next();
+        let Some((position, (referent, _))) = string.filter(|(_, it)| it.1 == literal.text) else {
+            continue;
+        };
         let value = Value::from_text(literal.base, &literal.text, context)?;
-        let quoted = format!("'{}'", value.to_text(&Context::default()).replace('\'', "''"));
-        pinned.push((literal, quoted));
-    }
-    conclave_syntax::rewrite(text, |referent, text| {
-        let (literal, quoted) = pinned.iter().find(|(it, _)| it.text == text)?;
-        match referent {
-            Referent::Literal => Some(format!("{quoted}::{}", type_name(literal.base))),
-            Referent::TypedLiteral => Some(quoted.clone()),
-            _ => None,
+        let mut spelt = format!("'{}'", value.to_text(&Context::default()).replace('\'', "''"));
+        if *referent == Referent::Literal {
+            spelt = format!("{spelt}::{}", type_name(literal.base));
         }
-    })
+        pinned.insert(*position, spelt);
+    }
+    conclave_syntax::rewrite_at(text, |_, _, position| pinned.get(&position).cloned())
 }
 
 fn type_name(base: Type) -> String {

@@ -50,10 +50,13 @@ impl Definer<'_, '_> {
             }
         }
         bind_generated(&mut table, 0, &self.executor.work.context)?;
-        // A foreign key may refer to a key of this very table.
+        // A key's invented name avoids those of checks, and a foreign key may refer to a key of this very table.
         let mut constraints: Vec<_> = create.constraints.iter().collect();
-        constraints
-            .sort_by_key(|constraint| matches!(constraint.kind, ConstraintKind::ForeignKey(_)));
+        constraints.sort_by_key(|constraint| match constraint.kind {
+            ConstraintKind::Check(_) => 0,
+            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => 1,
+            ConstraintKind::ForeignKey(_) => 2,
+        });
         for constraint in constraints {
             // There are no rows yet that could fail it.
             let constraint = &ast::Constraint { is_unproven: false, ..constraint.clone() };

@@ -13,6 +13,7 @@ create view both_sides as select * from accounts full join blocked using (curren
 create view active as select id from accounts where exists (select from transfers where account = id)
 create view parts as select account % 2 as part, sum(amount) from transfers where account = 1 group by part, account
 create view united as with t as (select * from transfers) select * from t union select 3, 4
+create view doubled as select a.* from blocked a natural join blocked b
 create view above as select * from fees natural join once
 create view whole as select *, to_json(b)::text as j from blocked b
 create view barred as select id from accounts where currency in (select currency from blocked)
@@ -24,6 +25,8 @@ select * from joined order by 1
 select * from once order by 1
 select * from short order by 1
 table paired
+table doubled
+drop view doubled
 select * from both_sides order by 1
 select * from active order by 1
 table parts
@@ -101,7 +104,7 @@ create trigger whole before insert on bookings when (new.amount > 10) execute fu
 create trigger nested before insert on bookings for each row when ((select true)) execute function refuse()
 create trigger changed before update on bookings for each row when (old.* is distinct from new.*) execute function refuse()
 create trigger large before insert on bookings for each row when (is_large(new.amount)) execute function refuse()
-create trigger closed before insert on bookings for each row when (new.at < '2020-01-01' or new.at = timestamptz '2021-01-01') execute function refuse()
+create trigger closed before insert on bookings for each row when (new.at < '2020-01-01' or new.at = timestamptz '2021-01-01' or current_date < '2020-01-01') execute function refuse()
 create trigger noted before update of note on bookings execute function refuse()
 refused: create function is_large(int) returns boolean language sql as 'select false'
 drop function is_large

@@ -67,6 +67,9 @@ insert into kept default values returning *
 alter table kept alter n type text
 alter table kept alter n type numeric
 insert into kept (n) values (9.5)
+create table twins (a int, b numeric, check (a > ('1') and b > '1'), unique (a), constraint twins_a_key check (true))
+alter table twins alter a type text
+alter table twins alter a type real; insert into twins values (1.5, 1.5)
 create table fees (at timestamp); create unique index on fees ((at::date))
 alter table fees alter at type timestamptz
 
