@@ -91,3 +91,9 @@ alter table widened alter n type bigint
 execute widen(2)
 execute widen(5000000000)
 select sum(n) from widened
+
+-- A sequence goes on from where it stands.
+create sequence steps; select setval('steps', 100)
+alter sequence steps maxvalue 50 cycle
+alter sequence steps minvalue 101 start 101
+alter sequence steps increment 10 maxvalue 200; select nextval('steps')
