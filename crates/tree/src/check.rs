@@ -392,6 +392,8 @@ mod tests {
             for key in 0..12 {
                 forest.write(tree, &[(&[key], Some(&[0; 900]))]).await.unwrap();
             }
+            // Splits reach their parents a little later.
+            world.sleep(std::time::Duration::from_secs(1)).await;
             assert_eq!(forest.check_all().await.unwrap().problems, Vec::<String>::new());
             let leaf = Node::new(forest.borrow_page(tree.root).await.unwrap().body()).child(1);
             let (mut claim, pages) = (forest.claim(), [SPACE_PAGE, leaf]);
