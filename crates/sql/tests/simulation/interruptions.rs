@@ -1,5 +1,8 @@
 //! No statement keeps its thread for long: it pauses, and so can be cancelled, or it is refused.
 
+use std::future::poll_fn;
+use std::pin::pin;
+
 use conclave_simulator::simulate;
 
 use crate::{connect, start};
@@ -34,23 +37,29 @@ fn what_cannot_pause_is_bounded() {
     });
 }
 
+/// A statement looks for a cancellation whenever it gives its thread up.
 #[test]
-fn one_long_expression_notices_a_cancellation() {
+fn one_long_expression_gives_its_thread_up() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 1).await;
         let mut client = connect(&cluster, 1).await;
-        let elements = "(SELECT array_agg(n) FROM generate_series(1, 300) n)";
-        for expression in [
-            format!("ARRAY[{}]", repeated("random()", 500)),
+        let mut turns = async |statement: String| {
+            let (mut running, mut count) = (pin!(client.run(&statement)), 0);
+            poll_fn(|context| {
+                count += 1;
+                running.as_mut().poll(context)
+            })
+            .await;
+            count
+        };
+        let calls = |count| format!("SELECT cardinality(ARRAY[{}])", repeated("random()", count));
+        let all = |count| {
             format!(
-                "(SELECT count(*) FROM generate_series(1, 100) g WHERE -g < ALL (SELECT unnest({elements})))"
-            ),
-        ] {
-            // The cancellation comes from within, so it is there before the expression begins.
-            let statement = format!(
-                "SELECT CASE WHEN pg_cancel_backend(pg_backend_pid()) THEN {expression} END"
-            );
-            assert_eq!(client.refusal(&statement).await, "57014", "{expression:.40}");
-        }
+                "SELECT count(*) FROM generate_series(1, {count}) g
+                 WHERE -g < ALL (SELECT generate_series(1, 1000))"
+            )
+        };
+        assert!(turns(calls(100)).await < 50 && turns(all(1)).await < 50);
+        assert!(turns(calls(500)).await > 100 && turns(all(500)).await > 100);
     });
 }

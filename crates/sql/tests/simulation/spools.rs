@@ -72,7 +72,7 @@ fn a_job_that_is_let_go_meanwhile_is_not_deleted_in_place_of_the_one_taken() {
         let take = taker.run(
             "WITH next AS (SELECT id FROM queue ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED),
                  copied AS (INSERT INTO taken SELECT id FROM next RETURNING pg_sleep(1)::text)
-             DELETE FROM queue WHERE id IN (SELECT id FROM next)",
+             DELETE FROM queue WHERE id IN (SELECT id FROM next) RETURNING pg_sleep(1)::text",
         );
         join(let_go, take).await;
         assert_eq!(taker.run("TABLE taken; TABLE queue").await, "2 1 3");
