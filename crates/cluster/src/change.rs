@@ -79,11 +79,24 @@ pub enum Refusal {
     RootChanged,
     #[error("a storage root of {0} bytes exceeds the limit of {STORAGE_ROOT_LIMIT}")]
     RootTooLarge(usize),
+    #[error("the cluster's record has no room for more disks, or for addresses so long")]
+    NoRoom,
 }
 
 impl Change {
     /// Makes the change in `draft`. It notes no event if the change is in effect already.
     pub(crate) fn apply(&self, draft: &mut Record, evidence: &DiskEvidence) -> Result<(), Refusal> {
+        let bytes_before = draft.lasting_bytes();
+        self.edit(draft, evidence)?;
+        let adds = matches!(
+            self,
+            Self::AddDisk { .. } | Self::SetMirrorSets(_) | Self::SetStorageRoot { .. }
+        );
+        let is_too_full = adds && draft.lasting_bytes() > bytes_before && !draft.has_room();
+        if is_too_full { Err(Refusal::NoRoom) } else { Ok(()) }
+    }
+
+    fn edit(&self, draft: &mut Record, evidence: &DiskEvidence) -> Result<(), Refusal> {
         match *self {
             Self::Resynced { disk, since } => bring_online(draft, disk, since),
             Self::DiskFailed { disk, boot } => {

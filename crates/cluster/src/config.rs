@@ -60,6 +60,8 @@ pub struct Settings {
     pub cut_timeout: Duration,
     /// A node refuses new work after this long without an answer from a majority of the vote disks.
     pub contact_timeout: Duration,
+    /// A disk that answers on its data lane may be this late with a heartbeat before that counts as silence.
+    pub late_limit: Duration,
     /// A node resigns when none of its ordinary tasks has run for this long.
     pub hang_timeout: Duration,
     /// A node whose heartbeats take this long, and far longer than the others', is slow. Without it,
@@ -69,6 +71,10 @@ pub struct Settings {
     pub slow_patience: Duration,
     /// How long it then stays out at least. It doubles if such evictions go on.
     pub slow_node_rest: Duration,
+    /// A life that ends sooner than this has cost the others more than it gave them.
+    pub short_life: Duration,
+    /// How long a node stays out after a few of those in a row. It doubles with each further one.
+    pub relapse_rest: Duration,
     /// A ballot is given up, and a connection made anew, after this long without an answer.
     pub request_timeout: Duration,
     /// How long the other nodes leave a decision or a fence to the one whose turn it is.
@@ -99,10 +105,13 @@ impl Default for Settings {
             closed_disk_timeout: Duration::from_millis(300),
             cut_timeout: Duration::from_secs(7),
             contact_timeout: Duration::from_secs(3),
+            late_limit: Duration::from_secs(5),
             hang_timeout: Duration::from_secs(10),
             slow_limit: Some(Duration::from_millis(20)),
             slow_patience: Duration::from_secs(1),
             slow_node_rest: Duration::from_secs(4),
+            short_life: Duration::from_secs(15),
+            relapse_rest: Duration::from_secs(4),
             request_timeout: Duration::from_secs(6),
             stagger: Duration::from_millis(250),
             founding_wait: Duration::from_millis(500),

@@ -8,8 +8,9 @@ use conclave_disk::{BootId, Stamp};
 use conclave_types::{DiskId, Epoch};
 
 use crate::record::{Seat, Token};
-use crate::report::{Contact, Report};
-use crate::{Disk, Settings, Slowness};
+use crate::report::{Contact, Lane, Report};
+use crate::view::majority;
+use crate::{Disk, Settings, Slowness, View};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Evidence {
@@ -31,13 +32,15 @@ pub(crate) struct NodeEvidence {
     pub known_for: Duration,
     /// Over the network, from the judge.
     pub contact: Contact,
-    /// Since its heartbeat last advanced on a vote disk, or it last heard a majority of them,
-    /// whichever is longer.
+    /// For how long the answers of the vote disks have been overdue by its own word, or any
+    /// heartbeat of its own has been, whichever is longer.
     pub vote_silence: Duration,
     /// A majority of the vote disks have lost their connection to it.
     pub closed_on_disks: bool,
     /// For a member, since when it has been slow. For a newcomer, why it must wait.
     pub limp: Option<Limp>,
+    /// Its last lives were short, so it stays out for now.
+    pub is_resting: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +52,12 @@ pub(crate) struct Limp {
 impl NodeEvidence {
     pub fn peer(&self, other: &Self) -> Contact {
         self.report.as_ref().map(|report| report.peer(other.seat.token)).unwrap_or_default()
+    }
+
+    /// Whether more than half of the disks in the group of `view` have a data lane like this to it.
+    pub fn has_mostly(&self, view: &View, lane: impl Fn(Lane) -> bool) -> bool {
+        let such = view.group().filter(|&(disk, _)| lane(self.disk(disk).lane));
+        such.count() >= majority(view.group().count())
     }
 
     pub fn disk(&self, disk: DiskId) -> Contact {
@@ -83,6 +92,8 @@ pub(crate) struct Sighting {
     pub unchanged_for: Duration,
     /// For how long it has lacked an epoch that most disks have.
     pub unfenced_for: Duration,
+    /// It alone takes seconds to answer, and its data lane is not seen to do better.
+    pub straggles: bool,
 }
 
 /// The part of a disk's header that decisions use.
@@ -121,13 +132,13 @@ impl DiskEvidence {
         silence.min(self.steady_for)
     }
 
-    /// What `disk` shows, if it is answering promptly.
+    /// What `disk` shows, if it is answering no later than it is allowed to.
     pub fn present(&self, disk: DiskId) -> Option<Shown> {
         let sighting = self.sighting(disk);
         sighting.shown.filter(|_| sighting.contact.prompt)
     }
 
-    /// `None` unless the disk is answering promptly.
+    /// `None` unless the disk is [present](Self::present).
     pub fn condition(&self, id: DiskId, disk: &Disk) -> Option<Condition> {
         let shown = self.present(id)?;
         Some(if shown.boot == disk.boot {

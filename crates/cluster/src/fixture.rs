@@ -9,15 +9,20 @@ use conclave_types::{DiskId, Epoch, NodeId};
 
 use crate::evidence::{DiskEvidence, NodeEvidence, Shown, Sighting};
 use crate::record::{Hindsight, Record, Seat, Token};
-use crate::report::{Contact, Report};
+use crate::report::{Contact, Lane, Report};
 use crate::{Disk, DiskState};
 
 /// Longer than any timeout.
 pub const AGES: Duration = Duration::from_secs(100);
 
-pub const PROMPT: Contact =
-    Contact { silence: Duration::ZERO, closed: false, prompt: true, delay: Duration::ZERO };
-pub const SILENT: Contact = Contact { silence: AGES, prompt: false, ..PROMPT };
+pub const PROMPT: Contact = Contact {
+    silence: Duration::ZERO,
+    closed: false,
+    prompt: true,
+    delay: Duration::ZERO,
+    lane: Lane::Clear,
+};
+pub const SILENT: Contact = Contact { silence: AGES, prompt: false, lane: Lane::Untried, ..PROMPT };
 
 pub fn hindsight(recorded: Stamp) -> Hindsight {
     Hindsight { recorded, timings: BTreeMap::new(), wall_clock: SystemTime::UNIX_EPOCH }
@@ -70,6 +75,9 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         opening: false,
         overloaded: false,
         pivotal: false,
+        doubts_data_lanes: false,
+        doubts_mesh: false,
+        vote_allowance: Duration::ZERO,
         vote_silence: Duration::ZERO,
         vote_latency: Duration::ZERO,
         vigour: Default::default(),
@@ -87,6 +95,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         vote_silence: Duration::ZERO,
         closed_on_disks: false,
         limp: None,
+        is_resting: false,
     }
 }
 
@@ -99,5 +108,6 @@ pub fn unheard(seat: Seat) -> NodeEvidence {
         vote_silence: AGES,
         closed_on_disks: false,
         limp: None,
+        is_resting: false,
     }
 }

@@ -1,4 +1,4 @@
-//! What happened in recent epochs, for operators. No decision depends on any of it.
+//! What happened in recent epochs, for operators and for the rests of nodes. Safety depends on none of it.
 
 use std::fmt;
 use std::time::{Duration, SystemTime};

@@ -39,6 +39,20 @@
 //! restarted. By 10 it can make the cluster forget only an epoch that never took effect. A disk that
 //! was fenced with such an epoch then falls under 11.
 //!
+//! # Rules of judgement
+//!
+//! Safety needs none of these, but service does.
+//!
+//! - *Late is not silent.* A disk's silence counts only from when its answer is overdue, going by how
+//!   late answers have been, and by whether it still answers on its data lane (`knowledge::lateness`).
+//!   While only heartbeats are late, ballots, fences, stamps and confirmations go by the data lane.
+//! - *Each lane is proved.* Heartbeats say nothing of the way that blocks and pages take. Those lanes
+//!   are tried before a node is admitted, and by all as soon as one member's work stalls
+//!   (`knowledge::trials`). A disk goes only if most members lack it; otherwise the member does.
+//! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`).
+//! - *Nothing grows with age.* Every list in a heartbeat has a limit, and a record that has no room
+//!   left takes nothing more in (`Record::has_room`).
+//!
 //! # Layout
 //!
 //! `verdict`, `ballot`, `fence` and `change` make the decisions, from the `evidence` that

@@ -155,6 +155,18 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);
     }
 
+    /// Says that this member's blocks have waited for a disk. All members then try their data lanes
+    /// for a while, and if those are at fault, either this member or the disk goes.
+    pub fn doubt_data_lanes(&self) {
+        self.agent().know(|knowledge| knowledge.doubt_data_lanes());
+    }
+
+    /// For how long such a trial has found the way to `disk` quick. Zero while this member's own tasks
+    /// lag, as its blocks then wait for those.
+    pub fn data_lane_clear_for(&self, disk: DiskId) -> Duration {
+        self.agent().know(|knowledge| knowledge.data_lane_clear_for(disk))
+    }
+
     /// For the history: this member took `took` to recover what those evicted in `epoch` left.
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use conclave_disk::{FenceRecord, Stamp};
+use conclave_disk::{FenceRecord, RECORD_BYTES_MAX, Stamp};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId, codec, number_type};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_LENGTH;
 use crate::lineage::Lineage;
+use crate::report::{DISKS_MAX, NODES_MAX};
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
 use crate::{Timing, View};
 
@@ -19,8 +20,12 @@ use crate::{Timing, View};
 /// first, so such disks are refused before a join or a recovery has written anything.
 pub(crate) const FORMAT_VERSION: u8 = 5;
 
-/// Keeps the record of a cluster with very many disks within what a disk will store.
-const HISTORY_EVENTS: usize = 1024;
+/// The most bytes that earlier epochs take in a record.
+const HISTORY_BYTES: usize = 8 << 10;
+
+/// Kept free for what no record can refuse: its history, the events of one epoch in which everything
+/// changes, its lineage, and the numbers of every node and disk growing longer.
+const RESERVE_BYTES: usize = HISTORY_BYTES + (23 << 10);
 
 /// The node that formats the disks. It is a member only until that is done, and has no address.
 pub const FORMATTER: NodeId = NodeId(0);
@@ -150,12 +155,24 @@ impl Record {
             events: Vec::new(),
             timing: Timing::default(),
         });
-        let events =
-            |history: &[EpochSummary]| history.iter().map(|it| it.events.len()).sum::<usize>();
-        while next.history.len() > HISTORY_LENGTH || events(&next.history) > HISTORY_EVENTS {
+        let bytes = |history: &[EpochSummary]| codec::encode(history).len();
+        while next.history.len() > HISTORY_LENGTH || bytes(&next.history) > HISTORY_BYTES {
             next.history.remove(0);
         }
         next
+    }
+
+    /// Whether every successor will fit on a disk, and every report of it in a slot, as long as
+    /// nothing is added. Whatever adds to a record must see to this.
+    pub fn has_room(&self) -> bool {
+        self.view.members.len() <= NODES_MAX
+            && self.view.disks.len() <= DISKS_MAX
+            && self.lasting_bytes() + RESERVE_BYTES <= RECORD_BYTES_MAX
+    }
+
+    /// Of all but the history.
+    pub fn lasting_bytes(&self) -> usize {
+        codec::encode(&(&self.view, &self.seats, &self.former_vote_disks, &self.lineage)).len()
     }
 
     /// Notes in a successor of `base` which stamps its disks are known to have held.
@@ -171,6 +188,12 @@ impl Record {
             let reported = timings.get(&summary.epoch).copied().unwrap_or_default();
             summary.timing = summary.timing.merged(reported);
         }
+    }
+
+    /// Whether `timing` could add to this record's history, or to that of a successor.
+    pub fn lacks_timing(&self, epoch: Epoch, timing: Timing) -> bool {
+        let summary = self.history.iter().find(|summary| summary.epoch == epoch);
+        summary.map_or(epoch > self.epoch(), |it| it.timing.merged(timing) != it.timing)
     }
 
     /// What happened in this epoch.
@@ -276,12 +299,49 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Behind, Change, Refusal};
 
     #[test]
     fn a_record_of_an_unknown_format_is_refused() {
         let mut bytes = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode().to_vec();
         bytes[0] = 99;
         assert!(matches!(Record::decode(&bytes), Err(Error::UnknownFormat(99))));
+    }
+
+    #[test]
+    fn a_record_that_is_full_survives_any_number_of_epochs_in_which_everything_changes() {
+        let mut record = crate::fixture::first_record(64, 3, &[]);
+        let add = |record: &mut Record, number: u16| {
+            let address = format!("disk-{number}.{}:7000", "x".repeat(100));
+            let change = Change::AddDisk { disk: DiskId(number), address, failure_group: number };
+            let mut draft = record.clone();
+            change.apply(&mut draft, &Default::default()).map(|()| *record = draft)
+        };
+        (4..=200).for_each(|number| add(&mut record, number).unwrap());
+        assert_eq!((201..).find_map(|it| add(&mut record, it).err()), Some(Refusal::NoRoom));
+
+        // More epochs than a century has tenths of seconds.
+        let old = Stamp { epoch: Epoch(1 << 35), count: 1 << 35 };
+        record.view.epoch = old.epoch;
+        record.seats.values_mut().for_each(|it| it.member.incarnation = Incarnation(1 << 35));
+        for _ in 0..2 * HISTORY_LENGTH {
+            record = record.successor(&crate::fixture::hindsight(old));
+            for member in record.view.members.clone() {
+                record.evict(
+                    member,
+                    Reason::CutFromDisk(DiskId(200)),
+                    Duration::new(3599, 1 << 29),
+                );
+                record.admit(crate::fixture::seat(&record, member.node.0));
+            }
+            for id in Vec::from_iter(record.view.disks.keys().copied()) {
+                let disk = record.move_disk(id, DiskState::Resyncing, DiskEvent::Returned);
+                (disk.held, disk.floor, disk.boot.0, disk.capacity) = (old, old, u64::MAX, 1 << 48);
+                let (since, lowest_stamp) = (old.epoch, Some(old));
+                disk.behind = Some(Behind { since, rolled_back: true, lowest_stamp });
+            }
+            assert!(record.encode().len() <= RECORD_BYTES_MAX, "{}", record.encode().len());
+        }
     }
 
     #[test]

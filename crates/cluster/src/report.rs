@@ -3,11 +3,28 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Seat, Token};
 use crate::{Settings, Slowness, Timing};
+
+/// The most members, and as many newcomers, that a report speaks of.
+pub(crate) const NODES_MAX: usize = 64;
+pub(crate) const DISKS_MAX: usize = 256;
+pub(crate) const TIMINGS_MAX: usize = 8;
+
+/// Longer than any timeout, and short to encode.
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(3600);
+
+/// A call to a peer, or its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub report: Option<Report>,
+    /// A settled record that has the peer as a member, and that it is slow to learn from the disks.
+    pub settled: Option<Bytes>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -26,8 +43,14 @@ pub(crate) struct Report {
     pub overloaded: bool,
     /// The other members' work passes through it.
     pub pivotal: bool,
-    /// Since a majority of the vote disks last answered.
+    /// Its blocks wait, so all are to try their data lanes.
+    pub doubts_data_lanes: bool,
+    /// A link of its mesh has stalled, so all are to try theirs.
+    pub doubts_mesh: bool,
+    /// For how long the answers of a majority of the vote disks have been overdue.
     pub vote_silence: Duration,
+    /// How late they may be without that.
+    pub vote_allowance: Duration,
     /// How long a majority of the vote disks took to answer the last heartbeat.
     pub vote_latency: Duration,
     pub vigour: Vigour,
@@ -42,14 +65,50 @@ pub(crate) struct Report {
 /// How one end of a link finds the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Contact {
-    /// Since the last answer, not counting any time for which this end was itself paused.
+    /// Since the last answer, not counting any time for which this end was itself paused, nor the
+    /// lateness that a disk is allowed.
     pub silence: Duration,
     /// The other end has hung up, and cannot be connected to.
     pub closed: bool,
-    /// The last answer is recent, and came quickly.
+    /// The last answer is recent, and came no later than was allowed.
     pub prompt: bool,
     /// How long its answers have lately taken.
     pub delay: Duration,
+    /// The way that work takes: the mesh to a peer, and the data lane to a disk.
+    pub lane: Lane,
+}
+
+/// What the trial of a lane shows, from good to bad.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) enum Lane {
+    /// It has been quick for some seconds.
+    Clear,
+    Passable,
+    /// There is no trial, or it has only just begun.
+    #[default]
+    Untried,
+    /// An answer has taken a second, or is about to.
+    Late,
+    /// So has the first, which is yet to come.
+    Unanswered,
+    /// All have, for many seconds.
+    Slow,
+    /// An answer is overdue by seconds.
+    Lost,
+    /// And by so many that the disk would have gone by now, if that were at fault.
+    Cut,
+}
+
+impl Lane {
+    pub fn works(self) -> bool {
+        self <= Self::Passable
+    }
+
+    pub fn is_troubled(self) -> bool {
+        self >= Self::Late
+    }
 }
 
 /// How many of a node's heartbeats seem to have lost a packet.
@@ -71,7 +130,7 @@ pub(crate) struct Vigour {
     pub running: Duration,
     /// And for how long they have waited for a processor.
     pub waiting: Duration,
-    /// The processor time that its machine has left unused in each second.
+    /// The processor time that its machine has left unused in each of the last few seconds.
     pub spare: Duration,
     /// One of them is asleep in the middle of a task, and does not wake.
     pub is_stuck: bool,
@@ -95,10 +154,57 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
+    use conclave_types::{Incarnation, codec};
+
     use super::*;
+    use crate::NodeAddresses;
+
+    #[test]
+    fn the_longest_heartbeat_fits_its_slot() {
+        let (long, most) = (Duration::MAX, u64::MAX);
+        let silence = SILENCE_MAX - Duration::from_nanos(1);
+        let contact = Contact { silence, delay: silence, ..Contact::default() };
+        let node = |number| NodeId(u16::MAX - number as u16);
+        let member = |number| Member { node: node(number), incarnation: Incarnation(most) };
+        // The longest name that resolves, and a port.
+        let address = "x".repeat(253 + 6);
+        let addresses = Some(NodeAddresses { mesh: address.clone(), heartbeat: address });
+        let (losses, timing) = (
+            Losses { now: u32::MAX, lately: u32::MAX },
+            Timing { fencing: Some(long), recovery: Some(long) },
+        );
+        let report = Report {
+            seat: Seat { member: member(0), token: Token(most), addresses },
+            sequence: most,
+            published: Epoch(most),
+            members: (0..NODES_MAX).map(member).collect(),
+            leaving: true,
+            opening: true,
+            overloaded: true,
+            pivotal: true,
+            doubts_data_lanes: true,
+            doubts_mesh: true,
+            vote_silence: long,
+            vote_allowance: long,
+            vote_latency: long,
+            vigour: Vigour {
+                delay: long,
+                losses,
+                running: long,
+                waiting: long,
+                spare: long,
+                is_stuck: true,
+            },
+            slow_nodes: (0..NODES_MAX).map(|it| (node(it), Slowness::Late)).collect(),
+            peers: (0..2 * NODES_MAX).map(|it| (Token(most - it as u64), contact)).collect(),
+            disks: (0..DISKS_MAX).map(|it| (DiskId(u16::MAX - it as u16), contact)).collect(),
+            timings: (0..TIMINGS_MAX).map(|it| (Epoch(most - it as u64), timing)).collect(),
+        };
+        assert!(codec::encode(&report).len() <= conclave_disk::SLOT_BYTES_MAX);
+    }
 
     #[test]
     fn fuzz_heartbeats() {
-        conclave_simulator::fuzz_codec!(Report);
+        conclave_simulator::fuzz_codec!(Report, Beat);
     }
 }

@@ -35,7 +35,9 @@ pub struct Shape {
 impl Shape {
     pub fn new(nodes: u16, disks: u16) -> Self {
         let vote_disks = if disks >= 3 { 3 } else { 1 };
-        Self { nodes, disks, vote_disks, disk_capacity: 1 << 30, settings: Settings::default() }
+        // Tests kill one node at step after step. A rest between its lives would only thin the faults out.
+        let settings = Settings { relapse_rest: Duration::ZERO, ..Settings::default() };
+        Self { nodes, disks, vote_disks, disk_capacity: 1 << 30, settings }
     }
 
     /// Starts a disk server for the first time.

@@ -54,16 +54,21 @@ impl Budget {
 
     /// What the next hub must know. Without it, hubs that change often enough would never flush.
     pub fn bequest(&self) -> Vec<(TreeId, Growth)> {
-        let mut all =
-            Vec::from_iter(self.trees.iter().chain(&self.flushing).map(|(a, b)| (*a, *b)));
+        let mut all = self.trees.clone();
+        self.flushing.iter().for_each(|(&tree, &it)| *all.entry(tree).or_default() += it);
+        let mut all = Vec::from_iter(all);
         all.sort_by_key(|(_, growth)| std::cmp::Reverse(growth.added + growth.promoted));
         all.truncate(BEQUEATHED_MAX);
         all
     }
 
-    /// A hub that is still alive reports the same growth too, which only brings one flush forward.
-    pub fn inherit(&mut self, bequest: Vec<(TreeId, Growth)>) {
-        bequest.into_iter().for_each(|(tree, it)| *self.trees.entry(tree).or_default() += it);
+    /// Takes what an earlier hub had counted. That comes twice if the hub is still alive, as its
+    /// bequest and in its report, and a sum of the two would double with each change of hub.
+    pub fn inherit(&mut self, counted: Vec<(TreeId, Growth)>) {
+        for (tree, theirs) in counted {
+            let own = self.trees.entry(tree).or_default();
+            *own = own.greater(theirs);
+        }
     }
 
     pub fn note_flushes_under_way(&mut self, is_under_way: impl Fn(TreeId) -> bool) {
@@ -139,6 +144,19 @@ fn is_queue(growth: &Growth) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn handing_over_counts_nothing_twice() {
+        let (settings, mut budget) = (Settings::default(), Budget::default());
+        let tree: TreeId = conclave_types::codec::decode(&[100, 1]).unwrap();
+        budget.add([(tree, Growth { added: 7, tombstones: 1, ..Growth::default() })], &settings);
+        for _ in 0..100 {
+            let mut old = std::mem::take(&mut budget);
+            budget.inherit(old.bequest());
+            budget.inherit(old.take_all());
+        }
+        assert!(matches!(budget.bequest()[..], [(_, Growth { added: 7, tombstones: 1, .. })]));
+    }
 
     #[test]
     fn a_flush_falls_due_and_is_repeated_however_often_the_hub_changes() {

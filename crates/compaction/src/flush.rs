@@ -84,7 +84,7 @@ impl Compactor {
             agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
             let is_rival = self.runtime().buggify("flush: a rival");
             let advice = if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
-                report.growth.extend(agenda.lock().budget.take_all());
+                report.handed_over = agenda.lock().budget.take_all();
                 let advice = self.report(hub, report).await;
                 advice.as_ref().inspect(|advice| bequest.clone_from(&advice.bequest));
                 advice.unwrap_or_default()

@@ -17,7 +17,9 @@ use crate::{Compactor, Settings};
 /// What one member has seen in one tick.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub growth: Vec<(TreeId, Growth)>,
+    growth: Vec<(TreeId, Growth)>,
+    /// What it had counted while it was the hub.
+    pub handed_over: Vec<(TreeId, Growth)>,
     clutter: Vec<(TreeId, Clutter)>,
     lookups: Vec<(TreeId, Lookups)>,
     /// Pages that were read into a full cache.
@@ -63,6 +65,7 @@ impl Reporter {
         let sampled: u64 = lookups.iter().map(|(_, it)| it.all).sum();
         Report {
             growth: Vec::from_iter(database.take_growth()),
+            handed_over: Vec::new(),
             clutter: Vec::from_iter(database.take_clutter()),
             lookups,
             misses: misses.min(sampled * database.settings().growth_sampling),
@@ -75,6 +78,7 @@ impl Agenda {
     pub fn hear(&mut self, mut report: Report, settings: &Settings) {
         self.retrievals.hear(&mut report.growth, report.clutter);
         self.usage.hear(report.lookups, report.misses);
+        self.budget.inherit(report.handed_over);
         self.budget.add(report.growth, settings);
         self.advice.is_behind = self.budget.is_overdrawn(settings);
     }
@@ -84,7 +88,8 @@ impl Compactor {
     /// A report that is lost only puts a flush or a retrieval off.
     pub(crate) async fn report(&self, hub: Member, report: Report) -> Option<Advice> {
         let database = self.database();
-        let has_news = !report.growth.is_empty() || !report.clutter.is_empty() || report.misses > 0;
+        let has_growth = !report.growth.is_empty() || !report.handed_over.is_empty();
+        let has_news = has_growth || !report.clutter.is_empty() || report.misses > 0;
         if !has_news && !database.is_slowing_large_commits() && !database.has_runs() {
             return None;
         }

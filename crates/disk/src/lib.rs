@@ -41,7 +41,7 @@ mod server;
 mod settings;
 mod vocabulary;
 
-pub use client::{ControlClient, DataClient, Endpoint, Pending};
+pub use client::{ControlClient, DataClient, DataProbe, Endpoint, Pending};
 pub use conclave_runtime::Durability;
 pub use error::{Error, StartError};
 pub use server::{Config, DiskServer, Event, RESERVED_BYTES};

@@ -1,7 +1,8 @@
 //! The messages between a disk and its clients.
 //!
 //! A control connection starts with the [`DiskId`] that the client expects. A data connection
-//! starts with a [`Hello`], answered by a `Result<(), Error>`. After that each request is a frame
+//! starts with an [`Opening`]; a session's is answered by a `Result<(), Error>`.
+//! After that each request is a frame
 //! of a [`RequestId`], the request and any payload; each answer is a frame of a [`Reply`] and any
 //! payload. Answers come in any order.
 
@@ -22,6 +23,16 @@ number_type! {
 number_type! {
     /// Drawn at random for each data client, so that a disk can tell it from its predecessors.
     ClientId(u64)
+}
+
+/// What a data connection is for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Opening {
+    Session(Hello),
+    /// To have frames echoed by this disk. It takes no membership, and touches no block.
+    Probe(DiskId),
+    /// To go on as a control connection, for a client whose own are late.
+    Detour,
 }
 
 /// Asks for a data session.
@@ -126,7 +137,7 @@ mod tests {
     #[test]
     fn fuzz_requests() {
         conclave_simulator::fuzz_codec!(
-            Hello,
+            Opening,
             (RequestId, DataRequest),
             (RequestId, ControlRequest)
         );

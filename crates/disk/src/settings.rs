@@ -19,11 +19,12 @@ pub struct Settings {
     /// How often a server looks whether its device's contents have been replaced, and marks
     /// them so that older ones can be told apart.
     pub contents_check: Duration,
-    /// For making a connection, handshake included.
+    /// Between two attempts to connect. Control requests fail after this long without a connection.
     pub connect_timeout: Duration,
     /// The longest pause between a data client's attempts to connect.
     pub reconnect_pause: Duration,
-    /// A data connection is replaced when requests have waited this long with no sign of life.
+    /// A data connection is replaced when requests have waited this long with no sign of life,
+    /// as soon as a new one can be made.
     pub data_silence: Duration,
     /// Control requests fail when they have waited this long with no sign of life.
     pub control_silence: Duration,

@@ -13,7 +13,7 @@ pub const TRANSFER_MAX: usize = 1 << 20;
 pub const RECORD_BYTES_MAX: usize = 64 << 10;
 
 /// The most bytes in a heartbeat.
-pub const SLOT_BYTES_MAX: usize = 4096;
+pub const SLOT_BYTES_MAX: usize = 16 << 10;
 
 /// The highest node id that a disk keeps track of.
 pub const NODES_MAX: u16 = 256;

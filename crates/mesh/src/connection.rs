@@ -12,7 +12,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Stream};
-use conclave_transport::{Connection, Error, FrameReader, FrameWriter, Lobby, Purpose};
+use conclave_transport::{
+    Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Purpose,
+};
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +40,16 @@ struct Rank {
     dialler: Member,
 }
 
-/// The first frame of a connection. The dialler sends batches without waiting for an answer.
+/// The first frame of a connection.
 #[derive(Serialize, Deserialize)]
-struct Hello {
+pub(crate) enum Opening {
+    /// The dialler sends batches without waiting for an answer.
+    Link(Hello),
+    Probe,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
     rank: Rank,
     to: Member,
     channel: Channel,
@@ -52,15 +61,26 @@ pub(crate) struct Offer {
 }
 
 pub(crate) async fn listen(mesh: Mesh, listener: Arc<Listener>) {
-    let runtime = &mesh.0.runtime;
+    accept_all(&mesh.0.runtime, &mesh.0.credentials, &listener, Some(&mesh)).await;
+}
+
+/// Without a mesh only probes are answered. Whoever wants a link dials again.
+pub(crate) async fn accept_all(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    listener: &Listener,
+    mesh: Option<&Mesh>,
+) -> Infallible {
     let lobby = Lobby::default();
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
-                let (mesh, lobby) = (mesh.clone(), lobby.clone());
-                runtime.spawn(async move {
-                    let greeting = lobby.admit(&address, greet(&mesh, stream));
-                    if let Ok(Err(error)) = mesh.0.runtime.timeout(GREETING_TIME, greeting).await {
+                let (runtime, credentials) = (runtime.clone(), credentials.clone());
+                let (mesh, lobby) = (mesh.cloned(), lobby.clone());
+                runtime.clone().spawn(async move {
+                    let greeting =
+                        lobby.admit(&address, greet(&runtime, &credentials, stream, mesh));
+                    if let Ok(Err(error)) = runtime.timeout(GREETING_TIME, greeting).await {
                         tracing::debug!(address, %error, "a caller was turned away");
                     }
                 });
@@ -73,12 +93,19 @@ pub(crate) async fn listen(mesh: Mesh, listener: Arc<Listener>) {
     }
 }
 
-async fn greet(mesh: &Mesh, stream: Stream) -> Result<(), Error> {
+async fn greet(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    stream: Stream,
+    mesh: Option<Mesh>,
+) -> Result<(), Error> {
     let mut connection =
-        conclave_transport::accept(&mesh.0.runtime, &mesh.0.credentials, stream, Purpose::Mesh)
-            .await?;
-    let Hello { rank, to, channel } = connection.reader.receive().await?;
-    if to == mesh.0.me && rank.dialler != to {
+        conclave_transport::accept(runtime, credentials, stream, Purpose::Mesh).await?;
+    let Opening::Link(Hello { rank, to, channel }) = connection.reader.receive().await? else {
+        let _hung_up = connection.echo().await;
+        return Ok(());
+    };
+    if let Some(mesh) = mesh.filter(|mesh| to == mesh.0.me && rank.dialler != to) {
         mesh.with_link(rank.dialler, channel, |link| {
             link.offer.update(|best| {
                 if best.as_ref().is_none_or(|best| rank > best.rank) {
@@ -203,7 +230,7 @@ impl Driver {
         let rank = Rank { generation: self.generation + 1, dialler: shared.me };
         connection
             .writer
-            .send(&Hello { rank, to: self.link.peer, channel: self.link.channel })
+            .send(&Opening::Link(Hello { rank, to: self.link.peer, channel: self.link.channel }))
             .await?;
         Ok(Offer { rank, connection })
     }
@@ -307,6 +334,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Hello);
+        conclave_simulator::fuzz_codec!(Opening);
     }
 }

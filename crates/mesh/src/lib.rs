@@ -27,6 +27,7 @@ mod batch;
 mod connection;
 mod delivery;
 mod link;
+mod probe;
 mod roster;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ use serde::{Deserialize, Serialize};
 use batch::Kind;
 use delivery::Handlers;
 use link::{Congestion, Link};
+pub use probe::{answer_probes, probe};
 pub use roster::Peer;
 use roster::Roster;
 
@@ -170,6 +172,11 @@ impl Mesh {
         members.sort_unstable();
         members.dedup();
         members
+    }
+
+    /// For how long the worst link has made no progress.
+    pub fn longest_stall(&self) -> Duration {
+        self.0.links.load().values().map(|link| link.stall.get()).max().unwrap_or_default()
     }
 
     /// Queues the message that `fill` appends to a buffer. It never waits, and never runs a handler,

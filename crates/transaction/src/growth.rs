@@ -42,6 +42,17 @@ impl std::ops::AddAssign for Growth {
 }
 
 impl Growth {
+    /// Of two accounts of the same growth.
+    #[must_use]
+    pub fn greater(self, other: Self) -> Self {
+        Self {
+            added: self.added.max(other.added),
+            tombstones: self.tombstones.max(other.tombstones),
+            promoted: self.promoted.max(other.promoted),
+            removed: self.removed.max(other.removed),
+        }
+    }
+
     /// What `write` does to `leaf`, taken `weight` times. `is_in_runs` is asked if the leaf cannot tell.
     pub(crate) fn of(
         database: &Database,

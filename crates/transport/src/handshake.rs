@@ -31,8 +31,9 @@ const CHALLENGE_BYTES: usize = 27;
 const PROOF_BYTES: usize = 32;
 const WELCOME: u8 = 0;
 
-/// For each stage of a handshake. Callers that must act sooner add a timeout of their own.
-const DEADLINE: Duration = Duration::from_secs(10);
+/// For each stage of a handshake. With TLS one has two round trips, which may be five seconds late.
+/// Callers that must act sooner add a timeout of their own.
+const DEADLINE: Duration = Duration::from_secs(12);
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,26 +87,33 @@ pub async fn connect(
     address: &str,
     purpose: Purpose,
 ) -> Result<Connection, Error> {
-    within_deadline(runtime, async {
-        let mut stream = runtime.connect(address).await?;
-        let greeting = greeting(runtime, credentials, purpose);
-        stream.write_all(&greeting).await?;
-        let mut challenge = [0; CHALLENGE_BYTES];
-        stream.read_exact(&mut challenge).await?;
-        Refusal::check(after_version(&challenge)?.get_u8())?;
+    within_deadline(runtime, call(runtime, credentials, address, purpose)).await
+}
 
-        let transcript = [&greeting[..], &challenge].concat();
-        match &credentials.keys().tls {
-            None => prove_as_caller(stream, credentials, &transcript).await.map(Connection::plain),
-            Some(tls) => {
-                let stream = tls.connector.connect(Tls::peer_name(), stream).await?;
-                prove_as_caller(stream.into(), credentials, &transcript)
-                    .await
-                    .map(Connection::encrypted)
-            }
+/// [`connect`] without a deadline.
+pub(crate) async fn call(
+    runtime: &Runtime,
+    credentials: &Credentials,
+    address: &str,
+    purpose: Purpose,
+) -> Result<Connection, Error> {
+    let mut stream = runtime.connect(address).await?;
+    let greeting = greeting(runtime, credentials, purpose);
+    stream.write_all(&greeting).await?;
+    let mut challenge = [0; CHALLENGE_BYTES];
+    stream.read_exact(&mut challenge).await?;
+    Refusal::check(after_version(&challenge)?.get_u8())?;
+
+    let transcript = [&greeting[..], &challenge].concat();
+    match &credentials.keys().tls {
+        None => prove_as_caller(stream, credentials, &transcript).await.map(Connection::plain),
+        Some(tls) => {
+            let stream = tls.connector.connect(Tls::peer_name(), stream).await?;
+            prove_as_caller(stream.into(), credentials, &transcript)
+                .await
+                .map(Connection::encrypted)
         }
-    })
-    .await
+    }
 }
 
 /// Authenticates both ends of a stream that a listener accepted.

@@ -15,10 +15,12 @@
 //! loopback; on a network, give the [`Credentials`] a [`Tls`] identity.
 
 mod credentials;
+mod echo;
 mod frame;
 mod handshake;
 mod lobby;
 mod outbox;
+mod redial;
 
 use std::io;
 
@@ -29,6 +31,7 @@ pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, appen
 pub use handshake::{Incoming, PROTOCOL_VERSION, Purpose, Refusal, accept, connect};
 pub use lobby::Lobby;
 pub use outbox::Outbox;
+pub use redial::{HANDSHAKE_TIME_MAX, Redialer};
 
 /// Why a connection could not be made, or cannot go on.
 #[derive(Debug, thiserror::Error)]

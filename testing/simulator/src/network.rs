@@ -36,6 +36,18 @@ impl Default for LinkQuality {
     }
 }
 
+/// The connections that are made for one purpose, as a firewall or a queue might single them out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    DiskControl = 1,
+    DiskData = 2,
+    Mesh = 3,
+    Heartbeat = 5,
+}
+
+/// Which byte of a caller's greeting names its lane.
+const LANE_AT: usize = 10;
+
 /// One end of one connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct End {
@@ -62,6 +74,8 @@ pub(crate) struct Socket {
     /// Oldest first. If it is not empty, either an arrival is scheduled or `stalled` is set.
     approaching: VecDeque<(Instant, Segment)>,
     stalled: bool,
+    /// The first bytes that this end has sent, as far as they are needed to tell its lane.
+    greeting: Vec<u8>,
     pub(crate) received: VecDeque<Bytes>,
     /// Bytes written to the peer that it has not yet read.
     pub(crate) unread_by_peer: usize,
@@ -96,6 +110,8 @@ pub(crate) struct Network {
     pub(crate) ports: BTreeMap<String, Port>,
     cuts: HashSet<(usize, usize)>,
     qualities: HashMap<(usize, usize), LinkQuality>,
+    /// By sender, receiver and lane: the added delay, or `None` for a cut.
+    harmed_lanes: HashMap<(usize, usize, u8), Option<Range<Duration>>>,
 }
 
 impl Network {
@@ -107,6 +123,13 @@ impl Network {
     pub(crate) fn usable(&mut self, end: End) -> io::Result<&mut Socket> {
         let socket = self.socket(end).filter(|socket| !socket.closed && !socket.reset);
         socket.ok_or(io::ErrorKind::ConnectionReset.into())
+    }
+
+    /// What has been done to the lane of the packets that go to `end`.
+    fn harm_towards(&self, end: End) -> Option<Option<Range<Duration>>> {
+        let sockets = self.connections.get(&end.connection)?;
+        let (from, to) = (sockets[end.peer().side].process, sockets[end.side].process);
+        self.harmed_lanes.get(&(from, to, *sockets[0].greeting.get(LANE_AT)?)).cloned()
     }
 
     /// The ends for which `test(socket, peer)` holds.
@@ -141,9 +164,16 @@ impl State {
     }
 
     pub(crate) fn send(&mut self, from: End, segment: Segment) {
-        let Some(sockets) = self.network.connections.get(&from.connection) else { return };
-        let time = self.now
-            + self.packet_delay(sockets[from.side].process, sockets[from.peer().side].process);
+        let Some(sockets) = self.network.connections.get_mut(&from.connection) else { return };
+        if let Segment::Data(bytes) = &segment {
+            let greeting = &mut sockets[from.side].greeting;
+            greeting.extend(bytes.iter().take(LANE_AT + 1 - greeting.len()));
+        }
+        let (sender, receiver) = (sockets[from.side].process, sockets[from.peer().side].process);
+        let mut time = self.now + self.packet_delay(sender, receiver);
+        if let Some(Some(delay)) = self.network.harm_towards(from.peer()) {
+            time += self.draw(delay);
+        }
         let peer = self.network.socket(from.peer()).expect("the connection exists");
         peer.approaching.push_back((time, segment));
         if peer.approaching.len() == 1 {
@@ -153,8 +183,9 @@ impl State {
 
     pub(crate) fn arrive(&mut self, end: End) {
         let Some(sockets) = self.network.connections.get(&end.connection) else { return };
-        let reachable =
-            self.is_reachable(sockets[end.peer().side].process, sockets[end.side].process);
+        let reachable = self
+            .is_reachable(sockets[end.peer().side].process, sockets[end.side].process)
+            && self.network.harm_towards(end) != Some(None);
         let now = self.now;
         let socket = self.network.socket(end).expect("the connection exists");
         socket.stalled = !reachable && !socket.approaching.is_empty();
@@ -271,6 +302,23 @@ impl World {
         self.lock().network.qualities.insert((from.index, to.index), quality);
     }
 
+    /// Makes round trips on one lane between two processes longer by `delay`, half of it each way.
+    pub fn delay_lane(&self, one: &Process, other: &Process, lane: Lane, delay: Range<Duration>) {
+        self.harm_lane(one, other, lane, Some(delay.start / 2..delay.end / 2));
+    }
+
+    /// Stops all packets of one lane between two processes.
+    pub fn cut_lane(&self, one: &Process, other: &Process, lane: Lane) {
+        self.harm_lane(one, other, lane, None);
+    }
+
+    fn harm_lane(&self, a: &Process, b: &Process, lane: Lane, delay: Option<Range<Duration>>) {
+        tracing::info!(?delay, "the lane {lane:?} between {a:?} and {b:?} is delayed or cut");
+        for (from, to) in [(a.index, b.index), (b.index, a.index)] {
+            self.lock().network.harmed_lanes.insert((from, to, lane as u8), delay.clone());
+        }
+    }
+
     /// Resets every connection between two processes, losing whatever was in flight or unread.
     pub fn break_connections(&self, one: &Process, other: &Process) {
         tracing::info!("the connections between {one:?} and {other:?} are reset");
@@ -292,6 +340,7 @@ impl World {
         for pair in [(one.index, other.index), (other.index, one.index)] {
             state.network.cuts.remove(&pair);
             state.network.qualities.remove(&pair);
+            state.network.harmed_lanes.retain(|&(from, to, _), _| (from, to) != pair);
         }
         state.retransmit();
     }
@@ -302,6 +351,7 @@ impl World {
         let mut state = self.lock();
         state.network.cuts.clear();
         state.network.qualities.clear();
+        state.network.harmed_lanes.clear();
         state.retransmit();
     }
 }

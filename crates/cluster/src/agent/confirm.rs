@@ -1,10 +1,12 @@
 //! "Am I still a member?", asked once for everyone who is waiting.
 //!
 //! One round to the vote disks is in flight at a time. A caller joins the next one to start, so the
-//! busier the node, the more callers share a round.
+//! busier the node, the more callers share a round. Only if a round takes long does the next start
+//! beside it, so that late answers cost a caller one round trip and not two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_disk::{Confirmation, ControlClient, Endpoint};
 use conclave_runtime::{Bug, Instant, Watched};
@@ -18,6 +20,12 @@ use tokio::sync::Notify;
 use super::Agent;
 use crate::Evicted;
 use crate::record::Record;
+
+/// After how long a round, or a question to one disk, no longer holds up the next.
+const OVERLAP: Duration = Duration::from_millis(250);
+
+/// The most rounds that are open, and the most questions that wait for one disk.
+const OPEN_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Rounds {
@@ -84,15 +92,26 @@ impl Agent {
             voters: BTreeMap::new(),
             answers: FuturesUnordered::new(),
         };
+        // The rounds that have not passed, oldest first, each with the time that it began.
+        let mut open = VecDeque::new();
         loop {
-            self.rounds.wanted.notified().await;
-            // Tasks that are ready to run may be about to ask too.
-            self.workers.yield_now().await;
-            let round = self.rounds.start_next();
-            let began = self.workers.now();
-            if !self.workers.planted(Bug::ConfirmWithoutAsking) {
-                canvass.run(round).await;
+            if open.is_empty() {
+                self.rounds.wanted.notified().await;
+                // Tasks that are ready to run may be about to ask too.
+                self.workers.yield_now().await;
+                open.push_back((self.rounds.start_next(), self.workers.now()));
             }
+            let ((round, began), (latest, latest_began)) = (open[0], open[open.len() - 1]);
+            if !canvass.has_passed(round) && !self.workers.planted(Bug::ConfirmWithoutAsking) {
+                canvass.pursue(latest).await;
+                let may_overlap =
+                    self.workers.now() - latest_began >= OVERLAP && open.len() < OPEN_MAX;
+                if may_overlap && self.rounds.wanted.notified().now_or_never().is_some() {
+                    open.push_back((self.rounds.start_next(), self.workers.now()));
+                }
+                continue;
+            }
+            open.pop_front();
             self.rounds.progress_of(round).update(|progress| {
                 assert!(progress.passed <= round, "invariant 3: no round passes before it is run");
                 progress.passed = round + 1;
@@ -106,7 +125,8 @@ struct Canvass<'a> {
     agent: &'a Agent,
     /// That of the record which `voters` follows.
     epoch: Epoch,
-    voters: BTreeMap<DiskId, Voter>,
+    /// By disk, and by whether the connection is a detour.
+    voters: BTreeMap<(DiskId, bool), Voter>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
 }
 
@@ -114,41 +134,55 @@ struct Canvass<'a> {
 struct Voter {
     endpoint: Endpoint,
     client: ControlClient,
-    /// It has at most one question at a time, so that a slow disk builds no backlog.
-    is_asked: bool,
+    /// How many questions it has yet to answer. They are few, so that a slow disk builds no backlog.
+    questions: usize,
+    /// The round and the time of the last.
+    asked: (u64, Instant),
     /// After a failure it is left alone for a moment.
     rests_until: Instant,
     /// The last round in which it admitted this member, and the epoch that it then held.
     admitted: Option<(u64, Epoch)>,
 }
 
+impl Voter {
+    fn new(agent: &Agent, endpoint: Endpoint, is_detour: bool) -> Self {
+        let connect = if is_detour { ControlClient::detour } else { ControlClient::new };
+        let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
+        let client = connect(&agent.workers, credentials, endpoint.clone(), settings);
+        let now = agent.workers.now();
+        Self { endpoint, client, questions: 0, asked: (0, now), rests_until: now, admitted: None }
+    }
+}
+
 struct Answer {
-    disk: DiskId,
+    voter: (DiskId, bool),
     round: u64,
     confirmation: Option<Confirmation>,
 }
 
 impl Canvass<'_> {
-    async fn run(&mut self, round: u64) {
+    /// A question of a later round was asked later still, so its answer counts as well.
+    fn has_passed(&self, round: u64) -> bool {
+        let record = self.agent.record.get().expect("a member has a record");
+        // A later epoch than we know of may have other vote disks, so it proves nothing.
+        let admits = |disk| {
+            let mut admitted =
+                self.voters.range((disk, false)..=(disk, true)).filter_map(|it| it.1.admitted);
+            admitted.any(|(when, epoch)| when >= round && epoch <= record.epoch())
+        };
+        record.holds_on_vote_majority(admits)
+    }
+
+    /// Asks whoever is yet to be asked in `round`, and waits a moment for one answer.
+    async fn pursue(&mut self, round: u64) {
         let agent = self.agent;
         let (member, _) = agent.admission.get().expect("only a member asks");
-        loop {
-            let record = agent.record.get().expect("a member has a record");
-            // A later epoch than we know of may have other vote disks, so it proves nothing.
-            let admits = |disk| {
-                let admitted = self.voters.get(&disk).and_then(|voter| voter.admitted);
-                admitted.is_some_and(|(when, epoch)| when == round && epoch <= record.epoch())
-            };
-            if record.holds_on_vote_majority(admits) {
-                return;
-            }
-            self.ask(&record, *member, round);
-            let pause = agent.settings().hurried_period;
-            match agent.workers.timeout(pause, self.answers.next()).await {
-                Ok(Some(answer)) => self.take(answer),
-                Ok(None) => agent.workers.sleep(pause).await,
-                Err(_) => {}
-            }
+        self.ask(&agent.record.get().expect("a member has a record"), *member, round);
+        let pause = agent.settings().hurried_period;
+        match agent.workers.timeout(pause, self.answers.next()).await {
+            Ok(Some(answer)) => self.take(answer),
+            Ok(None) => agent.workers.sleep(pause).await,
+            Err(_) => {}
         }
     }
 
@@ -162,28 +196,30 @@ impl Canvass<'_> {
             self.voters.retain(|_, voter| is_current(voter));
         }
         for disk in record.view.vote_disks() {
-            let voter = self.voters.entry(disk).or_insert_with(|| {
-                let endpoint = agent.endpoint(disk, Some(&record.view));
-                let (credentials, settings) = (&agent.config.credentials, &agent.settings().disk);
-                let client =
-                    ControlClient::new(&agent.workers, credentials, endpoint.clone(), settings);
-                Voter { endpoint, client, is_asked: false, rests_until: now, admitted: None }
-            });
+            let is_detour = agent.takes_detour(disk);
+            let connect = || Voter::new(agent, agent.endpoint(disk, Some(&record.view)), is_detour);
+            let voter = self.voters.entry((disk, is_detour)).or_insert_with(connect);
             let has_answered = voter.admitted.is_some_and(|(when, _)| when == round);
-            if !has_answered && !voter.is_asked && now >= voter.rests_until {
-                voter.is_asked = true;
-                let answer = move |it: Result<_, _>| Answer { disk, round, confirmation: it.ok() };
+            let may_overlap = voter.asked.0 < round && now - voter.asked.1 >= OVERLAP;
+            let is_free = voter.questions == 0 || may_overlap && voter.questions < OPEN_MAX;
+            if !has_answered && is_free && agent.workers.now() >= voter.rests_until {
+                (voter.questions, voter.asked) = (voter.questions + 1, (round, now));
+                let answer = move |it: Result<_, _>| Answer {
+                    voter: (disk, is_detour),
+                    round,
+                    confirmation: it.ok(),
+                };
                 self.answers.push(voter.client.confirm(member).map(answer).boxed());
             }
         }
     }
 
     fn take(&mut self, answer: Answer) {
-        let Some(voter) = self.voters.get_mut(&answer.disk) else { return };
-        voter.is_asked = false;
+        let Some(voter) = self.voters.get_mut(&answer.voter) else { return };
+        voter.questions = voter.questions.saturating_sub(1);
         match answer.confirmation {
             Some(Confirmation { epoch: Some(epoch), open: true, admitted: true }) => {
-                voter.admitted = Some((answer.round, epoch));
+                voter.admitted = voter.admitted.max(Some((answer.round, epoch)));
             }
             // A denial is not final: the disk may be behind. The heartbeats will bring the truth.
             _ => {

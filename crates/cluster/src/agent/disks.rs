@@ -1,6 +1,5 @@
 //! Heartbeats to the vote disks, and polls of the others.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_disk::{ControlClient, Endpoint, Error, Header};
@@ -14,6 +13,8 @@ use crate::{Settings, View};
 pub(super) struct DiskLink {
     endpoint: Endpoint,
     client: ControlClient,
+    /// Made when it is first needed.
+    detour: Option<ControlClient>,
     _watcher: Task<()>,
 }
 
@@ -37,7 +38,8 @@ impl Agent {
         }
     }
 
-    /// The service's own connection to a disk of `view` or of the configuration.
+    /// The service's own connection to a disk of `view` or of the configuration. If heartbeats are
+    /// late and blocks are not, it goes the way of those: checkpoints and evictions wait for it.
     pub(super) fn disk_client(
         self: &Arc<Self>,
         disk: DiskId,
@@ -53,13 +55,19 @@ impl Agent {
                 &self.settings().disk,
             );
             let watcher = self.runtime.spawn_owned(self.clone().watch_disk(client.clone()));
-            DiskLink { endpoint, client, _watcher: watcher }
+            DiskLink { endpoint, client, detour: None, _watcher: watcher }
         });
-        link.client.clone()
+        if !self.takes_detour(disk) {
+            return link.client.clone();
+        }
+        let (credentials, settings) = (&self.config.credentials, &self.settings().disk);
+        let connect =
+            || ControlClient::detour(&self.runtime, credentials, link.endpoint.clone(), settings);
+        link.detour.get_or_insert_with(connect).clone()
     }
 
-    pub(super) fn disk_clients(self: &Arc<Self>, view: &View) -> BTreeMap<DiskId, ControlClient> {
-        view.disks.keys().map(|&disk| (disk, self.disk_client(disk, Some(view)))).collect()
+    pub(super) fn takes_detour(&self, disk: DiskId) -> bool {
+        self.detours.read(|detours| detours.contains(&disk))
     }
 
     pub(super) fn endpoint(&self, disk: DiskId, view: Option<&View>) -> Endpoint {
@@ -98,7 +106,8 @@ impl Agent {
                 tracing::warn!(%disk, %error, "lost contact with a disk");
             }
             if failures >= 2 {
-                if error != Error::Silent {
+                // A disk that turns a request down has not hung up.
+                if !matches!(error, Error::Silent | Error::Invalid(_) | Error::Overloaded) {
                     self.know(|knowledge| knowledge.disk_refused(disk, asked));
                 }
                 self.runtime.sleep(self.settings().beat_period).await;

@@ -41,8 +41,9 @@ impl Agent {
             self.runtime.sleep(self.turn(rank + 1)).await;
             self.runtime.probe("cluster: another node's fence resumed");
         }
-        let (clients, fence) = (self.disk_clients(&record.view), record.to_fence());
-        let install = |it: Target| clients[&it.disk].fence(it.boot, fence.clone(), it.open);
+        let (client, fence) =
+            (|disk| self.disk_client(disk, Some(&record.view)), record.to_fence());
+        let install = |it: Target| client(it.disk).fence(it.boot, fence.clone(), it.open);
         let is_fenced = |done: &BTreeSet<_>| record.is_fenced(|disk| done.contains(&disk));
         self.insist(&record.fence_targets().collect::<Vec<_>>(), install, is_fenced).await;
         self.runtime.probe("cluster: step fenced");

@@ -11,9 +11,10 @@ mod publish;
 mod stamp;
 mod steward;
 mod strangers;
+mod trials;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub(crate) struct Agent {
     alarm: Watched<Alarm>,
     disks: Mutex<BTreeMap<DiskId, DiskLink>>,
     pub strangers: Mutex<Strangers>,
+    /// A copy of [`Knowledge::detours`], at most a beat old.
+    detours: Watched<BTreeSet<DiskId>>,
     /// The highest round used or seen. Held for a whole ballot, so that a node never outbids itself.
     round: tokio::sync::Mutex<u64>,
     /// The last epoch that a ballot of this node decided, and when that ballot began.
@@ -103,6 +106,7 @@ impl Agent {
             alarm: Watched::default(),
             disks: Mutex::default(),
             strangers: Mutex::default(),
+            detours: Watched::default(),
             round: tokio::sync::Mutex::default(),
             decided_here: Mutex::default(),
             progress_at: Mutex::new(now),
@@ -205,10 +209,13 @@ impl Agent {
         let _ = self.runtime.timeout(period, self.alarm.wait_until(|&alarm| alarm != seen)).await;
     }
 
-    /// How long the node that is `rank`th in line leaves a step to those before it.
+    /// How long the node that is `rank`th in line leaves a step to those before it. A ballot that began
+    /// within the two round trips of another's would spoil it.
     fn turn(&self, rank: usize) -> Duration {
         let stagger = self.settings().stagger;
-        if rank == 0 { Duration::ZERO } else { stagger + stagger / 4 * (rank as u32 - 1) }
+        let lag = self.know(|knowledge| knowledge.vote_lag());
+        let Some(ahead) = (rank as u32).checked_sub(1) else { return Duration::ZERO };
+        stagger + stagger / 4 * ahead + 2 * lag * (ahead + 1)
     }
 }
 

@@ -1,5 +1,5 @@
-//! Heartbeats over the network. Each node calls every other, and each call and each answer is an
-//! `Option<Report>`. Only an answer counts as contact, since only it shows that both ways work.
+//! Heartbeats over the network. Each node calls every other, and each call and each answer is a
+//! [`Beat`]. Only an answer counts as contact, since only it shows that both ways work.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,14 +10,18 @@ use conclave_transport::{Connection, Error, Lobby, Purpose};
 use conclave_types::NodeId;
 
 use super::Agent;
+use super::trials::Trials;
 use crate::knowledge::Exchange;
-use crate::report::Report;
+use crate::record::Record;
+use crate::report::Beat;
 
 impl Agent {
     pub(super) async fn keep_peer_links(self: Arc<Self>) {
         let mut links: BTreeMap<NodeId, (String, Task<()>)> = BTreeMap::new();
+        let mut trials = Trials::new();
         loop {
             let alarm = self.alarm.get();
+            self.keep_trials(&mut trials);
             let wanted = self.know(|knowledge| knowledge.peer_addresses());
             links.retain(|node, (address, _)| wanted.get(node) == Some(address));
             for (node, address) in wanted {
@@ -57,11 +61,12 @@ impl Agent {
         loop {
             let (alarm, asked) = (self.alarm.get(), self.runtime.now());
             let call = async {
-                writer.send(&self.know(|knowledge| knowledge.report())).await?;
-                reader.receive::<Option<Report>>().await
+                writer.send(&self.beat_for(Some(node))).await?;
+                reader.receive::<Beat>().await
             };
             let answer = self.runtime.timeout(self.settings().request_timeout, call).await;
-            let report = answer.map_err(|_| Error::TimedOut)??;
+            let Beat { report, settled } = answer.map_err(|_| Error::TimedOut)??;
+            self.take_settled(settled.as_deref());
             let exchange = Exchange { asked, ended: self.runtime.now() };
             self.know(|knowledge| knowledge.peer_answered(node, report, exchange));
             // At uneven times, or calls could keep step with a peer that runs in fits and starts.
@@ -72,6 +77,19 @@ impl Agent {
                 ended = reader.next() => return Err(ended.err().unwrap_or(Error::Closed)),
                 _ = self.runtime.timeout(pause, self.rest(alarm)) => {}
             }
+        }
+    }
+
+    fn beat_for(&self, peer: Option<NodeId>) -> Beat {
+        let (report, settled) = self.know(|knowledge| {
+            (knowledge.report(), peer.and_then(|node| knowledge.settled_record_for(node)))
+        });
+        Beat { report, settled: settled.map(|record| record.encode()) }
+    }
+
+    fn take_settled(&self, bytes: Option<&[u8]>) {
+        if let Some(Ok(record)) = bytes.map(Record::decode) {
+            self.know(|knowledge| knowledge.learn_settled(record));
         }
     }
 
@@ -106,12 +124,11 @@ impl Agent {
         let Connection { mut reader, mut writer } = lobby.admit(peer, handshake).await?;
         loop {
             let answer = async {
-                let call: Option<Report> = reader.receive().await?;
-                let report = self.know(|knowledge| {
-                    call.into_iter().for_each(|report| knowledge.peer_called(report));
-                    knowledge.report()
-                });
-                writer.send(&report).await
+                let Beat { report, settled } = reader.receive().await?;
+                let caller = report.as_ref().map(|report| report.seat.member.node);
+                self.take_settled(settled.as_deref());
+                self.know(|knowledge| report.map(|report| knowledge.peer_called(report)));
+                writer.send(&self.beat_for(caller)).await
             };
             let answered = runtime.timeout(self.settings().request_timeout, answer).await;
             answered.map_err(|_| Error::TimedOut)??;

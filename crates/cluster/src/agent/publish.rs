@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_mesh::{Mesh, Peer};
+use conclave_mesh::{Mesh, Peer, answer_probes};
 use conclave_runtime::Listener;
 use conclave_types::Epoch;
 
@@ -16,15 +16,33 @@ impl Agent {
         let mut published = Epoch(0);
         loop {
             let newer = self.settled.wait_for(|it| it.clone().filter(|it| it.epoch() > published));
+            let newer = self.answering_probes(listener.as_ref(), newer);
             if let Ok(record) = self.workers.timeout(self.settings().beat_period, newer).await {
                 self.publish(&record, listener.take());
                 published = record.epoch();
             }
             *self.progress_at.lock() = self.workers.now();
             if let Some((_, mesh)) = self.admission.get() {
-                let broken_links = mesh.broken_links();
-                self.know(|knowledge| knowledge.broken_links = broken_links);
+                let (broken_links, stall) = (mesh.broken_links(), mesh.longest_stall());
+                self.know(|knowledge| {
+                    knowledge.broken_links = broken_links;
+                    knowledge.note_mesh_stall(stall);
+                });
             }
+        }
+    }
+
+    /// Until the mesh has the listener, this shows the members that they would reach it.
+    async fn answering_probes<T>(
+        &self,
+        listener: Option<&Listener>,
+        wait: impl Future<Output = T>,
+    ) -> T {
+        let Some(listener) = listener else { return wait.await };
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            never = answer_probes(&self.workers, &self.config.credentials, listener) => match never {},
         }
     }
 
@@ -44,6 +62,8 @@ impl Agent {
         mesh.set_members(&peers);
         if let Some(listener) = listener {
             mesh.listen(listener);
+            // The first round has connections to make, which takes long once answers are late.
+            self.rounds.request();
         }
 
         let mut view = record.view.clone();

@@ -29,23 +29,23 @@ impl Agent {
     /// stamp of this one, and so would a copy of it.
     async fn raise_stamp_in(self: &Arc<Self>, view: Arc<View>) -> Option<Stamp> {
         let record: Arc<Record> = self.record.get().filter(|it| it.epoch() == view.epoch)?;
-        let clients = self.disk_clients(&view);
+        let client = |disk| self.disk_client(disk, Some(&view));
         let group: Vec<Target> = record.fence_targets().filter(|target| target.open).collect();
         let is_whole_group = |done: &BTreeSet<DiskId>| done.len() == group.len();
 
         // The new stamp must exceed what any copy made before the call can show.
-        self.insist(&group, |it| clients[&it.disk].header(), is_whole_group).await;
+        self.insist(&group, |it| client(it.disk).header(), is_whole_group).await;
         let highest = self.know(|knowledge| knowledge.highest_stamp());
         if highest.epoch != view.epoch {
             return None;
         }
         let stamp = Stamp { count: highest.count + 1, ..highest };
-        let raise = |it: Target| clients[&it.disk].raise_stamps(it.boot, stamp, Stamp::default());
+        let raise = |it: Target| client(it.disk).raise_stamps(it.boot, stamp, Stamp::default());
         self.insist(&group, raise, is_whole_group).await;
         self.record_stamp(&record, stamp).await;
         // A disk that restarted before the stamp was recorded may have been judged without it. The
         // caller must then see the view that says so.
-        self.insist(&group, |it| clients[&it.disk].header(), is_whole_group).await;
+        self.insist(&group, |it| client(it.disk).header(), is_whole_group).await;
         Some(stamp)
     }
 }

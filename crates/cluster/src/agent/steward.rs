@@ -90,7 +90,8 @@ impl Agent {
                 let ballot = self.run_ballot(base, draft, evidence, electorate.clone());
                 tokio::select! {
                     biased;
-                    _ = self.runtime.timeout(self.settings().request_timeout, ballot) => {}
+                    () = ballot => {}
+                    () = self.ballot_overdue() => {}
                     () = self.electorate_other_than(base, &electorate) => return,
                 }
             }
@@ -100,6 +101,15 @@ impl Agent {
             biased;
             _ = self.record_other_than(Some(base.epoch())) => {}
             () = attempt => self.runtime.probe("cluster: ballot lost"),
+        }
+    }
+
+    /// Waits for as long as the two phases of a ballot may take, however late answers turn out to be.
+    async fn ballot_overdue(&self) {
+        let (began, mut allowance) = (self.runtime.now(), Duration::ZERO);
+        while self.runtime.now() - began < self.settings().request_timeout + 2 * allowance {
+            self.runtime.sleep(self.settings().beat_period).await;
+            allowance = allowance.max(self.know(|knowledge| knowledge.vote_allowance()));
         }
     }
 
@@ -119,7 +129,8 @@ impl Agent {
 
     /// Long enough for a rival's ballot to finish, judging by how long our own took.
     fn back_off(&self, took: Duration) -> Duration {
-        let unit = took.clamp(self.settings().hurried_period, self.settings().suspicion);
+        let longest = self.know(|knowledge| knowledge.vote_lag()).max(self.settings().suspicion);
+        let unit = took.clamp(self.settings().hurried_period, longest);
         unit * self.runtime.random_in(100..400) as u32 / 100
     }
 

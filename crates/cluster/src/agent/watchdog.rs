@@ -25,10 +25,13 @@ impl EndOnDrop {
         loop {
             agent.runtime.sleep(settings.beat_period).await;
             let usage = agent.runtime.thread_usage();
-            agent.know(|knowledge| {
+            let detours = agent.know(|knowledge| {
                 knowledge.note_threads(usage);
                 knowledge.forget();
+                knowledge.review_lateness();
+                knowledge.detours()
             });
+            agent.detours.set(detours);
             let progress = *agent.progress_at.lock();
             let is_idle = progress == std::mem::replace(&mut last_progress, progress);
             idle_for = if is_idle { idle_for + settings.beat_period } else { Duration::ZERO };

@@ -6,7 +6,7 @@ use conclave_runtime::Instant;
 
 use super::pace::Delays;
 use crate::Settings;
-use crate::report::Contact;
+use crate::report::{Contact, Lane, SILENCE_MAX};
 
 /// When a request was sent, and when it ended.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +23,8 @@ pub(super) struct Link {
     reached_since: Instant,
     closed: bool,
     pub delays: Delays,
+    /// How late an answer may be before it is missed.
+    pub allowance: Duration,
 }
 
 impl Link {
@@ -33,12 +35,17 @@ impl Link {
             reached_since: now,
             closed: false,
             delays: Delays::default(),
+            allowance: Duration::ZERO,
         }
     }
 
-    pub fn answered(&mut self, exchange: Exchange, settings: &Settings) {
+    /// `held_up_at` is when this node last went on after being held up, which delays answers too.
+    pub fn answered(&mut self, exchange: Exchange, held_up_at: Instant, settings: &Settings) {
         if !self.is_heard(exchange.ended, settings) {
             self.reached_since = exchange.ended;
+        }
+        if exchange.asked >= held_up_at {
+            self.delays.look_for_loss(exchange.ended, exchange.ended - exchange.asked);
         }
         self.delays.add(exchange.ended, exchange.ended - exchange.asked);
         (self.last_answer, self.closed) = (Some(exchange), false);
@@ -50,14 +57,18 @@ impl Link {
         asked >= self.watched_since && !std::mem::replace(&mut self.closed, true)
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
     pub fn latency(&self) -> Option<Duration> {
         self.last_answer.map(|exchange| exchange.ended - exchange.asked)
     }
 
-    /// Whether the last answer is recent, and came quickly.
+    /// Whether the last answer is recent, and came no later than was allowed.
     pub fn is_heard(&self, now: Instant, settings: &Settings) -> bool {
         self.last_answer.is_some_and(|Exchange { asked, ended }| {
-            (now - ended).max(ended - asked) < settings.suspicion
+            (now - ended).max(ended - asked) < settings.suspicion + self.allowance
         })
     }
 
@@ -65,12 +76,19 @@ impl Link {
         if self.is_heard(now, settings) { now - self.reached_since } else { Duration::ZERO }
     }
 
-    pub fn contact(&self, now: Instant, awake_since: Instant, settings: &Settings) -> Contact {
+    /// Since the last answer, whatever the allowance.
+    pub fn quiet_for(&self, now: Instant, awake_since: Instant) -> Duration {
         let heard = self.last_answer.map_or(self.watched_since, |exchange| exchange.ended);
-        let silence = now - heard.max(awake_since);
+        (now - heard.max(awake_since)).min(SILENCE_MAX)
+    }
+
+    pub fn contact(&self, now: Instant, awake_since: Instant, settings: &Settings) -> Contact {
+        let quiet_for = self.quiet_for(now, awake_since);
+        let delay = self.delays.typical(now, quiet_for.saturating_sub(settings.beat_period));
         Contact {
-            silence,
-            delay: self.delays.typical(now, silence.saturating_sub(settings.beat_period)),
+            silence: if self.closed { quiet_for } else { quiet_for.saturating_sub(self.allowance) },
+            delay: delay.min(SILENCE_MAX),
+            lane: Lane::Untried,
             closed: self.closed,
             prompt: !self.closed && self.is_heard(now, settings),
         }

@@ -2,13 +2,17 @@
 //! Nothing here does I/O.
 
 mod haste;
+mod lateness;
 mod link;
 mod pace;
 mod probation;
+mod relapses;
 mod summary;
+mod trials;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_disk::{Header, Slot, Stamp};
 use conclave_runtime::{Instant, ThreadUsage};
@@ -16,14 +20,18 @@ use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 
 use crate::evidence::Shown;
 use crate::record::{Record, Seat, Token};
-use crate::report::Report;
+use crate::report::{Report, TIMINGS_MAX};
 use crate::view::majority;
 use crate::{Config, NodeAddresses, Settings, Slowness, Timing};
 use haste::Haste;
+use lateness::Lateness;
 pub(crate) use link::Exchange;
 use link::Link;
 use pace::Threads;
 use probation::Probation;
+use relapses::Relapses;
+pub(crate) use trials::FarEnd;
+use trials::{Doubts, Trial};
 
 pub(crate) struct Knowledge {
     settings: Settings,
@@ -34,11 +42,14 @@ pub(crate) struct Knowledge {
     now: Instant,
     /// Since this node last found that it had been paused.
     awake_since: Instant,
+    /// When it last found that it had missed a beat.
+    held_up_at: Instant,
     steady_since: Instant,
     /// The newest record known to be decided.
     pub record: Option<Arc<Record>>,
     /// The newest record known to be settled that has this node as a member.
     pub settled: Option<Arc<Record>>,
+    settled_at: Instant,
     /// Set once this node, having been a member, knows that it is none.
     pub ousted: bool,
     pub leaving: bool,
@@ -51,6 +62,10 @@ pub(crate) struct Knowledge {
     threads: Threads,
     probation: Probation,
     haste: Haste,
+    relapses: Relapses,
+    doubts: Doubts,
+    /// How late the answers of at least two disks are.
+    common_lateness: Duration,
     /// As of the last [`Knowledge::evidence`].
     slow_nodes: BTreeMap<NodeId, Slowness>,
     /// Set by anything after which an epoch is likely to follow soon. A lost packet counts: at the usual
@@ -70,6 +85,8 @@ pub(crate) struct Knowledge {
 
 struct DiskWatch {
     link: Link,
+    lateness: Lateness,
+    trial: Option<Trial>,
     shown: Option<Shown>,
     met_at: Instant,
     changed_at: Instant,
@@ -81,6 +98,7 @@ struct DiskWatch {
 struct Life {
     node: NodeId,
     link: Link,
+    trial: Option<Trial>,
     report: Option<Arc<Report>>,
     reported_at: Instant,
     /// When its newest heartbeat reached a vote disk.
@@ -96,14 +114,19 @@ impl Knowledge {
             configured_nodes: config.nodes.clone(),
             now,
             awake_since: now,
+            held_up_at: now,
             steady_since: now,
             record: None,
             settled: None,
+            settled_at: now,
             ousted: false,
             leaving: false,
             has_opened: false,
             is_pivotal: false,
             haste: Haste::new(now),
+            relapses: Relapses::default(),
+            doubts: Doubts::default(),
+            common_lateness: Duration::ZERO,
             admitted_at: None,
             broken_links: Vec::new(),
             overloaded_until: now,
@@ -126,6 +149,9 @@ impl Knowledge {
     pub fn advance(&mut self, now: Instant) {
         if now - self.now >= self.settings.suspicion / 2 {
             (self.awake_since, self.steady_since) = (now, now);
+        }
+        if now - self.now >= self.settings.beat_period * 3 / 2 {
+            self.held_up_at = now;
         }
         self.haste.advance(self.now, now, &self.settings);
         self.now = now;
@@ -150,6 +176,7 @@ impl Knowledge {
         let known = self.record.take();
         self.probation.learn(&record, self.now, &self.settings);
         self.haste.learn(&record, self.now, &self.settings);
+        self.relapses.learn(&record, self.now, &self.settings);
         for (&id, disk) in &record.view.disks {
             let since = known.as_ref().and_then(|it| it.view.disks.get(&id)).map(|it| it.since);
             if since != Some(disk.since) {
@@ -165,6 +192,29 @@ impl Knowledge {
         self.review_epoch();
     }
 
+    /// Takes a record that a peer knows to be settled. Only one that names this very life counts: a
+    /// peer may be left over from an earlier format of the disks.
+    pub fn learn_settled(&mut self, record: Record) {
+        if record.member_with(self.token).is_some() {
+            let epoch = record.epoch();
+            self.learn(record);
+            let is_news = self.settled.as_ref().is_none_or(|settled| settled.epoch() < epoch);
+            if is_news && self.record.as_ref().is_some_and(|newest| newest.epoch() == epoch) {
+                self.settle();
+            }
+        }
+    }
+
+    /// The settled record, if `node` is a member that should have learnt it from the disks by now. All
+    /// the others wait for it to reconfigure.
+    pub fn settled_record_for(&self, node: NodeId) -> Option<Arc<Record>> {
+        let is_old = self.now - self.settled_at >= self.settings.suspicion / 2;
+        let settled = self.settled.as_ref().filter(|_| is_old)?;
+        let seat = settled.seated().find(|seat| seat.member.node == node)?;
+        let report = self.lives.get(&seat.token)?.report.as_ref()?;
+        (report.published < settled.epoch()).then(|| settled.clone())
+    }
+
     /// Whether this boot of the disk has answered before.
     pub fn has_met(&self, header: &Header) -> bool {
         let shown = self.disks.get(&header.disk).and_then(|watch| watch.shown);
@@ -176,12 +226,18 @@ impl Knowledge {
     pub fn disk_answered(&mut self, header: &Header, exchange: Exchange) {
         let settings = &self.settings;
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
-        watch.link.answered(exchange, settings);
+        watch.link.answered(exchange, self.held_up_at, settings);
+        // A pause of this process makes no link late.
+        watch.lateness.add(Exchange {
+            asked: exchange.asked.max(self.awake_since).min(exchange.ended),
+            ..exchange
+        });
         self.alarmed |= watch.link.delays.has_lost_at(exchange.ended);
         match &mut watch.shown {
             Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
             other => (*other, watch.met_at, self.alarmed) = (Some(header.into()), self.now, true),
         }
+        self.review_allowance(header.disk);
         self.saw(header);
     }
 
@@ -229,7 +285,7 @@ impl Knowledge {
         if let (Some(report), Some(token)) = (report, token) {
             self.hear(report);
             let life = self.lives.get_mut(&token).expect("it was just heard");
-            life.link.answered(exchange, &self.settings);
+            life.link.answered(exchange, self.held_up_at, &self.settings);
             self.alarmed |= life.link.delays.has_lost_at(exchange.ended);
         }
     }
@@ -253,8 +309,14 @@ impl Knowledge {
     }
 
     pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {
-        let known = self.timings.entry(epoch).or_default();
-        *known = known.merged(timing);
+        // Peers would otherwise hand each other for ever what each of them has just forgotten.
+        if self.record.as_ref().is_some_and(|record| record.lacks_timing(epoch, timing)) {
+            let known = self.timings.entry(epoch).or_default();
+            *known = known.merged(timing);
+        }
+        if self.timings.len() > TIMINGS_MAX {
+            self.timings.pop_first();
+        }
     }
 
     /// Drops what no decision or report can need any more.
@@ -263,10 +325,7 @@ impl Knowledge {
         let is_recent = |life: &Life| self.now - life.reported_at < self.settings.cut_timeout;
         self.lives.retain(|&token, life| record.member_with(token).is_some() || is_recent(life));
         self.disks.retain(|disk, _| record.view.disks.contains_key(disk));
-        self.timings.retain(|&epoch, &mut timing| {
-            let summary = record.history.iter().find(|summary| summary.epoch == epoch);
-            summary.map_or(epoch > record.epoch(), |it| it.timing.merged(timing) != it.timing)
-        });
+        self.timings.retain(|&epoch, &mut timing| record.lacks_timing(epoch, timing));
     }
 
     fn close_lives(&mut self, node: NodeId, asked: Instant, except: Option<Token>) {
@@ -307,6 +366,7 @@ impl Knowledge {
         self.lives.entry(seat.token).or_insert_with(|| Life {
             node: seat.member.node,
             link: Link::new(now),
+            trial: None,
             report: None,
             reported_at: now,
             beat_at: now,
@@ -330,16 +390,28 @@ impl Knowledge {
             self.mostly_fenced_since.get_or_insert(self.now);
         }
         if record.member_with(self.token).is_some() && record.is_settled(|it| shown(it).recorded) {
-            (self.settled, self.mostly_fenced_since) = (Some(record.clone()), None);
-            self.admitted_at.get_or_insert(self.now);
-            self.alarmed = true;
+            self.settle();
         }
+    }
+
+    fn settle(&mut self) {
+        (self.settled, self.mostly_fenced_since) = (self.record.clone(), None);
+        self.admitted_at.get_or_insert(self.now);
+        (self.settled_at, self.alarmed) = (self.now, true);
     }
 }
 
 impl DiskWatch {
     fn new(now: Instant) -> Self {
-        Self { link: Link::new(now), shown: None, met_at: now, changed_at: now, connected: None }
+        Self {
+            link: Link::new(now),
+            lateness: Lateness::default(),
+            trial: None,
+            shown: None,
+            met_at: now,
+            changed_at: now,
+            connected: None,
+        }
     }
 }
 

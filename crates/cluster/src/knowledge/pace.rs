@@ -25,6 +25,12 @@ const RETRANSMISSION: Range<Duration> = Duration::from_millis(100)..Duration::fr
 
 const LOSS_MEMORY: Duration = Duration::from_secs(6);
 
+/// With fewer, a node's own link is not what makes the disks late.
+const LOSSES_TO_PEERS_MIN: u32 = 2;
+
+/// A machine has room only if it has had it for this long. A full one is idle for moments too.
+const SPARE_MEMORY: Duration = Duration::from_secs(5);
+
 /// A thread that has slept in the middle of a task for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
@@ -37,10 +43,14 @@ pub(super) struct Delays {
 }
 
 impl Delays {
-    pub fn add(&mut self, now: Instant, delay: Duration) {
+    /// Takes an exchange during which this node itself kept running.
+    pub fn look_for_loss(&mut self, now: Instant, delay: Duration) {
         let is_quick = || self.samples.iter().any(|&(_, it)| it < RETRANSMISSION.start / 5);
         self.losses.extend((RETRANSMISSION.contains(&delay) && is_quick()).then_some(now));
         self.losses.retain(|&ended| now - ended < LOSS_MEMORY);
+    }
+
+    pub fn add(&mut self, now: Instant, delay: Duration) {
         match self.samples.back_mut() {
             Some((ended, last)) if now - *ended < SAMPLE_SPACING => *last = delay.max(*last),
             _ => self.samples.push_back((now, delay)),
@@ -69,13 +79,28 @@ impl Delays {
     }
 }
 
-/// How many packets a node seems to have lost. One link shows too few, so all are taken together. The
-/// worst counts for no more than the next, as its far end may be at fault; and exchanges that ended
-/// together count once, as this node may have been paused.
-pub(super) fn count_losses<'a>(links: impl Iterator<Item = &'a Delays>, now: Instant) -> Losses {
+/// How many packets a node seems to have lost. Its links to a few peers show too few, so those to the
+/// disks count too. But a queue before the disks looks just the same, so they only add to what the
+/// peers' links show.
+pub(super) fn count_losses<'a>(
+    to_peers: &[&'a Delays],
+    to_disks: impl Iterator<Item = &'a Delays>,
+    now: Instant,
+) -> Losses {
+    let all = losses_of(to_peers.iter().copied().chain(to_disks), now);
+    if losses_of(to_peers.iter().copied(), now).lately < LOSSES_TO_PEERS_MIN {
+        Losses { now: 0, ..all }
+    } else {
+        all
+    }
+}
+
+/// The worst link counts for no more than the next, as its far end may be at fault; and exchanges that
+/// ended together count once, as this node may have been paused.
+fn losses_of<'a>(links: impl Iterator<Item = &'a Delays>, now: Instant) -> Losses {
     let mut by_link = Vec::from_iter(links.map(|delays| &delays.losses));
     by_link.sort_by_key(|losses| losses.len());
-    let most = by_link.iter().nth_back(1).map_or(0, |losses| losses.len());
+    let most = by_link.iter().nth_back(1).or(by_link.last()).map_or(0, |losses| losses.len());
     let moments = by_link.into_iter().flat_map(|losses| losses.iter().rev().take(most));
     let mut ages = Vec::from_iter(moments.map(|&ended| now - ended));
     ages.sort_unstable();
@@ -90,6 +115,8 @@ pub(super) struct Threads {
     /// By how much the watchdog overslept.
     lateness: Delays,
     readings: VecDeque<(Instant, ThreadUsage)>,
+    /// The processor time that the machine has left unused in each second.
+    spare: VecDeque<(Instant, Duration)>,
     /// Counted in the watchdog's own steps, so that a pause of the whole process is no deadlock.
     blocked_for: Duration,
 }
@@ -103,6 +130,12 @@ impl Threads {
         while self.readings.len() > 2 && now - self.readings[0].0 > WINDOW / 2 {
             self.readings.pop_front();
         }
+        let (from, old) = self.readings[0];
+        if now > from {
+            self.spare
+                .push_back((now, each_second(usage.idle.saturating_sub(old.idle), now - from)));
+            self.spare.retain(|&(at, _)| now - at < SPARE_MEMORY);
+        }
         self.blocked_for = if usage.is_blocked { self.blocked_for + step } else { Duration::ZERO };
     }
 
@@ -110,16 +143,40 @@ impl Threads {
         let mut vigour = Vigour {
             delay: self.lateness.typical(now, Duration::ZERO).max(vote_delay),
             losses,
+            spare: self.spare.iter().map(|&(_, spare)| spare).min().unwrap_or_default(),
             is_stuck: self.blocked_for >= STUCK_AFTER,
             ..Vigour::default()
         };
         if let (Some((from, old)), Some((to, new))) = (self.readings.front(), self.readings.back())
         {
-            let each_second = |time: Duration| time.div_f64((*to - *from).as_secs_f64().max(0.1));
-            vigour.running = each_second(new.running - old.running);
-            vigour.spare = each_second(new.idle.saturating_sub(old.idle));
-            vigour.waiting = each_second(new.waiting - old.waiting);
+            vigour.running = each_second(new.running - old.running, *to - *from);
+            vigour.waiting = each_second(new.waiting - old.waiting, *to - *from);
         }
         vigour
+    }
+}
+
+fn each_second(time: Duration, span: Duration) -> Duration {
+    time.div_f64(span.as_secs_f64().max(0.1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_machine_that_is_idle_for_a_moment_has_no_room() {
+        let (mut threads, mut usage) = (Threads::default(), ThreadUsage::default());
+        let step = Duration::from_millis(100);
+        let mut spare_after = |steps: std::ops::Range<u32>, idle_cores: u32| {
+            for number in steps.clone() {
+                usage.idle += step * idle_cores;
+                threads.note(Instant::default() + step * number, usage, step);
+            }
+            threads.vigour(Instant::default() + step * steps.end, step, Losses::default()).spare
+        };
+        assert_eq!(spare_after(0..100, 0), Duration::ZERO);
+        assert_eq!(spare_after(100..120, 4), Duration::ZERO);
+        assert!(spare_after(120..200, 4) >= Duration::from_secs(3));
     }
 }

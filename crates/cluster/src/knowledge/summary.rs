@@ -1,5 +1,6 @@
 //! What a node makes of all that it has heard.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -12,7 +13,7 @@ use super::{DiskWatch, Knowledge, Life};
 use crate::EpochSummary;
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
 use crate::record::{FORMATTER, Hindsight, Record, Seat, Token};
-use crate::report::{Contact, Report};
+use crate::report::{Contact, DISKS_MAX, Lane, NODES_MAX, Report};
 
 impl Knowledge {
     /// The next heartbeat. A node has nothing to say until it has read a record.
@@ -20,12 +21,21 @@ impl Knowledge {
         self.reports_made += 1;
         let record = self.record.as_deref()?;
         let view = self.settled.as_ref().map(|settled| &settled.view);
-        let peers = self.lives.iter().filter(|(token, _)| **token != self.token);
+        let mut peers =
+            Vec::from_iter(self.lives.iter().filter(|(token, _)| **token != self.token));
+        if peers.len() > 2 * NODES_MAX {
+            peers.sort_by_key(|&(&token, it)| {
+                (record.member_with(token).is_none(), Reverse(it.reported_at))
+            });
+            peers.truncate(2 * NODES_MAX);
+        }
+        let disks = record.view.disks.keys().take(DISKS_MAX);
         let latency = |watch: &DiskWatch| watch.link.latency().unwrap_or_default();
         let delay = |watch: &DiskWatch| self.disk_contact(watch).delay;
-        let links = record.seated().filter_map(|it| self.lives.get(&it.token)).map(|it| &it.link);
-        let links = links.chain(self.disks.values().map(|it| &it.link));
-        let losses = count_losses(links.map(|link| &link.delays), self.now);
+        let others = record.seated().filter(|seat| seat.token != self.token);
+        let to_peers = others.filter_map(|it| self.lives.get(&it.token)).map(|it| &it.link.delays);
+        let to_disks = self.disks.values().map(|it| &it.link.delays);
+        let losses = count_losses(&Vec::from_iter(to_peers), to_disks, self.now);
         Some(Report {
             seat: self.seat(record),
             sequence: self.reports_made,
@@ -36,14 +46,18 @@ impl Knowledge {
                 && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience),
             overloaded: self.is_overloaded(),
             pivotal: self.is_pivotal,
+            doubts_data_lanes: self.doubts_data_lanes(),
+            doubts_mesh: self.doubts_mesh(),
             vote_silence: self.vote_silence(),
+            vote_allowance: self.vote_allowance(),
             vote_latency: self.by_vote_majority(latency),
             vigour: self.threads.vigour(self.now, self.by_vote_majority(delay), losses),
             slow_nodes: self.slow_nodes.clone(),
             peers: peers
+                .into_iter()
                 .map(|(&token, life)| (token, self.peer_contact(record, token, life)))
                 .collect(),
-            disks: self.disks.iter().map(|(&id, watch)| (id, self.disk_contact(watch))).collect(),
+            disks: disks.map(|id| (*id, self.disk_contact(&self.disks[id]))).collect(),
             timings: self.timings.clone(),
         })
     }
@@ -63,6 +77,7 @@ impl Knowledge {
             closed_on_disks: false,
             report: Some(own),
             limp: None,
+            is_resting: false,
         });
         nodes.sort_by_key(|node| node.seat.member);
         self.probation.review(&record, &mut nodes, self.now, &self.settings);
@@ -72,7 +87,7 @@ impl Knowledge {
             let limp = node.limp.filter(|it| it.lasted >= self.settings.slow_patience)?;
             Some((node.seat.member.node, limp.slowness))
         };
-        self.slow_nodes = nodes.iter().filter_map(slowness).collect();
+        self.slow_nodes = nodes.iter().filter_map(slowness).take(NODES_MAX).collect();
         let expected_nodes = if self.node == FORMATTER { 1 } else { self.configured_nodes.len() };
         let disks = self.disk_evidence(&record);
         let alert_for = self.haste.alert_for(self.now);
@@ -93,7 +108,7 @@ impl Knowledge {
         self.stamp
     }
 
-    /// Since a majority of the vote disks last answered a heartbeat.
+    /// For how long the answers of a majority of the vote disks have been overdue.
     pub fn vote_silence(&self) -> Duration {
         self.by_vote_majority(|watch| self.disk_contact(watch).silence)
     }
@@ -119,7 +134,7 @@ impl Knowledge {
         others.map(|(&node, addresses)| (node, addresses.heartbeat.clone())).collect()
     }
 
-    fn is_overloaded(&self) -> bool {
+    pub(super) fn is_overloaded(&self) -> bool {
         self.now < self.overloaded_until
     }
 
@@ -133,7 +148,7 @@ impl Knowledge {
     }
 
     /// The least bound on `measure` that a majority of the vote disks meet.
-    fn by_vote_majority(&self, measure: impl Fn(&DiskWatch) -> Duration) -> Duration {
+    pub(super) fn by_vote_majority(&self, measure: impl Fn(&DiskWatch) -> Duration) -> Duration {
         let Some(view) = self.record.as_ref().map(|record| &record.view) else {
             return Duration::ZERO;
         };
@@ -143,7 +158,8 @@ impl Knowledge {
     }
 
     fn disk_contact(&self, watch: &DiskWatch) -> Contact {
-        watch.link.contact(self.now, self.awake_since, &self.settings)
+        let contact = watch.link.contact(self.now, self.awake_since, &self.settings);
+        Contact { lane: self.data_lane(watch), ..contact }
     }
 
     fn peer_contact(&self, record: &Record, token: Token, life: &Life) -> Contact {
@@ -157,6 +173,11 @@ impl Knowledge {
         if !is_excused && record.member_with(token).is_some_and(is_broken) {
             contact.silence = contact.silence.max(self.settings.node_timeout);
         }
+        // An idle link never breaks, but if it would it must be judged together with those that have.
+        contact.lane = self.mesh_lane(life);
+        if !is_excused && contact.lane >= Lane::Lost {
+            contact.silence = contact.silence.max(self.settings.suspicion);
+        }
         contact
     }
 
@@ -167,7 +188,8 @@ impl Knowledge {
         let seat = record.seated().find(|seat| seat.token == token).or(asked_for)?.clone();
         let has_closed = |disk: DiskId| {
             self.disks[&disk].connected.as_ref().is_some_and(|(asked, connected)| {
-                let is_recent = self.now - *asked < self.settings.suspicion;
+                let allowance = self.disks[&disk].link.allowance;
+                let is_recent = self.now - *asked < self.settings.suspicion + allowance;
                 is_recent && *asked >= life.link.watched_since && !connected.contains(&token)
             })
         };
@@ -177,10 +199,23 @@ impl Knowledge {
             report: life.report.clone(),
             known_for: self.now - life.link.watched_since,
             contact,
-            vote_silence: own_word.max(self.now - life.beat_at),
+            vote_silence: own_word.max(self.beat_overdue_for(life, contact)),
             closed_on_disks: record.holds_on_vote_majority(has_closed),
             limp: None,
+            is_resting: self.relapses.is_resting(life.node, self.now),
         })
+    }
+
+    /// For how long no heartbeat of `life` has come by any way. One that goes through the vote disks
+    /// is as late as either end's link to them.
+    fn beat_overdue_for(&self, life: &Life, contact: Contact) -> Duration {
+        let its_allowance = life.report.as_ref().map(|it| it.vote_allowance).unwrap_or_default();
+        let allowance = match contact.closed {
+            true => Duration::ZERO,
+            false => its_allowance.max(self.vote_allowance()),
+        };
+        let on_disks = (self.now - life.beat_at).saturating_sub(allowance);
+        life.link.last_answer.map_or(on_disks, |exchange| on_disks.min(self.now - exchange.ended))
     }
 
     fn disk_evidence(&self, record: &Record) -> DiskEvidence {
@@ -201,7 +236,10 @@ impl Knowledge {
                 met_for: self.now - watch.met_at,
                 reached_for,
                 unchanged_for: self.now - watch.changed_at,
-                unfenced_for: (self.now - lagging_since).min(reached_for),
+                unfenced_for: (self.now - lagging_since)
+                    .min(reached_for)
+                    .saturating_sub(watch.link.allowance),
+                straggles: self.is_alone_in_lateness(watch) && !contact.lane.works(),
             }
         };
         DiskEvidence {

@@ -7,6 +7,7 @@ use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
 use crate::record::Record;
+use crate::report::Lane;
 use crate::view::majority;
 use crate::{Behind, Disk, DiskEvent, DiskState, Settings, View};
 
@@ -51,7 +52,10 @@ pub(super) fn review(
         let outcome = match evidence.condition(id, disk) {
             None => review.absent(id, disk),
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
-            Some(Condition::Unchanged) => review.unfenced(id).or_else(|| review.stalled(id)),
+            Some(Condition::Unchanged) => review
+                .unfenced(id)
+                .or_else(|| review.stalled(id))
+                .or_else(|| review.takes_no_blocks(id)),
             Some(condition) if all_heard && knows_stamps_before(base, evidence, id) => {
                 review.restarted(id, disk, condition)
             }
@@ -152,7 +156,11 @@ impl Review<'_> {
         let contact = self.evidence.sighting(id).contact;
         let silence = self.evidence.believed(contact.silence);
         let may_go = if silence >= self.settings.disk_timeout {
-            self.has_sound_mirrors(id)
+            // A mirror with a longer allowance may have fallen silent at the same moment.
+            let since_fault = silence
+                .max(self.evidence.sighting(id).answer_age)
+                .saturating_sub(self.settings.suspicion / 2);
+            self.has_sound_mirrors(id) && self.mirrors_heard_within(id, since_fault)
         } else {
             let died = contact.closed && silence >= self.settings.closed_disk_timeout;
             let since_death = silence.saturating_sub(self.settings.poll_period);
@@ -188,12 +196,31 @@ impl Review<'_> {
         .then_some((DiskState::Offline, DiskEvent::Failed))
     }
 
+    /// It answers heartbeats, but the blocks of most members get nowhere, or take it alone seconds.
+    /// Members that have trouble with most disks have no say.
+    fn takes_no_blocks(&self, id: DiskId) -> Outcome {
+        let worst = if self.evidence.sighting(id).straggles { Lane::Slow } else { Lane::Lost };
+        let lacks = |disk, worst| {
+            let witnesses =
+                self.members.iter().filter(|it| !it.has_mostly(self.view, Lane::is_troubled));
+            let lacking = witnesses.clone().filter(|node| node.disk(disk).lane >= worst);
+            lacking.count() >= majority(witnesses.count())
+        };
+        (self.evidence.sighting(id).contact.lane >= worst
+            && lacks(id, worst)
+            && !self.mirrors(id).any(|mirror| lacks(mirror, Lane::Late))
+            && self.has_unchanged_mirrors(id))
+        .then_some((DiskState::Offline, DiskEvent::Failed))
+    }
+
     fn shown(&self, id: DiskId) -> Shown {
         self.evidence.present(id).unwrap_or_default()
     }
 
     fn returned(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
-        if self.shown(id).stalled_for >= self.settings.suspicion {
+        if self.shown(id).stalled_for >= self.settings.suspicion
+            || self.evidence.sighting(id).straggles
+        {
             return None;
         }
         let same_server = condition == Condition::Unchanged || self.shown(id).device_failed;

@@ -13,7 +13,8 @@ use conclave_types::Member;
 
 use crate::ballot::has_restarted_voter;
 use crate::evidence::{Evidence, NodeEvidence};
-use crate::record::{Hindsight, Record};
+use crate::record::{Hindsight, Record, Seat};
+use crate::report::NODES_MAX;
 use crate::{Event, Settings};
 use nodes::Roll;
 pub(crate) use slow::diagnose;
@@ -67,7 +68,19 @@ pub(crate) fn judge(
     for eviction in others.into_iter().chain(control) {
         record.evict(eviction.member, eviction.reason, eviction.detection);
     }
-    admitted.into_iter().for_each(|node| record.admit(node.seat.clone()));
+    admitted.into_iter().for_each(|node| admit_if_there_is_room(&mut record, &node.seat));
     moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
-    Some(Verdict { record, rank, needs_cold_start })
+    let has_judge = record.member_with(evidence.me).is_some();
+    (has_judge && !record.events().is_empty()).then_some(Verdict { record, rank, needs_cold_start })
+}
+
+/// A node that returns to the seat that it had adds nothing to the record.
+fn admit_if_there_is_room(record: &mut Record, seat: &Seat) {
+    let last = record.seats.get(&seat.member.node);
+    let has_returned = last.is_some_and(|last| last.addresses == seat.addresses);
+    let mut draft = record.clone();
+    draft.admit(seat.clone());
+    if draft.has_room() || has_returned && draft.view.members.len() <= NODES_MAX {
+        *record = draft;
+    }
 }

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use conclave_types::Member;
+use conclave_types::{DiskId, Member};
 
 use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
+use crate::report::Lane;
 use crate::{Reason, Settings};
 
 #[derive(Default)]
@@ -36,6 +37,7 @@ pub(super) fn call_roll<'a>(
     court.evict_the_silent_pivot(&mut roll);
     court.settle_split(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
+    court.evict_those_without_blocks(&mut roll);
     court.evict_the_slow(&mut roll);
     roll.admitted = court.admit(&roll.staying, newcomers);
     roll
@@ -49,6 +51,10 @@ impl Roll<'_> {
             false
         });
     }
+}
+
+fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
+    members.iter().any(|node| node.disk(disk).lane == Lane::Clear)
 }
 
 struct Court<'a> {
@@ -172,6 +178,32 @@ impl Court<'_> {
         })
     }
 
+    /// A member whose blocks wait, and whose data lanes are far worse than another's, holds up all. Had
+    /// most members lost a disk's lane, that would have gone offline by now, if it could.
+    fn evict_those_without_blocks(&self, roll: &mut Roll<'_>) {
+        let (members, view) = (roll.staying.clone(), &self.base.view);
+        let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).lane {
+            Lane::Cut => true,
+            Lane::Slow => node.has_mostly(view, |lane| lane >= Lane::Slow),
+            _ => false,
+        };
+        // Two members that each lack a disk of their own must not put each other out.
+        let is_better = |other: &&NodeEvidence, disk| {
+            other.disk(disk).lane == Lane::Clear
+                && !view.group().any(|(it, _)| is_sick(other, it) && is_clear_for_any(&members, it))
+        };
+        let waited = self.settings.cut_timeout;
+        roll.evict_where(|node| {
+            node.report
+                .as_ref()
+                .filter(|it| it.doubts_data_lanes && self.believed(waited) == waited)?;
+            let mut lacking =
+                view.group().map(|(disk, _)| disk).filter(|&disk| is_sick(node, disk));
+            let disk = lacking.find(|&disk| members.iter().any(|other| is_better(other, disk)))?;
+            Some((Reason::CutFromDisk(disk), waited))
+        });
+    }
+
     /// Only while most of the members that stay are well.
     fn evict_the_slow(&self, roll: &mut Roll<'_>) {
         let limping = roll.staying.iter().filter(|node| node.limp.is_some()).count();
@@ -196,10 +228,10 @@ impl Court<'_> {
         let in_touch = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).prompt && b.peer(a).prompt;
         newcomers.retain(|node| {
             let is_other = |member: &NodeEvidence| member.seat.member.node != node.seat.member.node;
-            // A slow cluster is better than none.
-            let is_quick_enough = node.limp.is_none() || members.is_empty();
+            // A sick cluster is better than none.
+            let is_well = node.limp.is_none() && !node.is_resting && self.has_lanes(node, members);
             self.is_fit(node)
-                && is_quick_enough
+                && (is_well || members.is_empty())
                 && (members.is_empty() || self.has_seen_the_disks_of(node))
                 && members.iter().all(|it| is_other(it) && in_touch(node, it))
         });
@@ -208,6 +240,22 @@ impl Court<'_> {
         };
         let group = self.best_group(newcomers, &go_together);
         if members.is_empty() && !self.may_found(group.len()) { Vec::new() } else { group }
+    }
+
+    /// Whether the mesh works both ways between a newcomer and every member, and its blocks get to every
+    /// disk that theirs do.
+    fn has_lanes(&self, node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
+        let has_answered = |lane: Lane| lane.works() || matches!(lane, Lane::Late | Lane::Slow);
+        let is_meshed = |member: &&NodeEvidence| {
+            has_answered(node.peer(member).lane) && has_answered(member.peer(node).lane)
+        };
+        let is_no_worse = |(disk, _)| {
+            let is_troubled = |member: &&NodeEvidence| member.disk(disk).lane.is_troubled();
+            node.disk(disk).lane.works()
+                || !self.evidence.disks.sighting(disk).contact.prompt
+                || members.iter().any(is_troubled)
+        };
+        members.iter().all(is_meshed) && self.base.view.group().all(is_no_worse)
     }
 
     /// Whether a newcomer asks for the right life, and could work if it were let in.

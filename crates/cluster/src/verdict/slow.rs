@@ -17,7 +17,8 @@ const MARGIN: u32 = 5;
 const STARVED_RATIO: f64 = 3.0;
 const STARVED_WAITING: Duration = Duration::from_millis(500);
 
-const SPARE_MIN: Duration = Duration::from_millis(250);
+/// With less than a whole processor to spare, another machine would starve the work too.
+const SPARE_MIN: Duration = Duration::from_secs(1);
 
 /// Fewer may be bad luck.
 const LOSSES_MIN: u32 = 3;

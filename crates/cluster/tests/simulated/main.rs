@@ -1,10 +1,13 @@
 //! The cluster service and real disk servers, in the simulator.
 
+mod age;
 mod disks;
 mod harness;
 mod histories;
 mod lasting;
+mod late;
 mod nodes;
 mod operations;
 mod random;
+mod sick;
 mod slow;

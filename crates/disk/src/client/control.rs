@@ -1,6 +1,8 @@
 //! The client for heartbeats, ballots and fences.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Runtime, Task};
@@ -10,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
-use crate::protocol::{ControlRequest, DurableRequest, MemoryRequest};
+use crate::protocol::{ControlRequest, DurableRequest, MemoryRequest, Opening};
 use crate::{
     Ballot, BootId, Confirmation, Error, FenceRecord, Header, Settings, Slots, Stamp, Survey, Vote,
 };
@@ -40,15 +42,30 @@ impl ControlClient {
         endpoint: Endpoint,
         settings: &Settings,
     ) -> Self {
+        Self::over(Purpose::DiskControl, runtime, credentials, endpoint, settings)
+    }
+
+    /// A client whose requests go the way of blocks, for when that is the quicker.
+    pub fn detour(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        endpoint: Endpoint,
+        settings: &Settings,
+    ) -> Self {
+        Self::over(Purpose::DiskData, runtime, credentials, endpoint, settings)
+    }
+
+    fn over(
+        lane: Purpose,
+        runtime: &Runtime,
+        credentials: &Credentials,
+        endpoint: Endpoint,
+        settings: &Settings,
+    ) -> Self {
         let disk = endpoint.disk;
         let pipeline = Pipeline::new(runtime, settings);
-        let dialer = Dialer {
-            runtime: runtime.clone(),
-            credentials: credentials.clone(),
-            endpoint,
-            settings: settings.clone(),
-        };
-        let task = runtime.spawn_owned(serve(dialer, EndOnDrop(pipeline.clone())));
+        let dialer = Dialer::new(runtime, credentials, &endpoint, lane, settings);
+        let task = runtime.spawn_owned(serve(dialer, lane, EndOnDrop(pipeline.clone())));
         Self(Arc::new(Inner { disk, pipeline, _task: task }))
     }
 
@@ -65,7 +82,7 @@ impl ControlClient {
     }
 
     /// Puts `payload` in the slot of `member`'s node, and reads every slot. The slot is left alone
-    /// if the member has been fenced, or a higher incarnation has written to it and not hung up.
+    /// if the member has been fenced, or is none and the slot is held by a member or a higher incarnation.
     pub fn beat(&self, member: Member, payload: Bytes) -> Pending<Slots> {
         self.ask_memory(MemoryRequest::Beat { member, payload })
     }
@@ -113,15 +130,16 @@ pub(super) fn decode<T: DeserializeOwned>(payload: Bytes) -> Result<T, Error> {
     Ok(codec::decode(&payload).map_err(conclave_transport::Error::from)?)
 }
 
-async fn serve(dialer: Dialer, pipeline: EndOnDrop<ControlRequest>) {
-    let pipeline = &pipeline.0;
+async fn serve(mut dialer: Dialer, lane: Purpose, pipeline: EndOnDrop<ControlRequest>) {
+    let (pipeline, runtime) = (&pipeline.0, dialer.runtime.clone());
+    let Settings { control_silence, keepalive, .. } = dialer.settings;
     loop {
         pipeline.wanted().await;
-        let error = match connect(&dialer).await {
+        let error = match connect(&mut dialer, lane).await {
             Ok(connection) => tokio::select! {
                 biased;
-                error = pipeline.run(connection, dialer.settings.control_silence) => error,
-                never = prod(&dialer, pipeline) => match never {},
+                error = pipeline.run(connection, pipeline.silence(control_silence)) => error,
+                never = prod(&runtime, pipeline, keepalive) => match never {},
             },
             Err(error) => error,
         };
@@ -131,11 +149,14 @@ async fn serve(dialer: Dialer, pipeline: EndOnDrop<ControlRequest>) {
 
 /// A machine that lost power after it received a request says nothing more, even once it is back.
 /// Only sending it something makes it reset the connection.
-async fn prod(dialer: &Dialer, pipeline: &Pipeline<ControlRequest>) -> std::convert::Infallible {
-    let period = dialer.settings.keepalive;
+async fn prod(
+    runtime: &Runtime,
+    pipeline: &Pipeline<ControlRequest>,
+    period: Duration,
+) -> Infallible {
     loop {
         pipeline.wanted().await;
-        dialer.runtime.sleep(period).await;
+        runtime.sleep(period).await;
         if pipeline.silent_for() >= period {
             let request = ControlRequest::Memory(MemoryRequest::Header);
             drop(pipeline.submit(request, Bytes::new(), Ok));
@@ -143,8 +164,15 @@ async fn prod(dialer: &Dialer, pipeline: &Pipeline<ControlRequest>) -> std::conv
     }
 }
 
-async fn connect(dialer: &Dialer) -> Result<Connection, Error> {
-    let mut connection = dialer.dial(Purpose::DiskControl).await?;
-    dialer.in_time(connection.writer.send(&dialer.endpoint.disk)).await??;
+async fn connect(dialer: &mut Dialer, lane: Purpose) -> Result<Connection, Error> {
+    let mut connection = dialer.dial().await?;
+    let greeting = async {
+        if lane == Purpose::DiskData {
+            connection.writer.send(&Opening::Detour).await?;
+        }
+        connection.writer.send(&dialer.disk).await
+    };
+    let sent = dialer.runtime.timeout(dialer.settings.connect_timeout, greeting).await;
+    sent.map_err(|_| Error::Silent)??;
     Ok(connection)
 }

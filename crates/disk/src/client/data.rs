@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
-use crate::protocol::{ClientId, DataRequest, Hello};
+use crate::protocol::{ClientId, DataRequest, Hello, Opening};
 use crate::{BootId, Error, Priority, Settings, TRANSFER_MAX};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
@@ -50,16 +50,11 @@ impl DataClient {
     ) -> Self {
         let (disk, client) = (endpoint.disk, ClientId(runtime.random()));
         let lanes = Priority::ALL.map(|_| Pipeline::new(runtime, settings));
-        let dialer = Dialer {
-            runtime: runtime.clone(),
-            credentials: credentials.clone(),
-            endpoint,
-            settings: settings.clone(),
-        };
         let tasks = Priority::ALL.map(|priority| {
             let hello = Hello { disk, boot, member, client, priority };
             let lane = EndOnDrop(lanes[priority as usize].clone());
-            runtime.spawn_owned(serve(dialer.clone(), hello, lane))
+            let dialer = Dialer::new(runtime, credentials, &endpoint, Purpose::DiskData, settings);
+            runtime.spawn_owned(serve(dialer, hello, lane))
         });
         Self(Arc::new(Inner { disk, boot, lanes, tasks: Mutex::new(tasks.into()) }))
     }
@@ -178,14 +173,14 @@ fn without_repeats(data: Bytes) -> (Bytes, u16) {
     }
 }
 
-async fn serve(dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
-    let (lane, settings) = (&lane.0, &dialer.settings);
+async fn serve(mut dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
+    let (lane, settings) = (&lane.0, dialer.settings.clone());
     let mut pause = FIRST_RECONNECT_PAUSE;
     loop {
-        let error = match connect(&dialer, &hello).await {
+        let error = match connect(&mut dialer, hello).await {
             Ok(connection) => {
                 pause = FIRST_RECONNECT_PAUSE;
-                let error = lane.run(connection, settings.data_silence).await;
+                let error = lane.run(connection, outdone(&mut dialer, lane)).await;
                 dialer.runtime.probe("disk: a data session was lost");
                 error
             }
@@ -200,12 +195,24 @@ async fn serve(dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
     }
 }
 
-async fn connect(dialer: &Dialer, hello: &Hello) -> Result<Connection, Error> {
-    let mut connection = dialer.dial(Purpose::DiskData).await?;
-    let greeting = async {
-        connection.writer.send(hello).await?;
-        connection.reader.receive::<Result<(), Error>>().await
+/// Waits until the connection is silent although a new one can be made, or is refused. One that is
+/// merely late answers sooner than a handshake ends.
+async fn outdone(dialer: &mut Dialer, lane: &Pipeline<DataRequest>) {
+    loop {
+        lane.silence(dialer.settings.data_silence).await;
+        tokio::select! {
+            biased;
+            () = lane.stirs() => {}
+            () = dialer.dial_ahead() => return,
+        }
+    }
+}
+
+async fn connect(dialer: &mut Dialer, hello: Hello) -> Result<Connection, Error> {
+    let greet = move |mut connection: Connection| async move {
+        connection.writer.send(&Opening::Session(hello)).await?;
+        let answer = connection.reader.receive::<Result<(), Error>>().await?;
+        Ok(answer.map(|()| connection))
     };
-    dialer.in_time(greeting).await???;
-    Ok(connection)
+    dialer.dial_and(greet).await?
 }

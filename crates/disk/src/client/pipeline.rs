@@ -114,9 +114,9 @@ impl<Request: Serialize> Pipeline<Request> {
         })
     }
 
-    /// Sends every waiting request, and all later ones, over `connection` until it fails or has
-    /// been silent for `patience`.
-    pub async fn run(&self, connection: Connection, patience: Duration) -> Error {
+    /// Sends every waiting request, and all later ones, over `connection` until it fails or
+    /// `given_up` ends.
+    pub async fn run(&self, connection: Connection, given_up: impl Future<Output = ()>) -> Error {
         let outbox = Outbox::default();
         self.state.update(|state| {
             for (id, waiting) in &state.waiting {
@@ -128,7 +128,7 @@ impl<Request: Serialize> Pipeline<Request> {
             biased;
             sent = outbox.run(connection.writer) => sent.err().map_or(Error::ClientClosed, Error::from),
             Err(error) = self.receive(connection.reader) => error,
-            () = self.silence(patience) => Error::Silent,
+            () = given_up => Error::Silent,
         };
         self.state.update(|state| state.outbox = None);
         error
@@ -157,13 +157,20 @@ impl<Request: Serialize> Pipeline<Request> {
         }
     }
 
-    async fn silence(&self, patience: Duration) {
+    /// Waits until requests have waited for `patience` with no sign of life.
+    pub async fn silence(&self, patience: Duration) {
         let mut silent = Duration::ZERO;
         while silent < patience {
             self.runtime.sleep(patience - silent).await;
             self.wanted().await;
             silent = self.silent_for();
         }
+    }
+
+    /// Waits for the next sign of life.
+    pub async fn stirs(&self) {
+        let before = self.state.read(|state| state.heard);
+        self.state.wait_for(|state| (state.heard != before).then_some(())).await;
     }
 
     /// For how long requests have been waiting with no sign of life.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, Instant, Runtime};
-use conclave_transport::{Connection, FrameReader, Outbox};
+use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::codec::encode;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 use parking_lot::Mutex;
@@ -27,6 +27,9 @@ use crate::{
 
 /// Beyond this many unanswered durable requests, more are turned away.
 const SLOW_REQUESTS_MAX: usize = 1024;
+
+/// For how long a member's heartbeat keeps its slot. A machine that loses power closes no connection.
+const SLOT_TENURE: Duration = Duration::from_secs(1);
 
 const PLANTED_BEAT_DELAY: Duration = Duration::from_secs(5);
 
@@ -111,7 +114,7 @@ impl ControlLane {
         outbox: &Outbox,
         connected: &Arc<AtomicBool>,
     ) -> Result<(), conclave_transport::Error> {
-        let expected = self.runtime.timeout(self.settings.connect_timeout, reader.receive()).await;
+        let expected = self.runtime.timeout(HANDSHAKE_TIME_MAX, reader.receive()).await;
         let expected: DiskId = expected.map_err(io::Error::from)??;
         let found = self.header().disk;
         loop {
@@ -259,14 +262,22 @@ impl ControlLane {
         check_member(member)?;
         check_size("a heartbeat", &payload, SLOT_BYTES_MAX)?;
         let mut memory = self.memory.lock();
-        // One that has hung up may never have been admitted, or belong to an earlier format.
-        let is_ahead = |beat: &Beat| beat.member > member && beat.connected.load(Ordering::Relaxed);
-        let replaced = memory.beats.get(&member.node).is_some_and(is_ahead);
-        if !replaced && !self.gate.is_revoked(member) {
+        let is_taken = memory.beats.get(&member.node).is_some_and(|it| self.outranks(it, member));
+        if !is_taken && !self.gate.is_revoked(member) {
             let (arrived, connected) = (self.runtime.now(), connected.clone());
             memory.beats.insert(member.node, Beat { member, payload, arrived, connected });
         }
         Ok(Slots { header: self.header_of(&memory), slots: self.slots_of(&memory) })
+    }
+
+    /// Whether `holder` keeps its slot against another life of its node. A member comes before a life
+    /// that only asks to be one: that may be a second copy of it, or be left from an earlier format.
+    fn outranks(&self, holder: &Beat, challenger: Member) -> bool {
+        let is_member = |life| self.gate.confirm(life).admitted;
+        let is_beating = self.runtime.now() - holder.arrived < SLOT_TENURE;
+        holder.connected.load(Ordering::Relaxed)
+            && !is_member(challenger)
+            && (holder.member > challenger || is_member(holder.member) && is_beating)
     }
 
     async fn fence(&self, boot: BootId, record: FenceRecord) -> Result<(), Error> {

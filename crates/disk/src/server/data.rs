@@ -9,16 +9,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
-use conclave_transport::{Connection, FrameReader, Outbox};
+use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::{BLOCK_SIZE, codec};
 use tokio::sync::Semaphore;
 
+use super::control::ControlLane;
 use super::gate::{Access, Admission, Gate, Stopped};
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
-use crate::protocol::{self, DataRequest, Hello, Reply, RequestId};
+use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
 use crate::{Error, Priority, Settings, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
@@ -58,10 +59,15 @@ impl DataLane {
     pub async fn serve(
         self: Arc<Self>,
         mut connection: Connection,
+        control: Arc<ControlLane>,
     ) -> Result<(), conclave_transport::Error> {
-        let hello =
-            self.runtime.timeout(self.settings.connect_timeout, connection.reader.receive());
-        let hello: Hello = hello.await.map_err(io::Error::from)??;
+        let opening = self.runtime.timeout(HANDSHAKE_TIME_MAX, connection.reader.receive());
+        let hello = match opening.await.map_err(io::Error::from)?? {
+            Opening::Session(hello) => hello,
+            Opening::Probe(disk) if disk == self.label.disk => match connection.echo().await? {},
+            Opening::Probe(_) => return Ok(()),
+            Opening::Detour => return control.serve(connection).await,
+        };
         let started = if hello.disk == self.label.disk {
             self.gate.start_session(hello).await
         } else {

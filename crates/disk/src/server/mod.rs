@@ -189,6 +189,7 @@ impl Door {
         if purpose == Purpose::DiskControl {
             return self.control.clone().serve(connection).await;
         }
-        self.data_runtime.spawn_owned(self.data.clone().serve(connection)).await.unwrap_or(Ok(()))
+        let serving = self.data.clone().serve(connection, self.control.clone());
+        self.data_runtime.spawn_owned(serving).await.unwrap_or(Ok(()))
     }
 }

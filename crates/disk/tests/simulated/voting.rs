@@ -49,10 +49,14 @@ fn a_slot_belongs_to_the_highest_incarnation_that_is_not_fenced() {
             let slots = rig.control.beat(member, text.into()).await.unwrap().slots;
             slots.into_iter().map(|slot| slot.payload).collect::<Vec<_>>()
         };
-        assert_eq!(beat(member(1, 2), "new").await, ["new"]);
-        assert_eq!(beat(ONE, "old").await, ["new"]);
-        assert_eq!(beat(TWO, "member").await, ["new", "member"]);
+        assert_eq!(beat(member(1, 3), "newer").await, ["newer"]);
+        assert_eq!(beat(member(1, 2), "new").await, ["newer"]);
+        assert_eq!(beat(ONE, "old").await, ["old"], "a newcomer hides a member");
+        assert_eq!(beat(member(1, 2), "new").await, ["old"], "a newcomer displaces a member");
+        assert_eq!(beat(TWO, "member").await, ["old", "member"]);
         rig.fence(2, &[]).await.unwrap();
+        assert_eq!(beat(member(1, 2), "new").await, ["new", "member"]);
+        assert_eq!(beat(ONE, "old").await, ["new", "member"]);
         assert_eq!(beat(TWO, "fenced").await, ["new", "member"]);
     });
 }

@@ -323,6 +323,9 @@ impl Disks {
     }
 
     /// Reports disks that answer heartbeats, so that the cluster service is content, but no data.
+    ///
+    /// The fault may lie with this member or with the way to the disk, and all members together find
+    /// that out. One member's word is enough only if the way has been clear all along.
     pub async fn watch_for_silence(&self) -> Result<(), Error> {
         // It takes two looks, since a process that has been paused finds every disk silent.
         let mut suspects = Vec::new();
@@ -330,7 +333,13 @@ impl Disks {
             self.runtime.sleep(WATCH_INTERVAL).await;
             let routes = self.routes()?;
             let clients = routes.links.values().filter_map(|link| link.client.as_ref());
+            if clients.clone().any(|client| client.silent_for() > WATCH_INTERVAL) {
+                self.membership.doubt_data_lanes();
+            }
+            let clear_for =
+                |client: &DataClient| self.membership.data_lane_clear_for(client.disk());
             let silent: Vec<_> = clients
+                .filter(|client| clear_for(client) > self.settings.disk_silence_limit / 2)
                 .filter(|client| client.silent_for() > self.settings.disk_silence_limit)
                 .map(|client| (client.disk(), client.boot()))
                 .collect();

@@ -1,6 +1,7 @@
 //! The storage manager in the simulator, over real disk servers and a real cluster service.
 
 mod files;
+mod lanes;
 mod mayhem;
 mod metadata;
 mod mirrors;

@@ -1,0 +1,63 @@
+//! Probing the lanes that the knowledge wants tried.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_disk::DataProbe;
+use conclave_runtime::Task;
+use conclave_transport::{Purpose, Redialer};
+use conclave_types::DiskId;
+
+use super::Agent;
+use crate::knowledge::FarEnd;
+use crate::record::Token;
+
+/// The task of each trial that is under way.
+pub(super) type Trials = BTreeMap<FarEnd, Task<()>>;
+
+impl Agent {
+    pub(super) fn keep_trials(self: &Arc<Self>, trials: &mut Trials) {
+        let wanted = self.know(|knowledge| knowledge.review_trials());
+        trials.retain(|end, _| wanted.contains(end));
+        for end in wanted {
+            trials.entry(end).or_insert_with(|| match end {
+                FarEnd::Disk(disk) => self.runtime.spawn_owned(self.clone().try_data_lane(disk)),
+                FarEnd::Peer(token) => self.runtime.spawn_owned(self.clone().try_mesh(token)),
+            });
+        }
+    }
+
+    async fn try_data_lane(self: Arc<Self>, disk: DiskId) {
+        let Some(record) = self.record.get().filter(|it| it.view.disks.contains_key(&disk)) else {
+            return;
+        };
+        let (credentials, endpoint) =
+            (&self.config.credentials, self.endpoint(disk, Some(&record.view)));
+        let mut probe =
+            DataProbe::new(&self.runtime, credentials, &endpoint, &self.settings().disk);
+        loop {
+            self.run_probe(FarEnd::Disk(disk), probe.sound()).await;
+        }
+    }
+
+    async fn try_mesh(self: Arc<Self>, token: Token) {
+        let Some(address) = self.know(|knowledge| knowledge.mesh_address(token)) else { return };
+        let mut redialer =
+            Redialer::new(&self.runtime, &self.config.credentials, &address, Purpose::Mesh);
+        loop {
+            self.run_probe(FarEnd::Peer(token), conclave_mesh::probe(&self.runtime, &mut redialer))
+                .await;
+        }
+    }
+
+    /// Returns when the next is due.
+    async fn run_probe<E>(&self, end: FarEnd, probe: impl Future<Output = Result<(), E>>) {
+        self.know(|knowledge| knowledge.probe_sent(end));
+        let mut pause = self.settings().beat_period;
+        if probe.await.is_ok() {
+            self.know(|knowledge| knowledge.probe_answered(end));
+            pause = self.settings().suspicion / 2;
+        }
+        self.runtime.sleep(pause).await;
+    }
+}

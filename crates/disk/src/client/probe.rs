@@ -1,0 +1,55 @@
+//! Trying the way that blocks take to a disk, which can fail or work apart from that of heartbeats.
+
+use conclave_runtime::Runtime;
+use conclave_transport::{Connection, Credentials, Purpose};
+
+use super::{Dialer, Endpoint};
+use crate::protocol::Opening;
+use crate::{Error, Settings};
+
+/// A connection to one disk's data lane that moves no blocks. It works while the disk is closed, and
+/// for a node that is no member.
+pub struct DataProbe {
+    dialer: Dialer,
+    connection: Option<Connection>,
+}
+
+impl DataProbe {
+    pub fn new(
+        runtime: &Runtime,
+        credentials: &Credentials,
+        endpoint: &Endpoint,
+        settings: &Settings,
+    ) -> Self {
+        let dialer = Dialer::new(runtime, credentials, endpoint, Purpose::DiskData, settings);
+        Self { dialer, connection: None }
+    }
+
+    /// Has the threads that serve blocks echo a long message. It waits while the disk is unreachable.
+    pub async fn sound(&mut self) -> Result<(), Error> {
+        let Some(mut kept) = self.connection.take() else { return self.sound_anew().await };
+        let (runtime, patience) = (self.dialer.runtime.clone(), self.dialer.settings.data_silence);
+        // After a cut, a new connection works long before the old one sends again.
+        let rival = async {
+            runtime.sleep(patience).await;
+            self.sound_anew().await
+        };
+        tokio::select! {
+            biased;
+            outcome = kept.sound() => outcome?,
+            Ok(()) = rival => return Ok(()),
+        }
+        self.connection = Some(kept);
+        Ok(())
+    }
+
+    async fn sound_anew(&mut self) -> Result<(), Error> {
+        let opening = Opening::Probe(self.dialer.disk);
+        let greet = move |mut connection: Connection| async move {
+            connection.writer.send(&opening).await?;
+            connection.sound().await.map(|()| connection)
+        };
+        self.connection = Some(self.dialer.dial_and(greet).await?);
+        Ok(())
+    }
+}

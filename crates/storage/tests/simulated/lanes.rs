@@ -1,0 +1,96 @@
+//! Blocks that do not get through although heartbeats do: who is to blame, the member or the disk.
+
+use conclave_cluster::{DiskState, Event};
+use conclave_simulator::{Lane, simulate};
+use conclave_storage::Options;
+use conclave_types::{DiskId, Epoch};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const FILE_BYTES: u64 = 256 << 10;
+
+/// Three nodes, each of which keeps writing all over a file of its own.
+async fn start_writers(world: &World) -> (Cluster, Epoch, Vec<Task<()>>) {
+    let cluster = Cluster::small(world, 3, 4).await;
+    let mut writers = Vec::new();
+    for node in 1..=3 {
+        cluster
+            .group(1)
+            .await
+            .create(&format!("file{node}"), FILE_BYTES, Options::plain())
+            .await
+            .unwrap();
+        writers.push(cluster.in_every_life(node, move |life| async move {
+            let file = life.layers.open_file(&format!("file{node}")).await?;
+            loop {
+                let offset = life.runtime.random_in(0..FILE_BYTES / BLOCK) * BLOCK;
+                file.write(offset, block_of(1), Priority::Read).await?;
+                life.runtime.sleep(SECOND / 10).await;
+            }
+        }));
+    }
+    world.sleep(SECOND).await;
+    let epoch = cluster.whole().await.epoch;
+    (cluster, epoch, writers)
+}
+
+fn events_after(cluster: &Cluster, node: u16, epoch: Epoch) -> Vec<Event> {
+    let history = cluster.life(node).expect("it is a member").membership.history().into_iter();
+    history.filter(|summary| summary.epoch > epoch).flat_map(|summary| summary.events).collect()
+}
+
+#[test]
+fn a_member_whose_blocks_are_cut_or_far_slower_than_the_others_goes_and_no_disk_does() {
+    simulate(0..6, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        let (victim, disks) = (cluster.node(1), cluster.disks());
+        match world.seed() % 3 {
+            0 => world.cut_lane(&victim, &disks[3], Lane::DiskData),
+            1 => disks.iter().for_each(|disk| world.cut_lane(&victim, disk, Lane::DiskData)),
+            _ => {
+                for (disk, lane) in
+                    disks.iter().flat_map(|it| [(it, Lane::DiskData), (it, Lane::DiskControl)])
+                {
+                    world.delay_lane(&victim, disk, lane, 4 * SECOND..SECOND * 41 / 10);
+                }
+            }
+        }
+        world.within(12 * SECOND, cluster.members([2, 3])).await;
+        world.sleep(30 * SECOND).await;
+        assert!(matches!(events_after(&cluster, 2, epoch)[..], [Event::Evicted { .. }]));
+        world.heal_and_demand(10 * SECOND, cluster.whole()).await;
+    });
+}
+
+#[test]
+fn a_disk_that_takes_nobodys_blocks_goes_and_no_member_does() {
+    simulate(0..3, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        for node in cluster.nodes() {
+            world.cut_lane(&node, &cluster.disk(4), Lane::DiskData);
+        }
+        let view = || cluster.life(1).unwrap().membership.view();
+        world.until(10 * SECOND, || view().disks[&DiskId(4)].state == DiskState::Offline).await;
+        world.sleep(30 * SECOND).await;
+        let events = events_after(&cluster, 1, epoch);
+        assert!(events.iter().all(|it| matches!(it, Event::Disk(DiskId(4), _))), "{events:?}");
+        world.heal_and_demand(30 * SECOND, cluster.whole()).await;
+    });
+}
+
+#[test]
+fn blocks_that_are_late_for_all_get_through_and_nobody_is_blamed() {
+    simulate(0..3, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        let file = cluster.file(2, "file1").await;
+        for (node, disk) in cluster.nodes().iter().flat_map(|it| (1..=4).map(move |n| (it, n))) {
+            for lane in [Lane::DiskData, Lane::DiskControl] {
+                world.delay_lane(node, &cluster.disk(disk), lane, 4 * SECOND..5 * SECOND);
+            }
+        }
+        world.sleep(30 * SECOND).await;
+        world.within(30 * SECOND, read_block(&file, 0)).await;
+        assert_eq!(events_after(&cluster, 1, epoch), []);
+    });
+}
