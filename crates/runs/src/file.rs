@@ -1,6 +1,8 @@
 //! A run's file: blocks that each end in a checksum of their run, their place and their bytes.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Runtime};
@@ -75,6 +77,8 @@ pub(crate) struct RunFile {
     pub id: RunId,
     pub file: File,
     pub runtime: Runtime,
+    /// How many blocks [`RunFile::read`] has found damaged on some copy, and mended.
+    pub mended: Arc<AtomicU64>,
 }
 
 impl RunFile {
@@ -91,6 +95,7 @@ impl RunFile {
             return Ok(vec![0; length].into());
         }
         let (mended, flaws) = Box::pin(self.compare_copies(blocks, true, priority)).await?;
+        self.mended.fetch_add(flaws.damaged, Ordering::Relaxed);
         match flaws.lost.first() {
             None => Ok(mended),
             Some(place) => {

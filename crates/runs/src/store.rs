@@ -189,7 +189,7 @@ impl Store {
     pub(crate) async fn open_file(&self, id: RunId) -> Result<RunFile> {
         let file = self.0.group.open_file(&id.file_name()).await;
         let file = file.map_err(|error| storage_error(id, error))?;
-        Ok(RunFile { id, file, runtime: self.0.runtime.clone() })
+        Ok(RunFile { id, file, runtime: self.0.runtime.clone(), mended: Arc::default() })
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -1,6 +1,7 @@
 //! Checking a run: every copy of its blocks, and that all its parts tell the same story.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use conclave_storage::Priority;
 use conclave_types::{KeyBuffer, KeyRange, key_after};
@@ -57,14 +58,17 @@ impl Run {
         if digest == meta.digest { Ok(()) } else { Err(damaged("its rows are not those written")) }
     }
 
-    /// The same for the segments that begin among these blocks, each by itself.
-    pub async fn verify_part(&self, blocks: Range<u64>) -> Result<()> {
+    /// The same for the segments that begin among these blocks, each by itself. Returns how many blocks
+    /// were mended on the way, since the last segment may reach beyond them.
+    pub async fn verify_part(&self, blocks: Range<u64>) -> Result<u64> {
         let directory = self.directory().await?;
+        let mended = || directory.file.mended.load(Ordering::Relaxed);
+        let before = mended();
         for segment in directory.segments.iter().filter(|it| blocks.contains(&it.blocks.start)) {
             let verdict = self.verify_segment(directory, segment).await?;
             verdict.map_err(|problem| Error::Damaged(self.meta().id, problem.to_owned()))?;
         }
-        Ok(())
+        Ok(mended() - before)
     }
 
     async fn verify_segment(

@@ -85,7 +85,10 @@ impl Worker {
                 findings
                     .add(Findings::problem(format!("block {block} of run {id} has no sound copy")));
             }
-            if flaws.lost.is_empty() { run.verify_part(blocks).await } else { Ok(()) }
+            if flaws.lost.is_empty() {
+                findings.repaired += run.verify_part(blocks).await?;
+            }
+            Ok(())
         };
         match scrub.await {
             Ok(()) | Err(conclave_runs::Error::Deleted(_)) => {}
