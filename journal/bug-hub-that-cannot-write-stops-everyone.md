@@ -10,7 +10,8 @@ what it finds (`knowledge/trials.rs`). A disk that most members have lacked for 
 quick, or if most disks have taken it a second for that long. A newcomer is admitted only once its probes get through as the members' do.
 
 **Failed attempt.** Counting all the time that a probe had waited. When paused disks woke, heartbeats were answered a moment before probes, and a disk was
-blamed. Only time in which heartbeats got through counts now.
+blamed. Only time in which heartbeats got through counts now. A first rule also evicted an instance that was late to five vote disks of six; a disk
+that does not vote must now be slow too, if there is one.
 
 **Tests.** `lanes::a_member_whose_blocks_are_cut_or_far_slower_than_the_others_goes_and_no_disk_does` and
 `sick::a_node_whose_blocks_do_not_reach_a_disk_is_not_admitted` failed before the fix.

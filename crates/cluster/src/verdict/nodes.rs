@@ -9,7 +9,7 @@ use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
 use crate::report::Lane;
-use crate::{Reason, Settings};
+use crate::{Reason, Settings, View};
 
 #[derive(Default)]
 pub(super) struct Roll<'a> {
@@ -51,6 +51,13 @@ impl Roll<'_> {
             false
         });
     }
+}
+
+/// A queue before the vote disks alone is no fault of the node, however many of the disks those are.
+fn is_slow_throughout(node: &NodeEvidence, view: &View) -> bool {
+    let mut others = view.group().filter(|(_, disk)| !disk.vote).peekable();
+    node.has_mostly(view, |lane| lane >= Lane::Slow)
+        && (others.peek().is_none() || others.any(|(id, _)| node.disk(id).lane >= Lane::Slow))
 }
 
 fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
@@ -184,7 +191,7 @@ impl Court<'_> {
         let (members, view) = (roll.staying.clone(), &self.base.view);
         let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).lane {
             Lane::Cut => true,
-            Lane::Slow => node.has_mostly(view, |lane| lane >= Lane::Slow),
+            Lane::Slow => is_slow_throughout(node, view),
             _ => false,
         };
         // Two members that each lack a disk of their own must not put each other out.

@@ -94,3 +94,17 @@ fn blocks_that_are_late_for_all_get_through_and_nobody_is_blamed() {
         assert_eq!(events_after(&cluster, 1, epoch), []);
     });
 }
+
+#[test]
+fn a_member_that_is_late_to_the_vote_disks_alone_stays_though_they_are_most_disks() {
+    simulate(0..2, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        for disk in &cluster.disks()[..3] {
+            for lane in [Lane::DiskData, Lane::DiskControl] {
+                world.delay_lane(&cluster.node(1), disk, lane, 5 * SECOND..SECOND * 51 / 10);
+            }
+        }
+        world.sleep(30 * SECOND).await;
+        assert_eq!(events_after(&cluster, 2, epoch), []);
+    });
+}
