@@ -324,6 +324,12 @@ impl Configuration {
         size_of::<Self>() + entries.sum::<usize>() + path * ENTRY_BYTES
     }
 
+    pub fn take_role_of(&mut self, other: &Self) {
+        self.role.clone_from(&other.role);
+        self.shown.remove("role");
+        self.shown.extend(other.shown.get("role").map(|it| ("role".to_owned(), it.clone())));
+    }
+
     pub fn application(&self) -> &str {
         self.shown.get("application_name").map_or("", String::as_str)
     }

@@ -1,7 +1,6 @@
 //! Turns a statement's rows into answers, and streams those that are too many to hold.
 
 use std::io::Write;
-use std::mem::take;
 use std::sync::Arc;
 
 use conclave_value::Value;
@@ -11,7 +10,7 @@ use crate::change::copy_format;
 use crate::execute::{Cursor, Executor, Frame, HeldCursor, HeldCursors, Outcome, Portal, RowStore};
 use crate::plan::{Body, Plan, Query};
 use crate::routine::run_statement;
-use crate::stop::{Flow, error, fail};
+use crate::stop::{Flow, Stop, error, fail};
 use crate::{Field, Format, Formats, Response};
 
 /// Answers one of a client's statements.
@@ -209,6 +208,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             cursor: Cursor::Fresh,
             stored,
             overtaken_at: None,
+            failure: None,
         });
         self.resume_portal(id, limit).await
     }
@@ -217,6 +217,9 @@ impl<'e, 'a> Responder<'e, 'a> {
     pub async fn resume_portal(&mut self, id: u64, limit: u32) -> Flow<()> {
         let Some(position) = self.executor.work.portals.iter().position(|portal| portal.id == id)
         else {
+            if !self.executor.work.effects.finished_portals.contains(id) {
+                fail!(INVALID_CURSOR_NAME, "the portal does not exist any more");
+            }
             return self.complete(Outcome::counted("SELECT", 0));
         };
         let mut portal = self.executor.work.portals.swap_remove(position);
@@ -240,6 +243,8 @@ impl<'e, 'a> Responder<'e, 'a> {
             }
         };
         if count < limit {
+            portal.failure.map_or(Ok(()), Err)?;
+            self.executor.work.effects.finished_portals.add(id);
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
         if portal.stored.is_none() && portal.plan.uses.scans && self.executor.work.is_interactive {
@@ -252,24 +257,36 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// Keeps the open portals from seeing what is about to change. One is run to its end, unless that
     /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
     pub async fn drain_portals(&mut self) -> Flow<()> {
-        for mut portal in take(&mut self.executor.work.portals) {
-            if let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) {
-                if query.is_steady() {
-                    let mut rows = RowStore::default();
-                    while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
-                        self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
-                    }
-                    portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
-                } else {
-                    assert!(
-                        portal.frame.as_of.is_some(),
-                        "invariant 6: a cursor sees later changes"
-                    );
-                    portal.overtaken_at.get_or_insert(self.executor.catalog().version);
-                }
-            }
+        // One at a time, so that the others are left if it is interrupted.
+        for position in (0..self.executor.work.portals.len()).rev() {
+            let mut portal = self.executor.work.portals.swap_remove(position);
+            self.drain(&mut portal).await?;
             self.executor.work.portals.push(portal);
         }
+        Ok(())
+    }
+
+    /// An error is the portal's, and waits for whoever reads that far, unless it may leave changes behind.
+    async fn drain(&mut self, portal: &mut Portal) -> Flow<()> {
+        let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) else { return Ok(()) };
+        if !query.is_steady() {
+            assert!(portal.frame.as_of.is_some(), "invariant 6: a cursor sees later changes");
+            portal.overtaken_at.get_or_insert(self.executor.catalog().version);
+            return Ok(());
+        }
+        let may_write = self.executor.catalog().may_write(&portal.plan.uses.routines);
+        let mut rows = RowStore::default();
+        let reading = async {
+            while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
+                self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
+            }
+            Ok(())
+        };
+        match reading.await {
+            Err(Stop::Error(error)) if !may_write => portal.failure = Some(error),
+            outcome => outcome?,
+        }
+        portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
         Ok(())
     }
 }
@@ -312,10 +329,13 @@ impl Responder<'_, '_> {
         }
         let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
         if is_held {
+            let declared_by = Some(self.executor.work.statement);
             let mut rows = RowStore::default();
             run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
-            self.held()?
-                .insert(name.to_owned(), HeldCursor { plan, rows: Arc::new(rows), position: 0 });
+            self.held()?.insert(
+                name.to_owned(),
+                HeldCursor { plan, rows: Arc::new(rows), position: 0, declared_by },
+            );
         } else {
             self.enter_portal(&plan, &mut frame)?;
             if plan.uses.scans && self.executor.work.is_interactive {
@@ -333,6 +353,7 @@ impl Responder<'_, '_> {
                 cursor,
                 stored: None,
                 overtaken_at: None,
+                failure: None,
             };
             self.executor.work.portals.push(portal);
         }
@@ -376,6 +397,11 @@ impl Responder<'_, '_> {
         row: &mut Vec<Value>,
     ) -> Flow<bool> {
         let (rows, position) = match portal {
+            Some(Portal { stored: Some((rows, position, _)), failure: Some(error), .. })
+                if *position >= rows.len() =>
+            {
+                return Err(error.clone().into());
+            }
             Some(Portal { stored: Some((rows, position, _)), .. }) => (&*rows, position),
             Some(Portal { plan, cursor, frame, .. }) => {
                 let Body::Query(query) = &plan.body else {

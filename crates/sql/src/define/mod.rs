@@ -106,12 +106,7 @@ impl Definer<'_, '_> {
         });
         let tables: Vec<_> = tables.collect::<Flow<_>>()?;
         if mode == LockMode::NoWriters {
-            self.executor.require_draft(&tables)?;
-            self.executor.hold(&tables).await?;
-            return self
-                .executor
-                .note_locked(&Vec::from_iter(tables.iter().map(|it| it.tree)))
-                .await;
+            return self.executor.lock_tables(&tables).await;
         }
         for table in tables {
             // No client's key has three parts.

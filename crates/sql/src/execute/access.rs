@@ -6,10 +6,13 @@ use conclave_transaction::{
     self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, Transaction, TreeId,
 };
 
-use super::{Executor, interruptible, timed_out};
+use super::{Executor, Frame, interruptible, timed_out};
 use crate::catalog::Table;
 use crate::configuration::Configuration;
 use crate::stop::{Flow, Stop, error};
+
+/// More rows than a transaction has places for are not locked anyway.
+const ROWS_COMPARED_MAX: usize = 512;
 
 /// How long a statement may wait for a lock.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +56,25 @@ impl Executor<'_> {
         let Some((_, value)) = rows.get(0) else { return Ok(None) };
         value.clone_into(&mut self.work.value);
         Ok(Some(&self.work.value))
+    }
+
+    /// Whether the rows that are read for update are queued for. A routine does so if it asks for it.
+    pub(super) fn takes_places(&self, frame: &Frame) -> bool {
+        self.queues || (frame.locks_rows && self.work.is_interactive)
+    }
+
+    /// A draft reads a snapshot, and must not pass off an old row as locked. In a table that it changes,
+    /// its commit sees to that.
+    pub(super) async fn require_latest(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
+        let is_own = self.work.is_fresh(tree) || key.len() > KEY_LENGTH_MAX;
+        let Some(draft) = self.work.draft.as_mut().filter(|_| !is_own) else { return Ok(()) };
+        if draft.targets.contains(&tree) || draft.rows_compared == ROWS_COMPARED_MAX {
+            return Ok(());
+        }
+        draft.rows_compared += 1;
+        let latest = self.read_apart(tree, key).await?;
+        let seen = self.work.transaction.get(tree, key, Intent::Read).await?;
+        if seen == latest.as_deref() { Ok(()) } else { Err(Stop::Conflict) }
     }
 
     pub(super) async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {

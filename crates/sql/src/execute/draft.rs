@@ -54,6 +54,8 @@ pub(crate) struct Draft {
     /// Those that it only reads, and must hold all the same for its last round.
     pub guarded: Vec<TreeId>,
     pub watches: Vec<Watch>,
+    /// How many of the rows that it has locked it has compared with the latest.
+    pub(super) rows_compared: usize,
     pub has_patched: bool,
     pub has_patched_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,
@@ -341,7 +343,10 @@ impl Executor<'_> {
     pub fn adopt_circumstances(&mut self, new: Circumstances) -> Circumstances {
         let (old, lasting) = (self.circumstances(), self.work.lasting.take());
         self.work.configure(new.configuration, lasting);
+        // Its own sequences never go back, or they would give values twice.
+        let own = std::mem::take(&mut self.work.drawn.own);
         (self.authority, self.work.drawn) = (new.authority, new.drawn);
+        self.work.drawn.own = own;
         old
     }
 

@@ -1,8 +1,10 @@
 //! What one run does outside its transaction, and when that takes effect (invariant 13).
 
 use super::advisory::Claims;
+use super::hold::Locked;
 use super::order::Order;
 use super::place::Places;
+use super::stream::FinishedPortals;
 use super::tape::Positions;
 use super::{Drawn, Executor, Work};
 use crate::stop::{Flow, Stop};
@@ -13,6 +15,9 @@ pub(crate) struct Effects {
     pub(super) places: Places,
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
+    pub finished_portals: FinishedPortals,
+    /// The tables that its statements have locked, and whether each of those has been rolled back.
+    pub(super) locked: Vec<Locked>,
 }
 
 /// How things stood before a step that may be interrupted.

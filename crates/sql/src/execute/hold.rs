@@ -8,15 +8,17 @@
 //!
 //! A role's holds on tables that it may not write itself are short, if anybody waits (`oversight`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
+use conclave_value::Value;
 
 use super::oversight::Oversight;
-use super::{Executor, Work};
+use super::{Executor, LockRequest, Work};
 use crate::Engine;
 use crate::activity::Blockage;
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
@@ -53,6 +55,53 @@ impl Drop for Holds {
                 engine.runtime().sleep(POLL_INTERVAL_MAX).await;
             }
         });
+    }
+}
+
+/// A table that a `LOCK` of this run has held.
+pub(super) struct Locked {
+    pub statement: u32,
+    tree: TreeId,
+    pub is_undone: bool,
+}
+
+/// What has become of the `LOCK`s of earlier runs.
+#[derive(Default)]
+pub(super) struct TableLocks {
+    /// The statements that were rolled back, and whose tables were given up. They lock nothing any more.
+    undone: BTreeSet<u32>,
+}
+
+impl Work {
+    /// Ends the holds that only statements which are now rolled back have asked for. What has been built from
+    /// a table rests on its hold, so a transaction that has built anything keeps them all.
+    pub async fn give_up_tables(&mut self, engine: &Engine) -> Flow<()> {
+        let locked = &self.effects.locked;
+        let is_kept = |tree| locked.iter().any(|it| it.tree == tree && !it.is_undone);
+        let has_built = !self.tape.loads.is_empty() || !self.fresh.is_empty();
+        let undone = locked.iter().filter(|it| !is_kept(it.tree));
+        let (Some(holds), true) = (&self.tape.holds, self.is_replayable && !has_built) else {
+            return Ok(());
+        };
+        let (trees, statements): (Vec<_>, Vec<_>) =
+            undone.map(|it| (it.tree, it.statement)).unzip();
+        if statements.iter().all(|it| self.tape.table_locks.undone.contains(it)) {
+            return Ok(());
+        }
+        let owner = (engine.database().me(), holds.token);
+        let is_own = |hold: &Hold| (hold.member, hold.token) == owner;
+        let release =
+            |catalog: &Catalog| removal(catalog, |it| is_own(it) && trees.contains(&it.tree));
+        if !change_holds(engine, release).await?.holds().any(is_own) {
+            self.tape.holds = None;
+        }
+        self.tape.table_locks.undone.extend(statements);
+        Ok(())
+    }
+
+    /// Whether this run takes tables to stand still that no longer do, so that it must not go on.
+    pub fn has_given_up_tables(&self) -> bool {
+        self.effects.locked.iter().any(|it| self.tape.table_locks.undone.contains(&it.statement))
     }
 }
 
@@ -221,6 +270,26 @@ impl Executor<'_> {
             }
         }
         Err(Stop::Declined)
+    }
+
+    /// `LOCK`, in a mode that keeps writers out.
+    pub async fn lock_tables(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        let statement = self.work.statement;
+        if self.work.tape.table_locks.undone.contains(&statement) {
+            return Ok(());
+        }
+        self.require_draft(tables)?;
+        // Holds have no queue, so lockers wait in that of an advisory lock. No client's key has three parts.
+        let shared = tables.iter().filter(|it| !self.work.is_fresh(it.tree));
+        for oid in BTreeSet::from_iter(shared.map(|it| it.oid)) {
+            let key = [oid.into(), 0, 0].map(Value::Int);
+            self.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+        }
+        self.hold(tables).await?;
+        let trees = Vec::from_iter(tables.iter().map(|it| it.tree));
+        let locked = trees.iter().map(|&tree| Locked { statement, tree, is_undone: false });
+        self.work.effects.locked.extend(locked);
+        self.note_locked(&trees).await
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.

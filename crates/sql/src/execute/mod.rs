@@ -155,6 +155,8 @@ pub(crate) struct Frame {
     pub as_of: Option<Savepoint>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
+    /// Its statement says `FOR UPDATE` or `FOR SHARE`.
+    locks_rows: bool,
     /// For the large values in it.
     charge: Charge,
 }
@@ -288,7 +290,7 @@ impl<'a> Executor<'a> {
     /// Prepares for one of the client's statements. The catalog must have been read.
     pub fn begin_statement(&mut self) -> Flow<()> {
         assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
-        self.work.is_mode_fixed = true;
+        (self.work.is_mode_fixed, self.queues) = (true, self.work.is_interactive);
         self.enter_stage(Stage::Running);
         let configuration = &self.work.configuration;
         let limit = configuration.statement_timeout.filter(|_| self.replay_patience.is_none());
@@ -312,6 +314,8 @@ impl<'a> Executor<'a> {
         }
         if uses.locks_rows {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
+            self.work.expect_writes();
+            self.leave_snapshot()?;
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
@@ -324,7 +328,7 @@ impl<'a> Executor<'a> {
         let may_see_changes = frame.is_disturbed || uses.rereads;
         frame.as_of =
             self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));
-        frame.verifies = false;
+        (frame.verifies, frame.locks_rows) = (false, uses.locks_rows);
         Ok(())
     }
 

@@ -3,8 +3,11 @@
 //! A later run may read rows that were committed after an earlier run's draws, so it cannot simply
 //! take those again. A value that the client has not seen is drawn anew. One that it may have seen is
 //! repeated, and the statement that drew it is then checked: the transaction must have written the same
-//! rows so far, and nobody may have locked their tables meanwhile. Otherwise it is drawn anew as well,
+//! rows so far, unless nobody has drawn since, and nobody may have locked their tables meanwhile.
+//! Otherwise it is drawn anew as well,
 //! which ends in 40001 if it was shown.
+
+use std::sync::Arc;
 
 use conclave_transaction::{Error, Intent, TreeId};
 use conclave_types::codec;
@@ -13,7 +16,7 @@ use conclave_value::{Value, timestamp_of};
 use super::tape::{Basis, Positions, Source};
 use super::{Executor, Work};
 use crate::answers::Hasher;
-use crate::catalog::{SchemaVersion, Table};
+use crate::catalog::{SchemaVersion, Sequence, Table};
 use crate::stop::{Flow, Stop};
 
 /// In the root tree, beside the catalog's prefixes.
@@ -34,8 +37,16 @@ pub(crate) struct Order {
 struct Drawing {
     start: Positions,
     earlier: Option<Basis>,
-    repeated: Vec<Source>,
+    repeated: Vec<Repeated>,
     was_pinned: bool,
+}
+
+struct Repeated {
+    source: Source,
+    /// Absent for the clock.
+    sequence: Option<Arc<Sequence>>,
+    /// The transaction's last value of it, if there is no gap from the step's first to that.
+    end: Option<i64>,
 }
 
 impl Default for Order {
@@ -46,7 +57,9 @@ impl Default for Order {
 
 impl Order {
     pub(super) fn has_repeated_in_step(&self, source: Source) -> bool {
-        self.drawing.as_ref().is_some_and(|drawing| drawing.repeated.contains(&source))
+        self.drawing
+            .as_ref()
+            .is_some_and(|drawing| drawing.repeated.iter().any(|it| it.source == source))
     }
 }
 
@@ -87,12 +100,20 @@ impl Work {
     }
 
     /// The value that an earlier run drew here. It is asked for only if it is pinned, or as good as new.
-    pub(super) fn repeat_draw(&mut self, source: Source) -> Option<i64> {
+    pub(super) fn repeat_draw(
+        &mut self,
+        source: Source,
+        sequence: Option<&Arc<Sequence>>,
+    ) -> Option<i64> {
+        let end = sequence.and_then(|it| self.tape.draws.end_of_rest(source, it.increment));
         let (is_pinned, value) = (self.is_pinned(), self.tape.draws.repeat(source)?);
+        let is_first = !self.effects.order.has_repeated_in_step(source);
         let drawing = self.effects.order.drawing.as_mut().expect("the draw was begun");
-        if !drawing.repeated.contains(&source) {
-            drawing.repeated.push(source);
-        }
+        drawing.repeated.extend(is_first.then(|| Repeated {
+            source,
+            sequence: sequence.cloned(),
+            end,
+        }));
         drawing.was_pinned |= is_pinned;
         Some(value)
     }
@@ -118,7 +139,7 @@ impl Executor<'_> {
 
     pub(super) async fn read_clock(&mut self) -> Flow<i64> {
         self.begin_draw().await?;
-        let repeated = self.work.is_pinned().then(|| self.work.repeat_draw(Source::Clock));
+        let repeated = self.work.is_pinned().then(|| self.work.repeat_draw(Source::Clock, None));
         Ok(repeated.flatten().unwrap_or_else(|| {
             let now = timestamp_of(self.engine.runtime().wall_clock());
             self.work.tape.record_anew(Source::Clock, self.work.statement, now)
@@ -136,7 +157,8 @@ impl Executor<'_> {
             Some(then) => {
                 // The data of a kept load may be gone, so it has to stay with its draws.
                 let is_compared = drawing.was_pinned && self.work.tape.loads.is_empty();
-                (is_compared && then.writes.zip(writes).is_some_and(|(then, now)| then != now))
+                let has_moved = is_compared && then.writes.zip(writes).is_some_and(|(a, b)| a != b);
+                (has_moved && Box::pin(self.may_be_overtaken(&drawing.repeated)).await?)
                     || Box::pin(self.was_locked_since(then.version)).await?
             }
         };
@@ -149,6 +171,21 @@ impl Executor<'_> {
         }
         tape.draws.set_basis(Basis { statement, version, writes });
         Ok(())
+    }
+
+    /// Whether others may have drawn later values. A sequence that the transaction has set has no order.
+    async fn may_be_overtaken(&mut self, repeated: &[Repeated]) -> Flow<bool> {
+        for Repeated { sequence, end, .. } in repeated {
+            let is_in_order = match (sequence, end) {
+                (Some(it), _) if self.work.tape.draws.tree_of(it) != it.tree => true,
+                (Some(sequence), Some(end)) => self.is_newest(sequence, *end).await?,
+                _ => false,
+            };
+            if !is_in_order {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether another has locked a table that this run has written. It took all values that had been

@@ -177,6 +177,10 @@ impl Executor<'_> {
 
     async fn set_place(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
         let work = &*self.work;
+        if work.is_draft() && work.is_fresh(sequence.tree) {
+            // A table that was filled from it and has yet to catch up must notice.
+            return self.replace_tree(sequence, place).await.map(drop);
+        }
         let is_small = work.is_replayable && !work.is_draft() && !work.catalog.is_private;
         if !work.drawn.own.contains_key(&sequence.tree) {
             if work.is_interactive && is_small && !work.answers.is_replaying() {

@@ -137,41 +137,45 @@ impl Executor<'_> {
         let source = Source::Sequence(self.work.tape.draws.tree_of(sequence));
         let track = (source, self.work.tape.draws.position(source));
         let may_repeat = self.work.is_pinned() || self.is_rest_as_new(sequence).await?;
-        let value = match may_repeat.then(|| self.work.repeat_draw(source)).flatten() {
-            Some(value) => value,
-            None => {
-                let value = Box::pin(draw(self.engine, sequence)).await?;
-                self.work.tape.record_anew(source, self.work.statement, value)
-            }
-        };
+        let value =
+            match may_repeat.then(|| self.work.repeat_draw(source, Some(sequence))).flatten() {
+                Some(value) => value,
+                None => {
+                    let value = Box::pin(draw(self.engine, sequence)).await?;
+                    self.work.tape.record_anew(source, self.work.statement, value)
+                }
+            };
         self.work.note_look(sequence, Some(value), track);
         Ok(value)
     }
 
     /// Whether nobody has drawn since the values that a lost run has left. Taking them then leaves no gap.
     async fn is_rest_as_new(&mut self, sequence: &Sequence) -> Flow<bool> {
-        let (engine, source) = (self.engine, Source::Sequence(sequence.tree));
-        let end = self.work.tape.draws.end_of_rest(source, sequence.increment);
-        let is_last = |stock: &mut Stock| stock.last_given == end;
-        if end.is_none()
-            || self.work.tape.draws.tree_of(sequence) != sequence.tree
-            || !engine.stocks().with(sequence, is_last)
-        {
+        let (draws, source) = (&self.work.tape.draws, Source::Sequence(sequence.tree));
+        let is_last =
+            |end: &i64| self.engine.stocks().with(sequence, |it| it.last_given == Some(*end));
+        let end = draws.end_of_rest(source, sequence.increment).filter(is_last);
+        let Some(end) = end.filter(|_| draws.tree_of(sequence) == sequence.tree) else {
             return Ok(false);
-        }
+        };
         // Another instance that draws within the same statement makes it busy, and then there is no order.
-        if self.work.effects.order.has_repeated_in_step(source) {
-            return Ok(true);
-        }
+        Ok(self.work.effects.order.has_repeated_in_step(source)
+            || self.is_newest(sequence, end).await?)
+    }
+
+    /// Whether no value has been given since this one, as far as this instance can tell.
+    pub(super) async fn is_newest(&mut self, sequence: &Sequence, value: i64) -> Flow<bool> {
+        let engine = self.engine;
         let stored = Box::pin(self.last_taken(sequence)).await?;
         await_refill(engine, sequence).await;
         let is_ours = |(stored, ours): (i64, i64)| match sequence.increment > 0 {
             true => stored <= ours,
             false => stored >= ours,
         };
-        let is_newest =
-            |it: &mut Stock| is_last(it) && stored.zip(it.last_taken).is_some_and(is_ours);
-        Ok(engine.stocks().with(sequence, is_newest))
+        let is_newest = |it: &mut Stock| {
+            it.last_given == Some(value) && stored.zip(it.last_taken).is_some_and(is_ours)
+        };
+        Ok(stored == Some(value) || engine.stocks().with(sequence, is_newest))
     }
 
     /// Looks at what this transaction has drawn, and then at what its session had.

@@ -1,11 +1,13 @@
 //! Passes answers on in the middle of a statement, and waits for the client.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use conclave_profile::Wait;
+use conclave_value::SqlError;
 use futures::future::{BoxFuture, OptionFuture};
 
-use super::{Cursor, Executor, Frame, Outcome, RowStore, interruptible};
+use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
 use crate::catalog::{Catalog, SchemaVersion};
 use crate::plan::Plan;
 use crate::stop::{Flow, Stop, error, unsupported};
@@ -24,6 +26,8 @@ pub(crate) struct Portal {
     pub cursor: Cursor,
     /// If it has run to its end: its rows, how many have been sent, and its outcome.
     pub stored: Option<(RowStore, usize, Outcome)>,
+    /// The error that comes after those rows.
+    pub failure: Option<SqlError>,
     /// If it goes on beside its transaction's changes, the schema that it was last known to fit.
     pub overtaken_at: Option<SchemaVersion>,
 }
@@ -37,6 +41,34 @@ impl Portal {
             );
         }
         Ok(())
+    }
+}
+
+/// The latest portals that have given all their rows. Any other that is not open has been lost.
+#[derive(Default)]
+pub(crate) struct FinishedPortals(VecDeque<u64>);
+
+impl FinishedPortals {
+    /// As many as a session can name.
+    const MAX: usize = 1000;
+
+    pub fn add(&mut self, id: u64) {
+        if self.0.len() == Self::MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(id);
+    }
+
+    pub fn contains(&self, id: u64) -> bool {
+        self.0.contains(&id)
+    }
+}
+
+impl Work {
+    /// Lets the held answers leave. If the transaction is lost later, its cursors stay where these leave them.
+    pub fn deliver(&mut self, client: &mut dyn Client, goes_on: bool) {
+        self.answers.deliver(client, &self.configuration, goes_on);
+        self.tape.cursors.clone_from(&self.held_cursors);
     }
 }
 
@@ -81,6 +113,18 @@ impl Executor<'_> {
         Err(Stop::Conflict)
     }
 
+    /// Must follow each step. One that has become read-only between two answers must meet no conflict later.
+    pub fn follow_mode(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        let is_report =
+            work.configuration.is_read_only && work.is_interactive && !work.expects_writes;
+        if !is_report || work.transaction.is_on_snapshot() || self.origin.is_none() {
+            return Ok(());
+        }
+        work.wants_snapshot = true;
+        if work.has_read() && work.is_replayable { Err(Stop::Again) } else { Ok(()) }
+    }
+
     /// Has a transaction that takes a lock read the latest rows, unless it has asked for one snapshot.
     pub fn leave_snapshot(&mut self) -> Flow<()> {
         let work = &mut *self.work;
@@ -98,7 +142,7 @@ impl Executor<'_> {
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
         OptionFuture::from(origin.identity.locks.settle(&self.work.effects.locks)).await;
-        self.work.answers.deliver(origin.client, &self.work.configuration, true);
+        self.work.deliver(origin.client, true);
         self.work.answered_steps = self.work.step;
         self.await_client(|client| client.flush()).await?;
         self.check_interrupts()
@@ -143,4 +187,6 @@ pub(crate) struct HeldCursor {
     pub plan: Arc<Plan>,
     pub rows: Arc<RowStore>,
     pub position: usize,
+    /// The statement that has declared it, until its transaction commits.
+    pub declared_by: Option<u32>,
 }

@@ -10,7 +10,7 @@ use conclave_transaction::{FreshTree, Patch, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::Drawn;
-use super::hold::Holds;
+use super::hold::{Holds, TableLocks};
 use crate::activity::{Pid, Signal};
 use crate::answers::Hash;
 use crate::catalog::{SchemaVersion, Sequence, SequenceId};
@@ -29,6 +29,9 @@ pub(crate) struct Tape {
     pub(super) holds: Option<Holds>,
     /// Until the next answers leave, the statements from this one on repeat no ordered value for their sake.
     pub redraws_from: Option<u32>,
+    /// The session's held cursors as the last answers have left them, if the transaction has touched them.
+    pub cursors: Option<super::HeldCursors>,
+    pub(super) table_locks: TableLocks,
     pub(crate) failures: Failures,
 }
 

@@ -11,7 +11,7 @@ use super::advisory::Claims;
 use super::draft::{Draft, Space};
 use super::effects::Effects;
 use super::tape::Tape;
-use super::{Deferred, Drawn, HeldCursors, Portal};
+use super::{Deferred, Drawn, HeldCursor, HeldCursors, Portal};
 use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, Edit, Object, Table, read_version, write_change};
@@ -419,6 +419,9 @@ impl Work {
     /// Gives up the locks that were taken for the transaction since the mark.
     pub fn unlock_since(&mut self, mark: &Mark) {
         self.effects.locks.iter_mut().for_each(|locks| locks.roll_back_to(mark.locks.as_ref()));
+        let later =
+            self.effects.locked.iter_mut().rev().take_while(|it| it.statement > mark.statement);
+        later.for_each(|locked| locked.is_undone = true);
     }
 
     pub fn roll_back_to(&mut self, mark: &Mark) {
@@ -431,5 +434,7 @@ impl Work {
         self.deferred = mark.deferred.clone();
         self.unlock_since(mark);
         self.portals.retain(|portal| portal.statement <= mark.statement);
+        let is_older = |it: &HeldCursor| it.declared_by.is_none_or(|it| it <= mark.statement);
+        self.held_cursors.iter_mut().for_each(|held| held.retain(|_, cursor| is_older(cursor)));
     }
 }

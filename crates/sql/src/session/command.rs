@@ -184,12 +184,7 @@ impl Block {
                 fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {
-                let temporary_schema = executor.catalog().temporary_schema();
-                let startup = executor.identity()?.startup.with_temporary_schema(temporary_schema);
-                let startup = Arc::new(startup);
-                let mut current = Configuration::clone(&startup);
-                current.is_read_only = executor.work.configuration.is_read_only;
-                executor.work.configure(Arc::new(current), Some(startup));
+                reset_all(executor, *tree != DiscardAll)?;
                 executor.work.drawn.forgets_earlier |= *tree == DiscardAll;
                 if *tree == DiscardAll {
                     Responder::new(executor).close_cursor(None)?;
@@ -331,6 +326,19 @@ impl Block {
     }
 }
 
+fn reset_all(executor: &mut Executor, keeps_role: bool) -> Flow<()> {
+    let temporary_schema = executor.catalog().temporary_schema();
+    let mut lasting = executor.identity()?.startup.with_temporary_schema(temporary_schema);
+    let (mut current, work) = (lasting.clone(), &mut *executor.work);
+    current.is_read_only = work.configuration.is_read_only;
+    if keeps_role {
+        current.take_role_of(&work.configuration);
+        lasting.take_role_of(work.lasting.as_ref().unwrap_or(&work.configuration));
+    }
+    work.configure(Arc::new(current), Some(Arc::new(lasting)));
+    Ok(())
+}
+
 fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
     let work = &mut *executor.work;
     if let Some(level) = modes.isolation.and_then(Isolation::named) {
@@ -375,7 +383,6 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     run.bind(&work.catalog, &work.context)?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     run.prepared.statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
-    executor.queues = work.is_interactive;
     let shows_rows = executor.queues && plan.may_show_stored_rows();
     if shows_rows {
         executor.authorize_all(&plan.uses)?;
@@ -404,7 +411,12 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
             ))
             .await
         }
-        None => Responder::new(executor).answer(plan, arguments, &run.formats).await,
+        None => {
+            Responder::new(executor).answer(plan, arguments, &run.formats).await?;
+            let finished = &mut executor.work.effects.finished_portals;
+            run.portal.into_iter().for_each(|portal| finished.add(portal));
+            Ok(())
+        }
     }?;
     if shows_rows {
         executor.queue_for_changed_rows().await?;

@@ -78,6 +78,14 @@ impl Identity {
         }
     }
 
+    /// A rollback takes a cursor's declaration back, but not what was fetched from it.
+    fn keep_cursors(&mut self, work: &mut Work, has_committed: bool) {
+        if let Some(mut cursors) = work.tape.cursors.take() {
+            cursors.retain(|_, cursor| cursor.declared_by.take().is_none() || has_committed);
+            self.held_cursors = cursors;
+        }
+    }
+
     pub fn pid(&self) -> Pid {
         self.listing.as_ref().map(|listing| listing.pid).unwrap_or_default()
     }
@@ -391,16 +399,11 @@ impl Session {
 
     /// Delivers the last answers, and leaves the session what outlives its transaction.
     async fn end_transaction(&mut self, work: &mut Work, ending: Ending, client: &mut dyn Client) {
-        work.answers.deliver(client, &work.configuration, false);
+        work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
         self.identity.audit(&work.catalog, has_committed);
         self.identity.drawn.absorb(take(&mut work.drawn));
-        if let Some(mut cursors) = work.held_cursors.take() {
-            // A rollback takes a cursor's declaration back, but not what was fetched from it.
-            cursors
-                .retain(|name, _| has_committed || self.identity.held_cursors.contains_key(name));
-            self.identity.held_cursors = cursors;
-        }
+        self.identity.keep_cursors(work, has_committed);
         if let Some(released) = self.identity.locks.end_transaction() {
             released.await;
         }
@@ -529,7 +532,8 @@ impl Session {
     /// fails with 57P03 at its next statement.
     pub fn release_engine(&mut self) {
         self.forfeit_belongings();
-        if let State::Open(_, script) = &self.state {
+        if let State::Open(_, script) = &mut self.state {
+            self.identity.keep_cursors(&mut script.work, false);
             self.state = match script.block.is_failed {
                 true => State::Failed,
                 false => State::Orphaned { is_explicit: script.block.is_explicit },

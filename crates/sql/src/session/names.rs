@@ -62,6 +62,14 @@ impl Names {
     /// Adds the steps for one message. If the last is a failure, no more may follow.
     pub fn resolve(&mut self, request: Request, engine: Option<&Engine>, steps: &mut Vec<Step>) {
         let position = steps.len();
+        self.add_steps(request, engine, steps);
+        if steps[position..].iter().any(Step::ends_transaction) {
+            self.portals.clear();
+        }
+    }
+
+    fn add_steps(&mut self, request: Request, engine: Option<&Engine>, steps: &mut Vec<Step>) {
+        let position = steps.len();
         let step = match request {
             Request::Sync => return,
             Request::Query(text) => match self.query(&text, engine, steps) {
@@ -238,6 +246,7 @@ impl Names {
             formats: portal.formats.clone(),
             describes: false,
             limit: (limit > 0).then_some((portal.id, limit)),
+            portal: Some(portal.id),
             ..Run::simple(portal.prepared.clone(), arguments)
         };
         self.name_statements(run, position).map(Step::Run)

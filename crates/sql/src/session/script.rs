@@ -9,13 +9,14 @@ use std::sync::Arc;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
-use conclave_value::SqlState;
+use conclave_value::{SqlError, SqlState};
 
 use super::Identity;
 use super::command::Block;
 use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
 use super::step::Step;
+use crate::answers::Seal;
 use crate::catalog::Table;
 use crate::change::Changer;
 use crate::execute::{Executor, Origin, Patience, Work};
@@ -37,6 +38,8 @@ pub(super) struct Script {
     closes: bool,
     /// How long the new steps may wait for a lock, which holds for a replay on their behalf too.
     patience: Patience,
+    /// The answers that had left before the new steps, if there was a savepoint then.
+    guarded: Option<Seal>,
     pub site: Site,
     pub phase: Phase,
 }
@@ -115,6 +118,7 @@ impl Script {
             first: 0,
             closes: false,
             patience: Patience::default(),
+            guarded: None,
             site: Site::Local(None),
             phase: Phase::Running,
         }
@@ -138,6 +142,11 @@ impl Script {
         self.steps.extend(steps);
         (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
         self.patience = Patience::of(&self.work.configuration);
+        self.guarded = self
+            .work
+            .answers
+            .given()
+            .filter(|_| self.block.has_savepoints() && !self.block.is_failed);
     }
 
     pub fn new_steps(&self) -> &[Step] {
@@ -223,6 +232,12 @@ impl Script {
     pub fn predict(&mut self, start: usize, access_set: &mut AccessSet) -> bool {
         use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
+        // The earlier steps would be bound to other tables than they have used.
+        if start < self.first
+            && !work.configuration.has_search_path_of(work.initial_configuration())
+        {
+            return false;
+        }
         let (mut is_forwardable, mut only_reads, mut scans) =
             (work.is_replayable && !work.wants_snapshot, true, false);
         // A plan that a role has yet to pay for ends the prediction, which would keep them all.
@@ -313,19 +328,19 @@ impl Script {
         mut origin: Option<Origin<'_>>,
         access_set: &AccessSet,
     ) -> Flow<Ended> {
-        let mut start = match std::mem::replace(&mut self.phase, Phase::Running) {
-            Phase::Behind => 0,
-            Phase::Running => self.first,
-            Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
-        };
+        let mut start = self.first_to_run(engine);
         let mut was_too_old = false;
         loop {
             let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
             let is_long = match outcome {
+                Err(Stop::Interrupted(error)) if self.blame_new_step(&error) => {
+                    origin.iter().for_each(|origin| origin.identity.canceller.reset());
+                    start = self.begin_again(engine);
+                    continue;
+                }
                 Err(Stop::Again) if self.work.is_replayable => {
-                    self.work.begin_again(engine);
-                    (start, self.block) = (0, Block::default());
+                    start = self.begin_again(engine);
                     continue;
                 }
                 Err(Stop::Conflict) if self.work.is_replayable => {
@@ -392,6 +407,40 @@ impl Script {
         Executor::new(engine, &mut self.work, origin, routine::call).hold_against_rivals().await
     }
 
+    fn first_to_run(&mut self, engine: &Engine) -> usize {
+        // A rollback needs no replay, which could only fail.
+        let only_rolls_back =
+            self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback));
+        match std::mem::replace(&mut self.phase, Phase::Running) {
+            Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
+            Phase::Behind => 0,
+            _ if self.work.has_given_up_tables() && !only_rolls_back => self.begin_again(engine),
+            Phase::Running => self.first,
+        }
+    }
+
+    /// Returns the step to begin with.
+    fn begin_again(&mut self, engine: &Engine) -> usize {
+        self.work.begin_again(engine);
+        self.block = Block::default();
+        0
+    }
+
+    /// Has the first new step fail with what has interrupted a replay, if a savepoint is to outlive that.
+    /// The replay must still be finished, so only once.
+    fn blame_new_step(&mut self, error: &SqlError) -> bool {
+        let is_meant = self.guarded.take().is_some_and(|it| Some(it) == self.work.answers.given())
+            && self.work.answers.is_replaying()
+            && error.state != SqlState::DEADLOCK_DETECTED;
+        let Some(step) =
+            self.steps.get_mut(self.first).filter(|it| is_meant && !it.ends_transaction())
+        else {
+            return false;
+        };
+        (*step, self.patience) = (Step::Fail(error.clone()), Patience::default());
+        true
+    }
+
     async fn attempt(
         &mut self,
         engine: &Engine,
@@ -442,10 +491,11 @@ impl Script {
                 Box::pin(executor.wait_out(**hold)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
-            // It is the last step that fails, if the client has yet to hear of it.
-            _ = self.steps.len() > self.first && executor.work.answers.take_back(mark);
+            // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
+            let last = self.steps[self.first..].last();
+            _ = last.is_some_and(|it| !it.is_framing()) && executor.work.answers.take_back(mark);
             answer_with(error, &mut executor)?;
-            failed = Some(self.steps.len().saturating_sub(self.first + 1));
+            failed = Some(self.steps.len() - self.first);
         }
         executor.work.answers.require_caught_up()?;
         executor.require_effects()?;
@@ -499,6 +549,9 @@ impl Script {
             _ => {}
         }
         self.work.tape.forget_lost_signals();
+        if ending == Ending::Stays && self.work.tape.has_holds() {
+            Box::pin(self.work.give_up_tables(engine)).await?;
+        }
         Ok(())
     }
 
@@ -519,6 +572,7 @@ impl Script {
     /// that were held, and a block stays failed unless those steps would have ended it.
     pub fn ending_when_lost(&mut self) -> Ending {
         self.work.answers.abandon();
+        self.work.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
@@ -537,7 +591,9 @@ impl Script {
         client: &mut dyn Client,
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
-        self.work.answers.deliver(client, &self.work.configuration, true);
+        self.work.deliver(client, true);
+        let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
+        Step::announce(answered, &self.work.catalog);
         failed.inspect(|_| self.work.tape.failures.note_failure(self.work.statement));
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
@@ -574,7 +630,8 @@ async fn take_step(
         }
         outcome => outcome,
     };
-    executor.check_order(outcome.is_ok()).await.and(outcome)
+    executor.check_order(outcome.is_ok()).await?;
+    outcome.and_then(|()| executor.follow_mode())
 }
 
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
@@ -585,7 +642,7 @@ async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()
     settled.commit(executor).await
 }
 
-fn answer_with(mut error: conclave_value::SqlError, executor: &mut Executor<'_>) -> Flow<()> {
+fn answer_with(mut error: SqlError, executor: &mut Executor<'_>) -> Flow<()> {
     executor.redact(&mut error);
     executor.work.answers.put(&Response::Error(error))
 }

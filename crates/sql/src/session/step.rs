@@ -51,6 +51,8 @@ pub(super) struct Run {
     pub describes: bool,
     /// The portal that keeps the rest, if only so many rows are wanted now.
     pub limit: Option<(u64, u32)>,
+    /// The portal that it is executed through.
+    pub portal: Option<u64>,
     /// The plan last used, and the arguments as it wants them.
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
     /// The time zone in which those arguments were read.
@@ -191,6 +193,23 @@ impl Step {
         Ok(answers.into_iter().flatten())
     }
 
+    /// For steps whose answers leave. A portal that is described and not yet run must keep its columns.
+    pub fn announce(steps: &[Self], catalog: &Catalog) {
+        let mut run: Option<&Arc<Prepared>> = None;
+        for step in steps.iter().rev() {
+            match step {
+                Self::Run(later) => run = Some(&later.prepared),
+                Self::Describe(prepared, Some(_))
+                    if run.is_none_or(|run| !Arc::ptr_eq(run, prepared))
+                        && let Some(Ok(plan)) = step.to_be_planned().map(|it| it.plan(catalog)) =>
+                {
+                    prepared.announced.get_or_init(|| plan);
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// Answers a way out of a transaction that is already gone.
     pub fn answer_without_transaction(&self, client: &mut dyn Client) {
         match self {
@@ -314,6 +333,7 @@ impl Run {
             formats: Formats::default(),
             describes: true,
             limit: None,
+            portal: None,
             bound: None,
             zone: TimeZone::UTC,
         }

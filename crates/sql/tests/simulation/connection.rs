@@ -28,6 +28,8 @@ pub struct Inbox {
     pub tags: Vec<String>,
     pub status: Option<TransactionStatus>,
     pub flushes: usize,
+    pub notices: usize,
+    pub has_gone: bool,
     /// What a `COPY` will be given. When it runs out, the client falls silent.
     pub copy: VecDeque<CopyInput>,
 }
@@ -41,6 +43,7 @@ impl Client for Inbox {
             }
             Response::Complete(tag) => self.tags.push(tag.to_owned()),
             Response::PortalSuspended => self.tags.push("suspended".to_owned()),
+            Response::Notice(..) => self.notices += 1,
             Response::Error(error) => {
                 assert_eq!(
                     self.error.replace(error.state.to_string()),
@@ -61,6 +64,10 @@ impl Client for Inbox {
     fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
         self.flushes += 1;
         Box::pin(ready(Ok(())))
+    }
+
+    fn has_gone(&mut self) -> bool {
+        self.has_gone
     }
 
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {

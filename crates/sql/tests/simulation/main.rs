@@ -27,6 +27,7 @@ mod sessions;
 mod spools;
 mod stored_types;
 mod transactions;
+mod waits;
 
 use conclave_routing::Router;
 use conclave_simulator::World;

@@ -244,3 +244,19 @@ fn a_new_serial_column_numbers_the_rows_that_come_in_meanwhile() {
         assert_sound(&cluster, 2).await;
     });
 }
+
+#[test]
+fn a_value_that_was_shown_survives_a_writer_who_draws_none() {
+    for draw in
+        ["nextval('entries_id_seq')", "setval('entries_id_seq', nextval('entries_id_seq') + 9)"]
+    {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            ledger(&mut a, "id").await;
+            a.run(&format!("BEGIN; UPDATE accounts SET entries = entries + 1; SELECT {draw}"))
+                .await;
+            b.run("UPDATE accounts SET entries = entries + 1").await;
+            a.run("COMMIT").await;
+        });
+    }
+}

@@ -211,8 +211,9 @@ async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame)
         let Choices::One(value) = choices else { unreachable!("a point has one key") };
         key::encode(&executor.value(value, frame).await?, &mut key);
     }
-    if executor.queues && scan.wait == LockWait::Wait && scan.queues {
+    if executor.takes_places(frame) && scan.wait == LockWait::Wait && scan.queues {
         Box::pin(executor.queue(scan.table.tree, &key)).await?;
+        Box::pin(executor.require_latest(scan.table.tree, &key)).await?;
     }
     // No primary key holds a null, so looking one up finds nothing, as it should.
     let is_found = read_row(executor, scan, &key, frame).await?;
@@ -237,13 +238,14 @@ async fn read_row(
 
 /// Locks the row that has just been found. Returns false if it is to be skipped.
 async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Flow<bool> {
-    if scan.wait == LockWait::Wait && !executor.queues {
+    if scan.wait == LockWait::Wait && !executor.takes_places(frame) {
         return Ok(true);
     }
     let mut key = Vec::new();
     scan.table.encode_key(&frame.slots[scan.row()], &mut key);
     if scan.wait == LockWait::Wait {
-        return executor.queue(scan.table.tree, &key).await.map(|()| true);
+        executor.queue(scan.table.tree, &key).await?;
+        return executor.require_latest(scan.table.tree, &key).await.map(|()| true);
     }
     let is_free = executor.work.transaction.try_queue_for(scan.table.tree, &key).await?;
     if !is_free && scan.wait == LockWait::NoWait {
@@ -252,6 +254,9 @@ async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Fl
             "could not obtain lock on row in relation \"{}\"",
             scan.table.name
         );
+    }
+    if is_free {
+        executor.require_latest(scan.table.tree, &key).await?;
     }
     Ok(is_free)
 }

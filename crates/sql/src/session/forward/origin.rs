@@ -224,6 +224,8 @@ impl Script {
                 }
             }
         }
+        // Deferred triggers may have had something to say after the last statement.
+        responses.for_each(|(_, bytes)| self.work.answers.put_encoded(bytes));
         self.block.is_explicit = self.is_explicit_after(usize::MAX);
         (if self.work.is_interactive { Ending::Stays } else { Ending::Committed }, None)
     }
