@@ -110,7 +110,7 @@ impl Changer<'_, '_> {
         let table = &modify.table;
         self.begin_writing(table).await?;
         if modify.is_insert() {
-            self.executor.note_new_rows_in_draft(table);
+            self.executor.work.note_new_rows_in_draft(table);
         }
         self.executor.enter_stage(Stage::Checking);
         for (path, patch) in table.paths().zip(patches) {

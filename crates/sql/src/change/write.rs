@@ -132,7 +132,7 @@ impl Changer<'_, '_> {
             }
         }
         if let Some(row) = new {
-            self.executor.note_new_rows_in_draft(table);
+            self.executor.work.note_new_rows_in_draft(table);
             if !stays {
                 table.encode_key(row, &mut key);
                 check_key_length(table, Path::Primary, &key)?;

@@ -279,6 +279,40 @@ impl Work {
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 
+    pub(super) fn watch_count(&self) -> usize {
+        self.draft.as_ref().map_or(0, |draft| draft.watches.len())
+    }
+
+    /// Counts every late row against the draft, in the tables whose watches could no longer judge one as
+    /// their statements would have. Those before the `first` are left alone.
+    fn give_up_watches(&mut self, first: usize, is_misled: impl Fn(&Concern) -> bool) {
+        let watches = self.draft.iter().flat_map(|draft| &draft.watches).skip(first);
+        for watch in watches.filter(|watch| is_misled(&watch.concern)) {
+            self.transaction.read_whole(watch.table.tree);
+        }
+    }
+
+    /// A late child would be judged by parents that came only after its watch's statement.
+    pub fn note_new_rows_in_draft(&mut self, table: &Table) {
+        // By its oid, since a table whose rows have been written anew may keep the index that is referred to.
+        let refers =
+            |it: &Concern| matches!(it, Concern::Parent { parent, .. } if parent.oid == table.oid);
+        self.give_up_watches(0, refers);
+    }
+
+    /// Or by parents that a rollback has brought back. The client has had the statement's answer all the same.
+    pub(super) fn note_rollback_in_draft(&mut self, watches_before: usize) {
+        self.give_up_watches(watches_before, |it| matches!(it, Concern::Parent { .. }));
+    }
+
+    /// A late row would be numbered after what is now done with one of the draft's own sequences.
+    pub(super) fn note_sequence_in_draft(&mut self, tree: TreeId) {
+        let may_draw = |it: &Rebuild| it.sequences.iter().any(|(_, own)| *own == tree);
+        if self.is_draft() && self.drawn.own.contains_key(&tree) {
+            self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if may_draw(it)));
+        }
+    }
+
     /// The tables that a draft has read and does not change, by the trees of their rows.
     pub fn tables_only_read(&self) -> Vec<TreeId> {
         let (Some(draft), read) = (&self.draft, self.transaction.trees_read()) else {
@@ -348,17 +382,6 @@ impl Executor<'_> {
         (self.authority, self.work.drawn) = (new.authority, new.drawn);
         self.work.drawn.own = own;
         old
-    }
-
-    /// A late child would be judged by parents that came only after its watch's statement. So none may come.
-    pub fn note_new_rows_in_draft(&mut self, table: &Table) {
-        let Work { draft, transaction, .. } = &mut *self.work;
-        for watch in draft.iter().flat_map(|draft| &draft.watches) {
-            if matches!(&watch.concern, Concern::Parent { parent, .. } if parent.tree == table.tree)
-            {
-                transaction.read_whole(watch.table.tree);
-            }
-        }
     }
 
     /// What is read from a tree that is being built cannot be told from the changes that it has yet to

@@ -123,6 +123,7 @@ impl Work {
 impl Executor<'_> {
     /// What `last_value` and `is_called` show: the last value that any instance has taken.
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        self.work.note_sequence_in_draft(sequence.tree);
         if let Some(&own) = self.work.drawn.own.get(&sequence.tree) {
             return Ok(own);
         }
@@ -176,6 +177,7 @@ impl Executor<'_> {
     }
 
     async fn set_place(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+        self.work.note_sequence_in_draft(sequence.tree);
         let work = &*self.work;
         if work.is_draft() && work.is_fresh(sequence.tree) {
             // A table that was filled from it and has yet to catch up must notice.
@@ -245,6 +247,7 @@ impl Executor<'_> {
         old: &Arc<Sequence>,
         new: Sequence,
     ) -> Flow<()> {
+        self.work.note_sequence_in_draft(old.tree);
         // While it only goes onwards, the old and the new definition can share one row.
         let steps = |it: &Sequence| (it.increment, it.minimum, it.maximum, it.cycle);
         let turns = old.increment.signum() != new.increment.signum()

@@ -123,6 +123,7 @@ impl Executor<'_> {
             if needs_grant { &[Privilege::Usage, Privilege::Update] } else { &[] },
         )?;
         self.refuse_if_read_only("nextval()")?;
+        self.work.note_sequence_in_draft(sequence.tree);
         let value = match self.work.drawn.own.get_mut(&sequence.tree) {
             Some(own) => own.draw(&sequence)?,
             None => self.draw_shared(&sequence).await?,

@@ -100,6 +100,7 @@ pub(crate) struct Mark {
     statement: u32,
     deferred: Deferred,
     locks: Option<Claims>,
+    watches: usize,
 }
 
 impl Mark {
@@ -407,6 +408,7 @@ impl Work {
             statement: self.statement,
             deferred: self.deferred.clone(),
             locks: self.effects.locks.clone(),
+            watches: self.watch_count(),
         }
     }
 
@@ -426,6 +428,7 @@ impl Work {
 
     pub fn roll_back_to(&mut self, mark: &Mark) {
         self.transaction.rollback_to(mark.savepoint);
+        self.note_rollback_in_draft(mark.watches);
         if !Arc::ptr_eq(&self.catalog, &mark.catalog) {
             self.catalog = mark.catalog.clone();
             self.catalog_changes = self.catalog_changes.wrapping_add(1);

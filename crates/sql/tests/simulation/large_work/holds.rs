@@ -87,3 +87,47 @@ fn a_routine_may_hold_a_table_for_as_long_as_nobody_waits() {
         assert_eq!(guest.run("CALL close_day(); SELECT n FROM accounts").await, "1");
     });
 }
+
+#[test]
+#[should_panic(expected = "a payment waited")]
+fn known_issue_a_role_that_may_only_insert_can_sleep_on_a_table() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut payer = ledger(&cluster).await;
+        payer.run("GRANT INSERT ON accounts TO guest").await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        let attack = format!(
+            "DO $$ BEGIN INSERT INTO accounts SELECT 2, n FROM accounts; {LONG_READ}
+             PERFORM pg_sleep(0.5); {SLEEP_UNDER_HOLDS} END $$"
+        );
+        let pay = async {
+            payer.run("SET lock_timeout = '10s'").await;
+            loop {
+                assert!(payer.query("CALL pay()").await.is_ok(), "a payment waited for 10 s");
+                world.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        select(pin!(guest.query(&attack)), pin!(pay)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "57P01")]
+fn known_issue_a_slow_routine_of_a_role_cannot_commit_beside_payments() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut payer = ledger(&cluster).await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        let slow = async {
+            let outcome = guest.query("CALL pay(); SELECT pg_sleep(3)").await;
+            assert_eq!(outcome.err(), None);
+        };
+        let pay = async {
+            loop {
+                payer.run("CALL pay()").await;
+                world.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        select(pin!(slow), pin!(pay)).await;
+    });
+}

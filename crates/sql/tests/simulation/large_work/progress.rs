@@ -98,6 +98,22 @@ fn a_transaction_takes_any_number_of_batches() {
 }
 
 #[test]
+#[should_panic(expected = "54000")]
+fn known_issue_savepoints_that_stay_limit_the_number_of_batches() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text)").await;
+        a.run(&("CREATE INDEX ON t (n);".repeat(15) + &fill("t", "-g, 0", 1, 100))).await;
+        a.run("BEGIN; LOCK t").await;
+        for batch in 0..70 {
+            let rows = fill("t", "g, 1, repeat('x', 4000)", batch * 5, batch * 5 + 4);
+            assert_eq!(a.query(&format!("SAVEPOINT s; {rows}")).await.err(), None);
+        }
+    });
+}
+
+#[test]
 fn merged_patches_keep_the_last_change_of_each_row_and_their_savepoints() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;

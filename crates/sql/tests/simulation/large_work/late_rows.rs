@@ -1,0 +1,60 @@
+//! A row that commits while a draft is open comes before all of it, whatever the draft has gone on to do.
+
+use conclave_simulator::simulate;
+
+use super::{fill, start};
+use crate::connect;
+
+/// The late row is either numbered as the 101st, or it makes the migration run again.
+#[test]
+fn a_late_row_is_not_numbered_from_where_the_draft_has_moved_its_sequence() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        const OWN: &str = "t_number_seq";
+        a.run("CREATE SEQUENCE heir").await;
+        for (later, sequence, next) in [
+            ("PERFORM setval('t_number_seq', 7)", OWN, 8),
+            ("ALTER SEQUENCE t_number_seq INCREMENT -1", OWN, 100),
+            ("PERFORM nextval('t_number_seq')", OWN, 103),
+            ("PERFORM setval('heir', (SELECT last_value FROM t_number_seq))", "heir", 102),
+        ] {
+            a.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+            a.run(&fill("t", "g", 1, 100)).await;
+            a.run(&format!("BEGIN; ALTER TABLE t ADD number serial; DO $$ BEGIN {later}; END $$"))
+                .await;
+            b.run("INSERT INTO t VALUES (0)").await;
+            a.run("COMMIT").await;
+            let query =
+                format!("SELECT count(DISTINCT number), max(number), nextval('{sequence}') FROM t");
+            assert_eq!(b.run(&query).await, format!("101|101|{next}"), "{later}");
+            a.run("DROP TABLE t").await;
+        }
+    });
+}
+
+/// The child saw the parent and the note as they were, so the draft's delete would have failed.
+fn refuses_a_late_child(draft: &'static str) {
+    simulate(0..1, move |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)").await;
+        a.run("CREATE TABLE child (code int REFERENCES t (code), notes bigint)").await;
+        a.run(&(fill("t", "g, g", 1, 1000) + "CREATE TABLE notes (n int)")).await;
+        a.run(&format!("BEGIN; INSERT INTO notes VALUES (1); {draft}")).await;
+        b.run("INSERT INTO child SELECT 5, count(*) FROM notes").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
+
+#[test]
+fn a_late_child_counts_against_a_delete_that_was_rolled_back() {
+    refuses_a_late_child("SAVEPOINT s; DELETE FROM t WHERE id > 1; ROLLBACK TO s");
+}
+
+#[test]
+fn a_late_child_is_not_saved_by_a_parent_that_comes_again_in_a_rewritten_table() {
+    refuses_a_late_child(
+        "DELETE FROM t WHERE id > 1; ALTER TABLE t ADD number serial; INSERT INTO t VALUES (5, 5)",
+    );
+}
