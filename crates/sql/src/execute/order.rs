@@ -39,6 +39,8 @@ struct Drawing {
     earlier: Option<Basis>,
     repeated: Vec<Repeated>,
     was_pinned: bool,
+    /// The sequences that the step has found not to be set since its snapshot.
+    checked: Vec<TreeId>,
 }
 
 struct Repeated {
@@ -56,6 +58,14 @@ impl Default for Order {
 }
 
 impl Order {
+    /// Returns whether it is the step's first check of this sequence.
+    pub(super) fn note_check(&mut self, sequence: TreeId) -> bool {
+        let checked = &mut self.drawing.as_mut().expect("the draw was begun").checked;
+        let is_first = !checked.contains(&sequence);
+        checked.extend(is_first.then_some(sequence));
+        is_first
+    }
+
     pub(super) fn has_repeated_in_step(&self, source: Source) -> bool {
         self.drawing
             .as_ref()
@@ -131,8 +141,13 @@ impl Executor<'_> {
             let new = Basis { statement: *statement, version: effects.order.version, writes: None };
             tape.draws.set_basis(earlier.unwrap_or(new));
             let start = tape.draws.positions();
-            effects.order.drawing =
-                Some(Drawing { start, earlier, repeated: Vec::new(), was_pinned: false });
+            effects.order.drawing = Some(Drawing {
+                start,
+                earlier,
+                repeated: Vec::new(),
+                was_pinned: false,
+                checked: Vec::new(),
+            });
         }
         Ok(())
     }

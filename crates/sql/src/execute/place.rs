@@ -8,7 +8,8 @@
 //! client does, so it is carried out at once, and every later run has to call it again just so.
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
-//! the commit check that.
+//! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
+//! values that it skips, so others must not have drawn those either.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
-use super::sequence::{ROW_KEY, decode_last, give_back, within_limits};
+use super::sequence::{ROW_KEY, await_refill, decode_last, give_back, within_limits};
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
 use crate::catalog::{Object, Sequence, SequenceId};
@@ -54,7 +55,7 @@ struct Look {
 enum Guard {
     /// The sequence still stands where it was seen.
     Still(Look),
-    /// Nobody has got as far as the value that a `setval` has made the next.
+    /// Nobody has got as far as the value that a move has made the next, or the first that it reserves.
     Before { sequence: Arc<Sequence>, next: i128, is_answered: bool },
 }
 
@@ -183,20 +184,35 @@ impl Executor<'_> {
             // A table that was filled from it and has yet to catch up must notice.
             return self.replace_tree(sequence, place).await.map(drop);
         }
-        let is_small = work.is_replayable && !work.is_draft() && !work.catalog.is_private;
+        // The run after one that is carried out could not repeat another that is still pending.
+        let is_small = work.is_replayable
+            && !work.is_draft()
+            && !work.catalog.is_private
+            && !work.has_pending_setval();
         if !work.drawn.own.contains_key(&sequence.tree) {
             if work.is_interactive && is_small && !work.answers.is_replaying() {
                 return self.set_at_once(sequence, place).await;
             }
-            let is_answered = work.is_interactive || work.answers.is_replaying();
-            let (before, next) = (self.look_at(sequence).await?.0, place.next(sequence));
-            if !Place::stored(sequence, before).has_given(sequence, next) {
-                let guard = Guard::Before { sequence: sequence.clone(), next, is_answered };
-                self.work.effects.places.guards.push(guard);
-            }
+            let has_seen = work.drawn.value_of(sequence.id).is_some()
+                || work.effects.places.looks.iter().any(|it| it.sequence.id == sequence.id);
+            self.guard_move(sequence, place, has_seen).await?;
         }
         self.work.expect_writes();
         self.work.drawn.own.insert(sequence.tree, place);
+        Ok(())
+    }
+
+    /// Sees to it that a move onwards, which others see only at the commit, has not become one back by then.
+    async fn guard_move(&mut self, sequence: &Sequence, to: Place, reserves: bool) -> Flow<()> {
+        let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
+        // A range that the run's own draws have called for must not pass for another's.
+        await_refill(self.engine, sequence).await;
+        let from = Place::stored(sequence, self.look_at(sequence).await?.0);
+        if !from.has_given(sequence, to.next(sequence)) {
+            let next = if reserves { from } else { to }.next(sequence);
+            let guard = Guard::Before { sequence: Arc::new(sequence.clone()), next, is_answered };
+            self.work.effects.places.guards.push(guard);
+        }
         Ok(())
     }
 
@@ -262,10 +278,13 @@ impl Executor<'_> {
     }
 
     pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i64) -> Flow<()> {
+        let place = Place { id: sequence.id, last: first, is_called: false };
         if first != sequence.start {
             self.rely_on_looks(sequence).await?;
+            if !self.work.drawn.own.contains_key(&sequence.tree) {
+                self.guard_move(sequence, place, false).await?;
+            }
         }
-        let place = Place { id: sequence.id, last: first, is_called: false };
         self.replace_tree(sequence, place).await.map(drop)
     }
 
@@ -321,7 +340,10 @@ impl Executor<'_> {
     pub(super) async fn store_places_apart(&mut self) -> Flow<()> {
         for (tree, place) in take(&mut self.work.drawn.own) {
             let limit = self.work.effects.places.guards.iter().find_map(|guard| match guard {
-                Guard::Before { sequence, next, .. } if sequence.tree == tree => Some(*next),
+                Guard::Before { sequence, next, .. } if sequence.tree == tree => {
+                    let is_further = place.has_given(sequence, *next);
+                    Some(if is_further { place.next(sequence) } else { *next })
+                }
                 _ => None,
             });
             // If another has set it meanwhile, or drawn past it, that came later and stands.
@@ -383,7 +405,7 @@ impl Work {
                 Guard::Before { sequence, next, is_answered }
                     if has_given(transaction, sequence, *next).await? =>
                 {
-                    let passed = "Others have drawn past the value that it gave to setval().";
+                    let passed = "Others have meanwhile drawn from a sequence that it has moved.";
                     return if *is_answered {
                         Err(Stop::Lost(not_serializable(passed)))
                     } else {

@@ -82,7 +82,7 @@ impl Drawn {
         self.values.push((id, value));
     }
 
-    fn value_of(&self, id: SequenceId) -> Option<i64> {
+    pub(super) fn value_of(&self, id: SequenceId) -> Option<i64> {
         self.values.iter().find(|(own, _)| *own == id).map(|(_, value)| *value)
     }
 
@@ -142,12 +142,28 @@ impl Executor<'_> {
             match may_repeat.then(|| self.work.repeat_draw(source, Some(sequence))).flatten() {
                 Some(value) => value,
                 None => {
+                    if self.work.transaction.is_on_snapshot() {
+                        Box::pin(self.require_current(sequence)).await?;
+                    }
                     let value = Box::pin(draw(self.engine, sequence)).await?;
                     self.work.tape.record_anew(source, self.work.statement, value)
                 }
             };
         self.work.note_look(sequence, Some(value), track);
         Ok(value)
+    }
+
+    /// The stock from before a `setval` overlaps the values after it. A commit would notice the change of
+    /// schema, but nothing checks a run that only reads a snapshot.
+    async fn require_current(&mut self, sequence: &Sequence) -> Flow<()> {
+        if self.work.transaction.has_writes() || !self.work.effects.order.note_check(sequence.tree)
+        {
+            return Ok(());
+        }
+        let catalog = self.engine.current_catalog().await?;
+        let is_current =
+            catalog.sequence_by_id(sequence.id).is_some_and(|it| it.tree == sequence.tree);
+        if is_current { Ok(()) } else { Err(Stop::Conflict) }
     }
 
     /// Whether nobody has drawn since the values that a lost run has left. Taking them then leaves no gap.
@@ -321,7 +337,7 @@ async fn commit_last(transaction: &mut Transaction, sequence: &Sequence, last: i
     })?)
 }
 
-async fn await_refill(engine: &Engine, sequence: &Sequence) {
+pub(super) async fn await_refill(engine: &Engine, sequence: &Sequence) {
     if let Some(refilled) = engine.stocks().with(sequence, |stock| stock.refilled.clone()) {
         refilled.wait_until(|&is_over| is_over).await;
     }

@@ -622,8 +622,12 @@ async fn take_step(
     let outcome = match outcome {
         Err(Stop::Interrupted(error)) if let Some(undo) = undo => {
             // From now on the step is just its error, unless some of its rows have left.
-            executor.work.is_replayable &= executor.work.answers.take_back(mark);
-            executor.work.forget_step(undo);
+            if executor.work.answers.take_back(mark) {
+                executor.work.forget_step(undo);
+            } else {
+                // Those rows may show values that it has drawn and locks that it has taken.
+                executor.work.is_replayable = false;
+            }
             executor.identity()?.canceller.reset();
             (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
             Err(Stop::Error(error))

@@ -22,6 +22,7 @@ mod replays;
 mod reports;
 mod rights;
 mod schema;
+mod sequence_places;
 mod sequences;
 mod sessions;
 mod spools;

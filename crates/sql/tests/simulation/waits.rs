@@ -208,3 +208,17 @@ fn known_issue_the_commit_of_a_lock_can_fail_a_read_only_transaction() {
         tokio::select! { biased; () = locker => {}, () = reader => {} }
     });
 }
+
+#[test]
+#[should_panic(expected = "40P01")]
+fn known_issue_a_lock_that_overtakes_the_holder_of_a_row_is_a_deadlock() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const TAKE: &str = "SELECT FROM rows WHERE id = 1 FOR UPDATE";
+        a.run(TABLES).await;
+        a.run(&format!("BEGIN; {TAKE}")).await;
+        let lock = format!("BEGIN; LOCK rows; {TAKE}");
+        let change = later(&world, 1000, &mut a, "DELETE FROM rows; COMMIT");
+        join(change, b.query(&lock)).await.0.unwrap();
+    });
+}

@@ -1,0 +1,13 @@
+# Tests that were changed with the fixes for second runs
+
+An independent review found both to be as strict as before.
+
+- `transactions::a_replay_draws_the_same_time_random_numbers_and_sequence_values` now inserts before it updates. The other client
+  still forces a replay and still draws from the sequence, and the assertions are the same. The old order demanded the bug: a
+  commit, with the older id, after a writer of the same row who had drawn a later one. `sequences::a_second_run_draws_after_the_rows_that_it_has_read`
+  now runs that order, and demands 40001.
+- `replays::setval_follows_the_rows_that_it_was_computed_from` demanded that a `setval` which had taken effect be applied again with
+  another value. It keeps that expectation for a `setval` that is still pending. For the other it demands 40001, no row, and the
+  sequence where the one call left it.
+
+No test was removed, and no seed, limit or timing was changed. In `remote_sessions.rs` two items only became public.
