@@ -78,9 +78,11 @@ fn pause_with_a_write_in_flight(bugs: Vec<Bug>) -> Outcome {
         let attaching = Session::attach(&runtime, cluster.deployment(), Some(old.node));
         let mut session = attaching.await.unwrap();
         session.open("file".into()).await.unwrap();
-        cluster.disks().into_iter().for_each(|disk| cluster.cut_one_way(victim, disk));
+        // An earlier cut would hold up only the read of the block's checksum.
+        let await_cut = cluster.cut_at(victim, &cluster.disks(), &[b'b'; 64]);
         let block = Bytes::from_static(&[b'b'; BLOCK_SIZE]);
         let late_write = runtime.spawn_owned(async move { session.write(0, block).await });
+        await_cut();
         sleep(Duration::from_secs(1));
         cluster.pause(victim);
         let resumes_at = Instant::now() + PAUSE;

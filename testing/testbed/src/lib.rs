@@ -494,6 +494,15 @@ impl Testbed {
         self.network().change_cuts(|cuts| cuts.extend([(from, to)]));
     }
 
+    /// Cuts the way from `from` to all of `to` once it sends `marker` to one of them, so that this is
+    /// held up. The result waits for that.
+    pub fn cut_at(&self, from: Process, to: &[Process], marker: &[u8]) -> impl FnOnce() + use<'_> {
+        let (links, marker) = (to.iter().map(|&to| (from, to)).collect(), marker.to_vec());
+        let tripwire = &self.network().tripwire;
+        tripwire.set(Some(network::Tripwire { links, marker }));
+        || self.await_until("the marker is sent", || tripwire.read(Option::is_none).then_some(()))
+    }
+
     pub fn cut(&self, one: Process, other: Process) {
         self.partition(&[one], &[other]);
     }

@@ -37,6 +37,15 @@ type Cuts = Watched<BTreeSet<(Process, Process)>>;
 /// For how long what a sender sends to a receiver is held up, on one lane or on all.
 type Delays = Watched<BTreeMap<(Process, Process, Option<Lane>), Delay>>;
 
+/// Cuts `links` just before `marker` would pass over one of them.
+pub(crate) struct Tripwire {
+    pub links: Vec<(Process, Process)>,
+    pub marker: Vec<u8>,
+}
+
+/// It is taken away once it has been tripped.
+type Tripwires = Watched<Option<Tripwire>>;
+
 /// One kind of connection between two processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
@@ -89,6 +98,7 @@ pub(crate) struct Network {
     routes: Vec<Route>,
     cuts: Cuts,
     pub delays: Delays,
+    pub tripwire: Tripwires,
     listening: Mutex<Listening>,
 }
 
@@ -102,8 +112,8 @@ impl Network {
     pub fn new(routes: Vec<Route>) -> Self {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let executor = builder.worker_threads(4).enable_all().build().expect("an executor");
-        let (cuts, delays, listening) = Default::default();
-        Self { executor, routes, cuts, delays, listening }
+        let (cuts, delays, tripwire, listening) = Default::default();
+        Self { executor, routes, cuts, delays, tripwire, listening }
     }
 
     /// Unlike dropping, this is allowed inside another executor.
@@ -139,13 +149,13 @@ impl Network {
     fn listen(&self, route: Route) -> JoinHandle<()> {
         let listener = std::net::TcpListener::bind(route.relay).expect("a relay's port is free");
         listener.set_nonblocking(true).expect("a socket can be made non-blocking");
-        let (cuts, delays) = (self.cuts.clone(), self.delays.clone());
+        let faults = (self.cuts.clone(), self.delays.clone(), self.tripwire.clone());
         let executor = self.executor.handle().clone();
         self.executor.spawn(async move {
             let listener = TcpListener::from_std(listener).expect("a listener can be watched");
             loop {
                 if let Ok((caller, _)) = listener.accept().await {
-                    executor.spawn(relay(route, caller, cuts.clone(), delays.clone()));
+                    executor.spawn(relay(route, caller, faults.clone()));
                 }
             }
         })
@@ -158,7 +168,10 @@ impl Route {
     }
 }
 
-async fn relay(route: Route, caller: TcpStream, cuts: Cuts, delays: Delays) -> std::io::Result<()> {
+type Faults = (Cuts, Delays, Tripwires);
+
+async fn relay(route: Route, caller: TcpStream, faults: Faults) -> std::io::Result<()> {
+    let (cuts, ..) = &faults;
     // A connection cannot be made unless packets pass both ways.
     cuts.wait_for(|cuts| (!route.is_cut(cuts)).then_some(())).await;
     let callee = TcpStream::connect(route.target).await?;
@@ -168,8 +181,8 @@ async fn relay(route: Route, caller: TcpStream, cuts: Cuts, delays: Delays) -> s
     let ((from_caller, to_caller), (from_callee, to_callee)) =
         (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(from_caller, to_callee, (route.caller, route.callee), &lane, &cuts, &delays),
-        pump(from_callee, to_caller, (route.callee, route.caller), &lane, &cuts, &delays),
+        pump(from_caller, to_callee, (route.caller, route.callee), &lane, &faults),
+        pump(from_callee, to_caller, (route.callee, route.caller), &lane, &faults),
     );
     Ok(())
 }
@@ -179,8 +192,7 @@ async fn pump(
     mut to: OwnedWriteHalf,
     link: (Process, Process),
     lane: &OnceLock<Option<Lane>>,
-    cuts: &Cuts,
-    delays: &Delays,
+    (cuts, delays, tripwire): &Faults,
 ) {
     // Reading goes on while a chunk is held up, so that delays do not add up.
     let (sender, mut receiver) = tokio::sync::mpsc::channel(CHUNKS_IN_FLIGHT);
@@ -204,6 +216,14 @@ async fn pump(
             if let Some(due) = due {
                 let mended = delays.wait_for(|delays| delays.is_empty().then_some(()));
                 let _ = tokio::time::timeout_at(due, mended).await;
+            }
+            let is_tripped = |wire: &Tripwire| {
+                wire.links.contains(&link)
+                    && chunk.windows(wire.marker.len()).any(|bytes| bytes == wire.marker)
+            };
+            if tripwire.read(|wire| wire.as_ref().is_some_and(is_tripped)) {
+                let links = tripwire.update(Option::take).into_iter().flat_map(|wire| wire.links);
+                cuts.update(|cuts| cuts.extend(links));
             }
             cuts.wait_for(|cuts| (!cuts.contains(&link)).then_some(())).await;
             if chunk.is_empty() || to.write_all(&chunk).await.is_err() {

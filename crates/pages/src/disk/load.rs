@@ -121,9 +121,9 @@ impl Loader {
             };
         }
         let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
-        // A dead owner's first write of a page may have been set aside. The logs then have all of it.
-        let from_nothing = matches!(job, Job::Rebuild(_)) && blocks.contains(&Block::Zeros);
-        let best = Block::best(&blocks).or(from_nothing.then_some((Version(0), &BLANK)));
+        let from_nothing =
+            || self.is_all_in_logs(page, &job, &copies).then_some((Version(0), &BLANK));
+        let best = Block::best(&blocks).or_else(from_nothing);
         let Some((version, body)) = best else {
             return match (copies.complete, &job) {
                 (true, _) => self.fail(page, job, None, Error::Corrupt(page)).await,
@@ -147,6 +147,19 @@ impl Loader {
             self.finish(page, job, Loaded { version, body, is_dirty });
         }
         Ok(())
+    }
+
+    /// Whether a dead owner's first write of a page has been set aside, beside its mirror's zeros. The logs
+    /// then reach its version. If they do not, the zeros are damage, and the logs would give an old page.
+    fn is_all_in_logs(&self, page: PageId, job: &Job, copies: &Copies) -> bool {
+        let Job::Rebuild(redo) = job else { return false };
+        let mut rebuilt = PageCopy::new(page, Version(0), &BLANK);
+        let blocks = || copies.of_block(0).map(|copy| (Block::parse(page, copy), copy));
+        blocks().any(|(block, _)| block == Block::Zeros)
+            && redo.replay(self.apply, &mut rebuilt)
+            && blocks().all(|(block, copy)| {
+                block != Block::SetAside || page::label_of(copy).1 <= rebuilt.version
+            })
     }
 
     fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {

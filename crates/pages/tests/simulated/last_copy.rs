@@ -181,3 +181,23 @@ fn known_issue_garbage_on_the_only_online_copy_outlasts_the_return_of_its_mirror
         assert!(change(&rig, 1, PAGE).await.is_ok(), "a page with a good copy is an error");
     });
 }
+
+/// One log may still hold a page's first changes when another has long been cut past its later ones.
+#[test]
+fn recovery_builds_no_page_that_is_older_than_a_copy_which_is_set_aside() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([good, _], page) = (roles(&rig, &mirrors), PAGE.next());
+        change(&rig, 3, page).await.unwrap();
+        // Version 1 is what a crash between the two first writes leaves.
+        let version = 1 + world.seed() / 2 % 2;
+        let mut block = good.block();
+        block[8..24].copy_from_slice([page.0, version].map(u64::to_le_bytes).as_flattened());
+        let checksum = !crc32c::crc32c(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+        good.drive.poke(good.offset + BLOCK_SIZE as u64, &block);
+        rig.cluster.node(3).kill();
+        let expected = if version == 1 { Ok(()) } else { Err(Error::Corrupt(page)) };
+        assert_eq!(change(&rig, 1, page).await.map(drop), expected);
+    });
+}

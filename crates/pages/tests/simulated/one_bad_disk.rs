@@ -1,9 +1,12 @@
 //! One disk is damaged all over, under load, and machines then restart with no wait between them.
 
+use conclave_cluster::testing::disk_address;
 use conclave_disk::RESERVED_BYTES;
+use conclave_pages::Pages;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_simulator::{Drive, Process, Snapshot, World, simulate};
-use conclave_types::BLOCK_SIZE;
+use conclave_storage::{NewDisk, Reshape};
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -34,7 +37,30 @@ impl Damage {
     }
 }
 
+/// Begins to replace any one disk.
+async fn begin_move(rig: &Rig) {
+    rig.cluster.start_disk(11);
+    let (id, capacity_bytes) = (DiskId(11), rig.cluster.shape.disk_capacity);
+    let add = Some(NewDisk { id, address: disk_address(11), failure_group: 11, capacity_bytes });
+    let remove = Some(DiskId(rig.world.random_in(1..5) as u16));
+    let request = Reshape { add, remove, ..Reshape::default() };
+    rig.on(1, |pages, _| async move { pages.group().reshape(request).await.unwrap() }).await;
+}
+
+async fn await_move(rig: &Rig) {
+    let is_moving = |pages: Pages, _| async move {
+        pages.group().status().await.unwrap().rebalancing.is_some()
+    };
+    while rig.on(1, is_moving).await {
+        rig.world.sleep(SECOND).await;
+    }
+}
+
 async fn scenario(world: World, damage: Damage) {
+    scenario_with(world, damage, false).await;
+}
+
+async fn scenario_with(world: World, damage: Damage, has_move: bool) {
     let workload = Workload::new(300, 1, 5, 0);
     let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
     let (cluster, bad) = (&rig.cluster, 1 + world.seed() as u16 % 4);
@@ -49,6 +75,10 @@ async fn scenario(world: World, damage: Damage) {
     let disks =
         if damage == Damage::FlippedBits { cluster.disks() } else { vec![cluster.disk(bad)] };
     let machines = [cluster.nodes(), disks].concat();
+    if has_move {
+        begin_move(&rig).await;
+        world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
+    }
     for _ in 0..4 {
         let victims = Vec::from_iter(machines.iter().filter(|_| world.chance(0.4)).cloned());
         victims.iter().for_each(Process::cut_power);
@@ -59,6 +89,7 @@ async fn scenario(world: World, damage: Damage) {
         world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
     }
     world.heal_and_demand(PATIENCE, rig.settled()).await;
+    await_move(&rig).await;
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     assert!(report.is_sound(), "{report:?}");
     rig.heal_and_verify().await;
@@ -79,4 +110,37 @@ fn garbage_zeros_and_bad_sectors_lose_nothing() {
 #[test]
 fn lost_writes_lose_nothing() {
     simulate(0..4, |world| scenario(world, Damage::LostWrites));
+}
+
+#[test]
+fn no_damage_to_one_disk_loses_anything_in_a_move() {
+    use Damage::{BadSectors, FlippedBits, Garbage, LostWrites, Zeros};
+    simulate(0..5, |world| {
+        let damage =
+            [FlippedBits, Garbage, Zeros, BadSectors, LostWrites][world.seed() as usize % 5];
+        scenario_with(world, damage, true)
+    });
+}
+
+/// Each cut finds writes that have reached some copies only, and the recovery from the one before.
+#[test]
+fn power_cuts_in_a_row_never_pass_for_damage() {
+    simulate(0..4, |world| async move {
+        let (shape, mut setup) = (Shape::new(2, *world.choose(&[2, 4])), Setup::varied(&world, 16));
+        setup.storage.checkpoint_after_bytes = 8 << 10;
+        let rig = Rig::start(&world, shape, setup, Workload::new(2000, 1, 1, 0)).await;
+        rig.run_clients();
+        for _ in 0..6 {
+            world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
+            let mut victims = [rig.cluster.nodes(), rig.cluster.disks()].concat();
+            let share = *world.choose(&[0.5, 1.0]);
+            victims.retain(|_| world.chance(share));
+            victims.iter().for_each(Process::cut_power);
+            let late = world.choose(&rig.cluster.disks()).clone();
+            victims.iter().filter(|victim| **victim != late).for_each(|victim| victim.revive());
+            world.sleep(world.random_duration(SECOND / 100..8 * SECOND)).await;
+            late.revive();
+        }
+        rig.heal_and_verify().await;
+    });
 }

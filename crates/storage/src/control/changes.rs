@@ -172,7 +172,9 @@ impl Control {
         if !puts.is_empty() {
             self.node.disks.write(&puts, Priority::Read).await?;
             self.node.runtime.probe("storage: step zeroed");
-            // A disk rolled back to before the zeros would show another file's data.
+        }
+        // A disk rolled back to before the zeros would show another file's data, or what was cut off.
+        if !puts.is_empty() || kind == Kind::Plain && !bytes.is_empty() {
             extents.stamp = self.node.stamps.raise().await?;
         }
         Ok(extents)

@@ -23,15 +23,22 @@ impl Control {
     }
 
     /// The intents of members that have been fenced, oldest first.
-    pub(super) fn dead_intents<'a>(
-        &self,
-        catalog: &'a Catalog,
-    ) -> impl Iterator<Item = &'a Intent> {
+    fn dead_intents<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Intent> {
         // Every intent comes from a member of some view adopted by now, so absent means gone.
         let view = self.node.disks.view().ok();
         let is_gone = move |member| view.as_ref().is_some_and(|view| !view.contains(member));
         let of_members = catalog.contents().intents.iter().filter(|it| it.request != SWITCH_TURN);
         of_members.filter(move |intent| is_gone(intent.request.member))
+    }
+
+    /// Waits until they have all ended, or until they are themselves waiting for a disk to come online.
+    pub(super) async fn after_dead_turns(&self) {
+        let have_ended = |it: &Catalog| self.dead_intents(it).next().is_none().then_some(());
+        tokio::select! {
+            biased;
+            () = self.catalog.wait_for(have_ended) => {}
+            () = self.dead_turn_lacks_a_copy.wait_for(|lacks| lacks.then_some(())) => {}
+        }
     }
 
     pub(super) async fn end_dead_turns(self: Arc<Self>) -> Result<(), Error> {
@@ -50,7 +57,13 @@ impl Control {
             node.runtime.probe("storage: a dead writer's mirrors were made equal");
             let file = File::from_id(node, intent.file).await?;
             let turn = self.catalog.read(|catalog| catalog.contents().sequence);
-            persist(node, || file.make_equal(intent.bytes.clone(), turn)).await?;
+            let make_equal = || async {
+                let outcome = file.make_equal(intent.bytes.clone(), turn).await;
+                let lacks_a_copy = matches!(outcome, Err(Error::Rotten { .. }));
+                self.dead_turn_lacks_a_copy.set(lacks_a_copy);
+                if lacks_a_copy { Err(Error::Unreadable) } else { outcome }
+            };
+            persist(node, make_equal).await?;
             node.stamps.raise().await?;
             self.end_write(intent.request).await?;
         }

@@ -52,6 +52,8 @@ pub(crate) struct Control {
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// When the rebalancing last ended a rest.
     rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,
+    /// A dead writer's turn cannot end, since its checksums are sound on no disk that is online.
+    dead_turn_lacks_a_copy: Watched<bool>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
     /// When the resyncs will have used up the rate that they have drawn on so far.
     resync_idle_at: parking_lot::Mutex<Instant>,
@@ -84,6 +86,7 @@ impl Control {
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
+            dead_turn_lacks_a_copy: Watched::new(false),
             resyncs: parking_lot::Mutex::default(),
             resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),
         });

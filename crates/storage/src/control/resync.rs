@@ -120,9 +120,7 @@ impl Resync<'_> {
         }
 
         // The disk may become the copy that is read, so it must not lack what a dead writer left.
-        catalog
-            .wait_for(|catalog| self.control.dead_intents(catalog).next().is_none().then_some(()))
-            .await;
+        self.control.after_dead_turns().await;
         // Nor may a member still read from it what a move has taken away, and this has passed over.
         catalog
             .wait_for(|it| it.moving_file().is_none_or(|file| !file.is_switching()).then_some(()))
@@ -334,7 +332,11 @@ impl Resync<'_> {
         let may_be_foreign = access.map.tenure.may_be_foreign(suspect.index, &behind);
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
-            let verifier = Verifier { may_be_foreign, ..verifier };
+            let own_sums = match &verifier.sums {
+                Some(sums) => Some(suspect.file.newer_sums_on(self.disk, sums, priority).await?),
+                None => None,
+            };
+            let verifier = Verifier { may_be_foreign, own_sums, ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, priority).await
         };

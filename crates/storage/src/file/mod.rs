@@ -317,6 +317,7 @@ impl File {
             file: name,
             format: options.format,
             sums,
+            own_sums: None,
             first: start / BLOCK,
             may_be_foreign: false,
         })

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::try_join;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
@@ -108,6 +108,24 @@ impl File {
         ))
     }
 
+    /// What a returning `disk` has of the groups of `sums`; see [`Group::if_newer`].
+    pub(crate) async fn newer_sums_on(
+        &self,
+        disk: DiskId,
+        sums: &Sums,
+        priority: Priority,
+    ) -> Result<Sums, Error> {
+        let mut groups = Vec::new();
+        for group in &sums.0 {
+            let (file, offset) = (self.sums_file().await?, group.number * BLOCK);
+            let access = file.access_to(offset, BLOCK_SIZE).await?;
+            let span = &access.spans(offset..offset + BLOCK)[0];
+            groups
+                .push(group.if_newer(self.node.disks.read_returning(disk, span, priority).await?));
+        }
+        Ok(Sums(groups))
+    }
+
     /// Reads every online copy of some whole `blocks` within the file.
     async fn survey(
         &self,
@@ -176,13 +194,14 @@ impl File {
     }
 
     /// Makes all copies of `blocks` equal to the one that is read. The turn must be a dead member's.
+    /// It fails with [`Error::Rotten`] while it needs a copy that is away.
     pub(crate) async fn make_equal(&self, blocks: Range<u64>, now: Sequence) -> Result<(), Error> {
         for group in groups_of(&blocks) {
             let Some(turn) = self.turn(now).await else { break };
             let start = blocks.start.max(group * GROUP_BYTES);
             let blocks = turn.access.within(start..blocks.end.min((group + 1) * GROUP_BYTES));
             if !blocks.is_empty() {
-                turn.mend(blocks, |_| true).await.map_err(wait_if_rotten)?;
+                turn.mend(blocks, |_| true).await?;
             }
         }
         Ok(())

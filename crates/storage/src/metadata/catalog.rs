@@ -333,9 +333,12 @@ impl Catalog {
     fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap, stamp: Stamp) {
         self.take(file, &extents.runs_from(0));
         let count = size.div_ceil(self.extent_size);
+        let (old_size, extent_size) = (self.contents.files[&file].size, self.extent_size);
         let file = self.resize(file, size);
-        let has_tenure = file.options.kind == Kind::Plain || file.options.format.is_labelled();
-        if has_tenure && extents.len() > 0 {
+        if file.options.kind == Kind::Plain && size > old_size {
+            // What a truncation has cut from its last extent is as foreign as another file's.
+            file.tenure.note_growth(old_size / extent_size, stamp);
+        } else if file.options.format.is_labelled() && extents.len() > 0 {
             file.tenure.note_growth(file.extents.len(), stamp);
         }
         file.extents.append(extents);

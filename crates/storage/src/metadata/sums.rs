@@ -7,10 +7,11 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use conclave_types::BLOCK_SIZE;
 
 use super::map::{FileId, FileMap, Kind, Options, Sequence};
-use crate::blocks::{LABEL_BYTES, Quality, UNREADABLE};
+use crate::blocks::{LABEL_BYTES, Quality, UNREADABLE, invert_checksum, is_set_aside};
 use crate::{BlockFormat, Copies};
 
 const NAME_PREFIX: &str = "sums/";
@@ -102,6 +103,17 @@ impl Group {
         let is_unwritten = quality == Quality::Zeros && !is_damaged && copies.complete;
         let is_in_doubt = !quality.is_sound() && !is_unwritten;
         Self { number, version, entries, is_in_doubt, is_damaged }
+    }
+
+    /// The same group by a `block` of a returning disk. Unless that is newer, it admits nothing.
+    pub fn if_newer(&self, block: Option<Bytes>) -> Self {
+        let restore = |it: Bytes| if is_set_aside(&it) { invert_checksum(&it).into() } else { it };
+        let parse = |block| {
+            let copies = Copies { current: vec![block], complete: false, is_shadowed: false };
+            Self::parse(self.number, &copies, 0)
+        };
+        let newer = block.map(restore).map(parse).filter(|own| own.version > self.version);
+        newer.unwrap_or(Self { entries: vec![Entry::LOST; GROUP_BLOCKS as usize], ..*self })
     }
 
     /// The bytes of the plain file that it covers.

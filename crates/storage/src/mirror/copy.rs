@@ -25,6 +25,8 @@ pub(crate) struct Verifier<'a> {
     pub format: BlockFormat,
     /// For a plain file. A block that matches them is not just sound, but current.
     pub sums: Option<Sums>,
+    /// Those that the returning disk holds, where they are newer. Its mirror may have lost a write.
+    pub own_sums: Option<Sums>,
     /// The place in the file of the span's first block.
     pub first: u64,
     /// The disk that is being resynced may hold there what another file left; see `metadata::tenure`.
@@ -59,13 +61,25 @@ impl Verifier<'_> {
         if sources.of_block(index).all(|source| source == found) {
             return found.into();
         }
-        // Zeros also match checksums that were never written, or have turned to zeros themselves.
-        let is_proven =
-            self.sums.is_some() && found != ZEROS && self.quality(index, found).is_sound();
-        if is_suspect && self.may_be_foreign && !is_proven {
-            return self.for_new_copy(sources, index).into();
-        }
         let ((best, offered), held) = (self.best(sources, index), self.quality(index, found));
+        // Zeros also match checksums that were never written, or have turned to zeros themselves.
+        let is_proven = self.sums.is_some() && found != ZEROS && held.is_sound();
+        if is_suspect && self.may_be_foreign && !is_proven {
+            return match (held.is_sound(), offered, self.format) {
+                (true, Quality::Junk, BlockFormat::Versioned { .. }) if best != UNREADABLE => {
+                    self.doubt(index, found, sources)
+                }
+                (true, Quality::Junk, BlockFormat::Log { .. }) if is_same_write(best, found) => {
+                    found.into()
+                }
+                _ => self.for_new_copy(sources, index).into(),
+            };
+        }
+        let place = self.first + index as u64;
+        if found != ZEROS && self.own_sums.as_ref().is_some_and(|it| it.entry(place).admits(found))
+        {
+            return found.into();
+        }
         let is_vouched_for = sources.of_block(index).any(|source| source == found);
         match (held.is_sound(), offered.is_sound()) {
             (true, true) if offered > held => best.into(),
@@ -73,6 +87,8 @@ impl Verifier<'_> {
             (true, true) => found.into(),
             (true, false) if is_suspect && self.sums.is_none() => self.doubt(index, found, sources),
             (true, false) => found.into(),
+            // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
+            (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
             (false, _) => {
                 self.report_if_lost(index, offered.max(held), best);
                 if offered > held { best.into() } else { found.into() }
@@ -98,6 +114,10 @@ impl Verifier<'_> {
     /// What a new copy of a block should hold.
     fn for_new_copy<'a>(&self, sources: &'a Copies, index: usize) -> &'a [u8] {
         let (best, quality) = self.best(sources, index);
+        // The first is the copy that a move replaces, and its zeros stay as they do in a resync.
+        if quality == Quality::SetAside && sources.of_block(index).next() == Some(&ZEROS) {
+            return &ZEROS;
+        }
         self.report_if_lost(index, quality, best);
         // Only the owner knows whether the place was ever written, and it tells that by the zeros.
         if best == UNREADABLE && self.format != BlockFormat::Opaque { &ZEROS } else { best }
@@ -150,6 +170,26 @@ impl Disks {
         let writes = Vec::from_iter(differing_runs(&found, &wanted).into_iter().map(write));
         let written: Result<(), _> = join_all(writes).await.into_iter().collect();
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+
+    /// What `disk`, which is being resynced, holds of `span`. `None` if it has no copy, or is gone.
+    pub async fn read_returning(
+        &self,
+        disk: DiskId,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, Error> {
+        let (routes, copy) = (self.routes()?, span.mirrors.iter().find(|copy| copy.disk == disk));
+        let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
+        let offset = self.offset(*copy, span.bytes.start);
+        let read = client.read(offset, span.len(), priority);
+        let found = self.finish_read(client, (offset, span.len()), read, priority).await;
+        found.map(Some).map_err(|error| {
+            if !matches!(error, DiskError::Overloaded) {
+                self.report_failed_write(&routes, client, &error);
+            }
+            Error::Unreadable
+        })
     }
 
     /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with

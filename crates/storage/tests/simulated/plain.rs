@@ -22,7 +22,7 @@ fn damage(world: &World, drive: &Drive, offset: u64) {
 }
 
 /// Has `disk` compared in full, though it lacks no write.
-async fn resync_in_full(cluster: &Cluster, disk: u16) {
+pub async fn resync_in_full(cluster: &Cluster, disk: u16) {
     let old = cluster.drive(disk).snapshot();
     cluster.group(1).await.raise_stamp().await.unwrap();
     while_away(cluster, disk, async { cluster.drive(disk).restore(old) }).await;
@@ -117,5 +117,85 @@ fn a_blank_disk_beside_damaged_checksums_does_not_make_the_file_read_as_zeros() 
         let blank = copies[world.seed() as usize % 2].0;
         while_away(&cluster, blank, async { cluster.drive(blank).wipe() }).await;
         assert!(first_block(&file).await.ok().is_none_or(|block| block == sealed_block(1)));
+    });
+}
+
+#[test]
+fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_returning() {
+    simulate(0..6, |world| async move {
+        let (cluster, file) = on_two_disks(&world).await;
+        cluster.disk(2).kill();
+        until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
+        let (_, sums) = blocks_of_file(&cluster.drive(1));
+        cluster.drive(1).poke(sums, &[0; BLOCK_SIZE]);
+        let writer = cluster.in_every_life(2, |life| async move {
+            let file = life.layers.open_file("file").await?;
+            loop {
+                if file.write(0, sealed_block(1), Priority::Read).await == Err(Error::Evicted) {
+                    return Err::<(), _>(Error::Evicted);
+                }
+            }
+        });
+        world.sleep(Duration::from_secs(1)).await;
+        cluster.node(2).kill();
+        drop(writer);
+        world.sleep(Duration::from_secs(5)).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(first_block(&file).await == Ok(sealed_block(1)));
+    });
+}
+
+#[test]
+fn a_resync_keeps_a_block_whose_source_has_lost_the_write_and_its_checksum() {
+    simulate(0..2, |world| async move {
+        let (cluster, file) = on_two_disks(&world).await;
+        let (drive, is_zeros) = (cluster.drive(1), world.seed() % 2 == 1);
+        let places = <[u64; 2]>::from(blocks_of_file(&drive));
+        let old = places.map(|at| if is_zeros { block_of(0) } else { drive.peek(at, BLOCK_SIZE) });
+        file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+        places.iter().zip(old).for_each(|(at, block)| drive.poke(*at, &block));
+        resync_in_full(&cluster, 2).await;
+        assert!(
+            cluster
+                .drive(2)
+                .used_blocks()
+                .iter()
+                .any(|at| { cluster.drive(2).peek(*at, BLOCK_SIZE) == sealed_block(2) })
+        );
+        // Beside zeros, nothing shows that the good checksum is current.
+        assert!(first_block(&file).await.map_or(is_zeros, |block| block == sealed_block(2)));
+    });
+}
+
+/// A file of one block, at 1. Disk 1 is the only one that votes.
+async fn on_two_disks(world: &World) -> (Cluster, File) {
+    let cluster = Cluster::small(world, 2, 2).await;
+    let file = cluster.group(1).await.create("file", BLOCK, Options::plain()).await.unwrap();
+    file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+    (cluster, file)
+}
+
+/// Where that block is, and its checksum.
+fn blocks_of_file(drive: &Drive) -> (u64, u64) {
+    let find = |is_it: fn(Bytes) -> bool| {
+        drive.used_blocks().into_iter().find(|at| is_it(drive.peek(*at, BLOCK_SIZE))).unwrap()
+    };
+    (find(|block| block == sealed_block(1)), find(|block| block[4..8] == *b"sum1"))
+}
+
+#[test]
+fn what_was_cut_off_while_a_disk_was_away_does_not_return_with_it() {
+    simulate(0..2, |world| async move {
+        let settings = Settings { extent_size: 4 << 20, ..testing::settings() };
+        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
+        let (group, late) = (cluster.group(1).await, 3 << 20);
+        let file = group.create("file", 4 << 20, Options::plain()).await.unwrap();
+        file.write(late, sealed_block(1), Priority::Read).await.unwrap();
+        while_away(&cluster, 2, async {
+            group.truncate("file", BLOCK).await.unwrap();
+            group.extend("file", 4 << 20).await.unwrap();
+        })
+        .await;
+        assert!(file.read(late, BLOCK_SIZE, Priority::Read).await.unwrap() == [0; BLOCK_SIZE][..]);
     });
 }

@@ -270,3 +270,27 @@ fn a_bequest_does_not_speak_for_a_member_that_died_after_it_was_made() {
         assert!(file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().agree());
     });
 }
+
+/// No mirror has kept running, so only the stamp can tell.
+#[test]
+fn a_plain_or_stamped_write_outlasts_a_power_cut_after_which_one_disk_has_gone_back_a_moment() {
+    simulate(0..8, |world| async move {
+        let is_plain = world.seed() % 2 == 0;
+        let options = if is_plain { Options::plain() } else { Options::database() };
+        let (cluster, file, copies) = crate::rot::prepare(&world, options).await;
+        let drive = cluster.drive(copies[world.seed() as usize / 2 % 2].0);
+        let old = drive.snapshot();
+        write_block(&file, 0, 2).await;
+        if !is_plain {
+            cluster.group(1).await.raise_stamp().await.unwrap();
+        }
+        copies.iter().for_each(|(disk, _)| cluster.disk(*disk).cut_power());
+        drive.restore(old);
+        world.heal();
+        world.sleep(Duration::from_secs(5)).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        let file = cluster.group(2).await.open_file("file").await.unwrap();
+        let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap();
+        assert!(found.agree() && found.current[0] == block_of(2));
+    });
+}
