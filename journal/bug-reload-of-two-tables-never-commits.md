@@ -17,3 +17,8 @@ would not cover built ones.
 
 **Cost.** A load into a small table reads that once more. Such a COPY takes its own size on the disks until the commit;
 if that is refused, it is spent as before.
+
+**A bug of the fix.** An independent review found that the last part of each spilled `COPY`, up to a sixteenth of an operator's memory, stayed in memory
+and counted against the 32 MiB that a transaction may keep for running again. So a few large copies after a savepoint, or one on an instance with a large cache,
+got 40001 at every try. That part is now spilled when the data ends, and does not count meanwhile.
+`progress::spilled_copies_do_not_use_up_the_memory_for_running_again` failed before.

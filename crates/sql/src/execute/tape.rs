@@ -175,8 +175,9 @@ impl Tape {
         self.holds.is_some()
     }
 
+    /// What is on its way to the disks has a lease of its own, and does not count.
     pub fn copied_bytes(&self) -> usize {
-        self.copies.iter().map(|copy| copy.bytes.len() + copy.spilled.memory_bytes()).sum()
+        self.copies.iter().map(|copy| copy.bytes.len()).sum()
     }
 
     pub fn memory_bytes(&self) -> usize {

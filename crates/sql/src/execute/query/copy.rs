@@ -79,7 +79,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
     let data = executor.work.tape.copy_data(statement);
     match input {
         CopyInput::Data(chunk) if executor.is_loading => {
-            set_aside(executor, &chunk).await;
+            set_aside(executor, Some(&chunk)).await;
             state.position = 0;
             state.decoder.push(&chunk)?;
         }
@@ -89,6 +89,10 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
             return Err(Stop::TooLarge);
         }
         CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
+        CopyInput::Done if data.spilled.memory_bytes() > 0 => {
+            data.is_complete = true;
+            set_aside(executor, None).await;
+        }
         CopyInput::Done => data.is_complete = true,
         CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
     }
@@ -96,7 +100,8 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
 }
 
 /// Takes all the data so far, and `chunk`, out of memory. It is spent unless it is needed and there is room.
-async fn set_aside(executor: &mut Executor<'_>, chunk: &[u8]) {
+/// After the last chunk nothing stays behind, since a transaction may have many copies.
+async fn set_aside(executor: &mut Executor<'_>, chunk: Option<&[u8]>) {
     let (pool, statement) = (executor.pool(), executor.work.statement);
     let data = executor.work.tape.copy_data(statement);
     let (bytes, mut spools) = (take(&mut data.bytes), [take(&mut data.spilled)]);
@@ -104,11 +109,14 @@ async fn set_aside(executor: &mut Executor<'_>, chunk: &[u8]) {
         return;
     }
     let keep = async {
-        for payload in bytes.chunks(FEED_BYTES).chain(chunk.chunks(FEED_BYTES)) {
+        for payload in bytes.chunks(FEED_BYTES).chain(chunk.unwrap_or(&[]).chunks(FEED_BYTES)) {
             spools[0].push(Record { key: &[], payload }, &pool)?;
             if spools[0].memory_bytes() > pool.limit() / PARTS_OF_OPERATOR_MEMORY {
                 spill(&mut spools, &pool).await?;
             }
+        }
+        if chunk.is_none() && spools[0].memory_bytes() > 0 {
+            spill(&mut spools, &pool).await?;
         }
         Ok::<_, Stop>(())
     };

@@ -5,11 +5,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use conclave_simulator::{World, simulate};
+use conclave_sql::Settings;
 use futures::future::select;
 
-use super::{fill, start};
+use super::{fill, start, start_with};
 use crate::connection::Connection;
-use crate::{assert_sound, connect};
+use crate::{assert_sound, connect, small_settings};
 
 async fn copy(connection: &mut Connection, table: &str, ids: Range<i32>) {
     connection.supply(ids.map(|id| format!("{id}\tname {id}")), true);
@@ -76,6 +77,26 @@ fn a_copy_whose_load_is_not_kept_can_run_again() {
         assert_eq!(a.refusal("COPY plain FROM STDIN").await, "23505");
         a.run("ROLLBACK TO s; LOCK days; COMMIT").await;
         assert_eq!(a.run("SELECT sum(n), sum(id) FROM t").await, "12000|71994000");
+    });
+}
+
+/// Each copy is spilled because of the savepoint, and each but the first has the transaction run again.
+#[test]
+fn spilled_copies_do_not_use_up_the_memory_for_running_again() {
+    simulate(0..1, |world| async move {
+        let settings = Settings { replay_bytes: 96 << 10, ..small_settings() };
+        let cluster = start_with(&world, settings, conclave_transaction::Settings::small()).await;
+        let mut a = connect(&cluster, 1).await;
+        let tables = ["a", "b", "c", "d"];
+        for table in tables {
+            a.run(&format!("CREATE TABLE {table} (id int PRIMARY KEY, s text)")).await;
+        }
+        a.run("BEGIN; SAVEPOINT s").await;
+        for table in tables {
+            copy(&mut a, table, 0..4000).await;
+        }
+        a.run("COMMIT").await;
+        assert_eq!(a.run("SELECT count(*) FROM a JOIN d USING (id, s)").await, "4000");
     });
 }
 
