@@ -120,8 +120,8 @@ enum UserSchema {
     #[default]
     Absent,
     Named(Arc<str>),
-    /// Within a routine that has a path of its own or its owner's rights.
-    Ignored,
+    /// Within a routine that has a path of its own or its owner's rights. It stays what it was at the call.
+    Fixed(Option<Arc<str>>),
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -258,17 +258,20 @@ impl Configuration {
     }
 
     fn parse_path(&self, text: &str) -> SearchPath {
-        let user =
-            if let UserSchema::Named(name) = &self.user_schema { Some(&**name) } else { None };
-        parse_search_path(text, self.temporary_schema.as_deref(), user)
+        parse_search_path(text, self.temporary_schema.as_deref(), self.user_schema())
     }
 
     fn with_path_parsed(self) -> Self {
         Self { path: self.parse_path(self.search_path()), ..self }
     }
 
-    pub fn has_user_schema(&self) -> bool {
-        matches!(self.user_schema, UserSchema::Named(_))
+    /// The schema that `$user` stands for.
+    pub fn user_schema(&self) -> Option<&str> {
+        match &self.user_schema {
+            UserSchema::Absent => None,
+            UserSchema::Named(name) => Some(name),
+            UserSchema::Fixed(name) => name.as_deref(),
+        }
     }
 
     /// The same with what `$user` means in this catalog, if that is something else. Forwarded work
@@ -280,7 +283,7 @@ impl Configuration {
             catalog.rights_of(self.role.as_ref()).allow(&schema.grants, Privilege::Usage)
         });
         let user_schema = match &self.user_schema {
-            UserSchema::Ignored => return None,
+            UserSchema::Fixed(_) => return None,
             UserSchema::Absent if !is_usable => return None,
             UserSchema::Named(own) if is_usable && **own == *name => return None,
             _ if is_usable => UserSchema::Named(name.into()),
@@ -291,8 +294,14 @@ impl Configuration {
 
     /// The same, with a routine's own search path. Forwarded work knows its `temporary` schema only
     /// from its catalog.
-    pub fn with_search_path(&self, text: &str, temporary: Option<&str>) -> Self {
-        let (path, user_schema) = (parse_search_path(text, temporary, None), UserSchema::Ignored);
+    pub fn with_search_path(
+        &self,
+        text: &str,
+        temporary: Option<&str>,
+        user: Option<&str>,
+    ) -> Self {
+        let path = parse_search_path(text, temporary, user);
+        let user_schema = UserSchema::Fixed(user.map(Arc::from));
         let mut changed = Self { path, user_schema, ..self.clone() };
         changed.shown.insert(SEARCH_PATH.to_owned(), text.to_owned());
         changed

@@ -81,6 +81,11 @@ fn stale_values() {
 }
 
 #[test]
+fn late_lookups() {
+    compare(include_str!("cases/late_lookups.sql"));
+}
+
+#[test]
 fn small_answers() {
     compare(include_str!("cases/small_answers.sql"));
 }

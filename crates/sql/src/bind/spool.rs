@@ -14,7 +14,7 @@ use crate::plan::{Expression, Node, Query, Slot, Spooled, Subquery, SubqueryKind
 pub(super) struct Sharing {
     materialized: Option<bool>,
     is_mentioned_twice: bool,
-    /// The statement has a limit, which may be all that ends a recursion.
+    /// The statement has a limit, so some rows may never be asked for.
     pub is_limited: bool,
 }
 
@@ -68,10 +68,11 @@ impl Binder<'_> {
         self.prune(&mut logical);
         let outer = self.outer_references(start.slot, start.reference);
         let node = self.optimize(logical.clone(), Some(&outputs), &outer)?;
-        let may_never_end = is_limited && node.any(&|it| matches!(it, Node::Recursion(_)));
+        // A recursion may have no end but that its readers stop, wherever their limits stand.
+        let may_stop_early = is_limited || node.any(&|it| matches!(it, Node::Recursion(_)));
         let mut rows = Subquery::new(SubqueryKind::Exists, Query { node, outputs }, false);
         rows.logical = Some((logical, self.allocate(rows.query.outputs.len().max(2)).start));
-        let is_lazy = !rows.is_portable || !rows.is_steady || !outer.is_empty() || may_never_end;
+        let is_lazy = !rows.is_portable || !rows.is_steady || !outer.is_empty() || may_stop_early;
         let is_current = (!outer.is_empty()).then(|| self.allocate(1).start);
         let outer = outer.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect();
         Ok(Arc::new(Spooled { rows, outer, is_current, is_lazy }))

@@ -219,6 +219,15 @@ pub(crate) fn trace_view(catalog: &Catalog, view: &View) -> Result<Trace> {
     })
 }
 
+/// A client's text, whose names go by the search path.
+pub(crate) fn trace_query(catalog: &Catalog, text: &str) -> Result<Trace> {
+    let statements = conclave_syntax::parse(text)?;
+    let Some(ast::Statement::Query(query)) = statements.first().map(|it| &it.tree) else {
+        unsupported!("storing this statement");
+    };
+    Binder::new(catalog, Vec::new()).traced(|binder| binder.query(query))
+}
+
 /// A trigger's `WHEN`. Both `NEW` and `OLD` are a relation and a row.
 pub(crate) fn trace_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<Trace> {
     let expr = conclave_syntax::parse_expression(text)?;

@@ -477,7 +477,7 @@ impl Catalog {
             let Ok(program) = catalog.program(id) else { return true };
             let view = program.view_for_callees(catalog).map(Arc::new).or(view);
             let catalog = view.as_deref().unwrap_or(self);
-            if is_sought(&program, catalog) {
+            if program.depends_on_user(catalog) || is_sought(&program, catalog) {
                 return true;
             }
             for &callee in &program.callees {

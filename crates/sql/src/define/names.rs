@@ -3,11 +3,14 @@
 //! Texts that are to be stored get the schemas of what they name written into them, so that they
 //! mean the same under any search path.
 
+use std::sync::Arc;
+
 use conclave_syntax::Referent;
 use conclave_syntax::ast::*;
 use conclave_value::Result;
 
-use crate::catalog::{Catalog, beside, is_temporary, schema_name, spell_fully};
+use crate::bind::{Trace, Use, trace_condition, trace_query};
+use crate::catalog::{Catalog, Routine, beside, is_temporary, schema_name, spell_fully};
 use crate::stop::unsupported;
 
 struct Resolver<'c>(&'c Catalog);
@@ -25,19 +28,51 @@ impl Resolver<'_> {
         self.0.place(name).map(|key| *name = key)
     }
 
-    fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
-        // Only one schema can be written before a call.
-        for (referent, name) in conclave_syntax::references(&source.text)? {
-            if referent == Referent::Function
-                && let forms = self.0.visible_routines(&name)
-                && forms.iter().any(|it| it.name != forms[0].name)
-            {
-                unsupported!(
-                    "storing a call of {name}, which has forms in several schemas, without its schema"
-                );
-            }
-        }
+    /// Enough for a check, an index or a generated column, which may call no user's function.
+    fn formula<T>(&self, source: &mut Sourced<T>) -> Result<()> {
         self.0.respell(&source.text, spell_fully).map(|text| source.text = text)
+    }
+
+    fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
+        self.text_by(source, |text| trace_query(self.0, &format!("SELECT {text}\n")))
+    }
+
+    /// `trace` binds it, in case its calls cannot be told from their names.
+    fn text_by<T>(
+        &self,
+        source: &mut Sourced<T>,
+        trace: impl Fn(&str) -> Result<Trace>,
+    ) -> Result<()> {
+        let references = conclave_syntax::references(&source.text)?;
+        let is_unclear =
+            |referent, name: &str| referent == Referent::Function && self.is_unclear(name);
+        let Some((_, unclear)) = references.iter().find(|it| is_unclear(it.0, &it.1)) else {
+            return self.formula(source);
+        };
+        let meant = trace(&source.text)?.meaning;
+        let is_called = |it: &&Arc<Routine>| meant.uses.contains(&Use::Routine(it.oid));
+        let text = conclave_syntax::rewrite(&source.text, |referent, name| {
+            if !is_unclear(referent, name) {
+                return self.0.respelt(referent, name, spell_fully);
+            }
+            let mut forms = self.0.visible_routines(name).into_iter();
+            forms
+                .find(|it| is_called(it) && !self.0.is_hidden(it, name))
+                .map(|it| spell_fully(&it.name))
+        })?;
+        // Every call by one name has been given the same schema.
+        if !trace(&text).is_ok_and(|it| it.meaning.uses == meant.uses) {
+            unsupported!("storing calls of {unclear} in several schemas, without their schemas,");
+        }
+        source.text = text;
+        Ok(())
+    }
+
+    /// Whether only a call's arguments tell which schema this name of a function means.
+    fn is_unclear(&self, name: &str) -> bool {
+        let forms = self.0.visible_routines(name);
+        let home = |it: &Routine| (!self.0.is_hidden(it, name)).then(|| it.name.clone());
+        forms.iter().any(|it| home(it) != home(forms[0]))
     }
 
     fn statement(&self, statement: &mut Statement) -> Result<()> {
@@ -59,9 +94,12 @@ impl Resolver<'_> {
             CreateIndex(create) => {
                 self.old(&mut create.table);
                 let parts = create.columns.iter_mut().map(|column| &mut column.value);
-                parts.chain(&mut create.predicate).try_for_each(|part| self.text(part))?;
+                parts.chain(&mut create.predicate).try_for_each(|part| self.formula(part))?;
             }
-            CreateView { name, query, .. } => self.place(name).and_then(|()| self.text(query))?,
+            CreateView { name, query, .. } => {
+                self.place(name)?;
+                self.text_by(query, |text| trace_query(self.0, text))?
+            }
             CreateRoutine(create) => {
                 self.place(&mut create.name)?;
                 create
@@ -73,7 +111,9 @@ impl Resolver<'_> {
             CreateTrigger(create) => {
                 self.old(&mut create.table);
                 create.function = self.0.resolve_routine(&create.function).into_owned();
-                create.condition.iter_mut().try_for_each(|it| self.text(it))?;
+                let trace =
+                    |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
+                create.condition.iter_mut().try_for_each(|it| self.text_by(it, trace))?;
             }
             CreateType { name, definition: TypeDefinition::Domain(_, actions) } => {
                 self.place(name)?;
@@ -119,9 +159,8 @@ impl Resolver<'_> {
 
     fn domain_action(&self, action: &mut DomainAction) -> Result<()> {
         match action {
-            DomainAction::SetDefault(Some(it)) | DomainAction::AddCheck { condition: it, .. } => {
-                self.text(it)
-            }
+            DomainAction::SetDefault(Some(it)) => self.text(it),
+            DomainAction::AddCheck { condition, .. } => self.formula(condition),
             _ => Ok(()),
         }
     }
@@ -133,7 +172,8 @@ impl Resolver<'_> {
 
     fn column(&self, column: &mut ColumnDefinition) -> Result<()> {
         match &mut column.default {
-            Some(ColumnDefault::Expr(value) | ColumnDefault::Generated(value)) => self.text(value),
+            Some(ColumnDefault::Expr(value)) => self.text(value),
+            Some(ColumnDefault::Generated(value)) => self.formula(value),
             Some(ColumnDefault::Identity { options, .. }) => self.options(options),
             _ => Ok(()),
         }
@@ -141,7 +181,7 @@ impl Resolver<'_> {
 
     fn constraint(&self, constraint: &mut Constraint, table: &str) -> Result<()> {
         match &mut constraint.kind {
-            ConstraintKind::Check(condition) => self.text(condition)?,
+            ConstraintKind::Check(condition) => self.formula(condition)?,
             // A table that is being created may refer to itself.
             ConstraintKind::ForeignKey(key)
                 if self.0.place(&key.parent).is_ok_and(|it| it == table)

@@ -8,7 +8,7 @@ use conclave_value::SqlError;
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
-use crate::catalog::{Catalog, SchemaVersion};
+use crate::catalog::{Catalog, RoutineId, SchemaVersion, Table};
 use crate::plan::Plan;
 use crate::stop::{Flow, Stop, error, unsupported};
 use crate::{Client, Disconnected, Formats};
@@ -33,11 +33,18 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
-    /// Must precede reading on. Its tables may be gone otherwise.
+    /// Must precede reading on. Its tables may be gone otherwise, and its stable functions may be
+    /// planned for trees that were not there at its start, as of which they read.
     pub fn require_fit(&self, catalog: &Catalog) -> Flow<()> {
-        if self.overtaken_at.is_some_and(|version| version != catalog.version) {
+        let uses = &self.plan.uses;
+        let is_unaltered =
+            |table: &Arc<Table>| catalog.table(&table.name).is_ok_and(|it| Arc::ptr_eq(it, table));
+        let is_volatile = |&id: &RoutineId| catalog.program(id).is_ok_and(|it| it.is_volatile());
+        if self.overtaken_at.is_some_and(|version| version != catalog.version)
+            && !(uses.tables.iter().all(is_unaltered) && uses.routines.iter().all(is_volatile))
+        {
             unsupported!(
-                "reading on in a cursor with volatile functions, after a change of schema,"
+                "reading on in a cursor with volatile functions, after this change of schema,"
             );
         }
         Ok(())

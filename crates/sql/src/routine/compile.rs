@@ -53,6 +53,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
     let program = Program {
         source: source.clone(),
         basis: Default::default(),
+        path: catalog.path.clone(),
         instructions: Vec::new(),
         uses: Vec::new(),
         slot_count: variables.types().len(),

@@ -24,7 +24,9 @@ pub(crate) use self::dispatch::run as run_statement;
 pub(crate) use self::run::call;
 pub(crate) use self::variables::Variables;
 use crate::Field;
-use crate::catalog::{Basis, Catalog, Grants, Routine, RoutineId, Table, parse_search_path};
+use crate::catalog::{
+    Basis, Catalog, Grants, Routine, RoutineId, SearchPath, Table, parse_search_path,
+};
 use crate::plan::{Expression, Plan, Slot, Uses};
 use crate::stop::unsupported;
 
@@ -45,6 +47,8 @@ enum Body {
 pub(crate) struct Program {
     source: Arc<Source>,
     pub basis: Basis,
+    /// By which its names were found.
+    path: SearchPath,
     pub instructions: Vec<Instruction>,
     /// For each instruction, what its expressions use, if they use anything.
     pub uses: Vec<Option<Box<Uses>>>,
@@ -243,23 +247,45 @@ impl Program {
 
     /// The same routine for another catalog, to go on from `position`.
     fn recompile(&self, catalog: &Catalog, position: usize) -> Result<Arc<Self>> {
-        let program = Self::of_source(catalog, &self.source);
+        let program = Self::by_path_of(catalog, &self.source);
         let mut pairs = self.borrowed_types.iter().zip(&program.borrowed_types);
         if pairs.any(|((declared_at, before), (_, after))| {
             *declared_at < position && !(before == after && before.base.is_same_version(after.base))
         }) {
             unsupported!("changing the type of a column while a variable has that type");
         }
-        Ok(program)
+        Ok(Arc::new(program))
+    }
+
+    /// Whether it can go on under this catalog and its path, which the routine may have set anew.
+    fn is_for(&self, catalog: &Catalog) -> bool {
+        self.path == catalog.path && self.basis.holds_in(catalog)
+    }
+
+    /// Whether `$user` may have a call find other names than were found when it was compiled.
+    pub fn depends_on_user(&self, catalog: &Catalog) -> bool {
+        let Source { routine, owner, .. } = &*self.source;
+        match &routine.search_path {
+            Some(text) => text.contains("$user"),
+            None => routine.security_definer && owner.iter().any(|it| catalog.schema(it).is_some()),
+        }
     }
 
     fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {
-        let (program, basis) = source.routine.own_view(catalog).derive(|it| {
+        let program = Self::by_path_of(&source.routine.own_view(catalog), source);
+        Arc::new(match source.routine.search_path {
+            Some(_) => Self { basis: program.basis.for_any_path(), ..program },
+            None => program,
+        })
+    }
+
+    /// Once a call has begun, the transaction's path is the routine's.
+    fn by_path_of(catalog: &Catalog, source: &Arc<Source>) -> Self {
+        let (program, basis) = catalog.derive(|it| {
             // A trigger's program rests on its function too.
             it.overloads(&source.routine.name);
             compile::compile(it, source.clone()).0
         });
-        let basis = if source.routine.search_path.is_some() { basis.for_any_path() } else { basis };
-        Arc::new(Self { basis, ..program })
+        Self { basis, ..program }
     }
 }

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
+use conclave_syntax::ast::Privilege;
+
 use super::Source;
-use crate::catalog::Routine;
 use crate::configuration::Configuration;
 use crate::execute::{Executor, Work};
-use crate::stop::{Flow, unsupported};
+use crate::stop::Flow;
 
 /// The configuration of a routine's caller, while the routine's own path holds.
 pub(super) struct CallersPath {
@@ -18,17 +19,23 @@ pub(super) struct CallersPath {
 }
 
 impl CallersPath {
-    /// A routine with its owner's rights must not look in its caller's own schema either.
-    pub fn replace(work: &mut Work, routine: &Routine) -> Option<Box<Self>> {
-        let hides_user = routine.security_definer && work.configuration.has_user_schema();
-        if routine.search_path.is_none() && !hides_user {
-            return None;
+    /// In a routine with its owner's rights, `$user` is the owner, and never the caller.
+    pub fn replace(executor: &mut Executor, source: &Source) -> Flow<Option<Box<Self>>> {
+        let routine = &source.routine;
+        if routine.search_path.is_none() && !routine.security_definer {
+            return Ok(None);
+        }
+        let user = user_schema(executor, source)?.map(str::to_owned);
+        let work = &mut *executor.work;
+        if routine.search_path.is_none() && user.as_deref() == work.configuration.user_schema() {
+            return Ok(None);
         }
         let (current, lasting) = (work.configuration.clone(), work.lasting.clone());
         let text = routine.search_path.as_deref().unwrap_or(current.search_path());
-        let inner = Arc::new(current.with_search_path(text, work.catalog.temporary_schema()));
+        let temporary = work.catalog.temporary_schema();
+        let inner = Arc::new(current.with_search_path(text, temporary, user.as_deref()));
         work.configure(inner.clone(), Some(lasting.clone().unwrap_or_else(|| current.clone())));
-        Some(Box::new(Self { current, lasting, inner }))
+        Ok(Some(Box::new(Self { current, lasting, inner })))
     }
 
     /// What else the routine has set stays. So does a path that it has set for the session.
@@ -44,22 +51,28 @@ impl CallersPath {
     }
 }
 
-/// Within a routine that has its owner's rights or a path of its own, `$user` stands for nothing. So
-/// it must not have to.
-pub(super) fn require_plain_path(executor: &Executor, source: &Source) -> Flow<()> {
+/// What `$user` stands for within a routine that has its owner's rights or a path of its own.
+fn user_schema<'s>(executor: &'s Executor, source: &'s Source) -> Flow<Option<&'s str>> {
     let (routine, configuration) = (&source.routine, &executor.work.configuration);
-    let role = configuration.role.as_ref().map(|role| &*role.name);
-    if configuration.path.iter().flat_map(|path| path.iter()).any(|it| Some(&**it) == role) {
-        // Only the origin knows whether `$user` put it there.
+    let (catalog, administrator) = (executor.catalog(), &*executor.engine.settings().administrator);
+    let schema = if routine.security_definer {
+        let rights = catalog.rights_of_owner(source.owner.as_deref());
+        Some(source.owner.as_deref().unwrap_or(administrator)).filter(|owner| {
+            catalog.schema(owner).is_some_and(|it| rights.allow(&it.grants, Privilege::Usage))
+        })
+    } else {
+        configuration.user_schema()
+    };
+    let caller = configuration.role.as_ref().map_or(administrator, |role| &role.name);
+    let may_matter = match &routine.search_path {
+        Some(text) => text.contains("$user"),
+        None => {
+            schema.is_some() || configuration.path.iter().any(|it| it.iter().any(|it| it == caller))
+        }
+    };
+    if may_matter {
+        // Forwarded work has the schemas of its path, but not the text that they came from.
         executor.identity()?;
     }
-    let has_schema = match routine.security_definer {
-        true => source.owner.as_ref().is_some_and(|it| executor.catalog().schema(it).is_some()),
-        false => configuration.has_user_schema(),
-    };
-    let text = || routine.search_path.as_deref().unwrap_or(configuration.search_path());
-    if has_schema && text().contains("$user") {
-        unsupported!("a schema for $user in the search path of routine {}", routine.name);
-    }
-    Ok(())
+    Ok(schema)
 }

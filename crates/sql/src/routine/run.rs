@@ -8,7 +8,7 @@ use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value};
 use futures::future::BoxFuture;
 
-use super::path::{CallersPath, require_plain_path};
+use super::path::CallersPath;
 use super::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
     compile, dispatch,
@@ -132,9 +132,7 @@ pub(crate) fn call<'s>(
                 rows.push(nulls, executor.engine)
             }?);
         }
-        if routine.security_definer || routine.search_path.is_some() {
-            require_plain_path(executor, &program.source)?;
-        }
+        let path = CallersPath::replace(executor, &program.source)?;
         let before = (executor.open_statements, executor.queues, executor.as_of);
         executor.as_of = caller.as_of.filter(|_| !routine.volatile);
         let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
@@ -143,9 +141,8 @@ pub(crate) fn call<'s>(
         // What a procedure reads reaches its client only through its outputs.
         executor.queues &=
             !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
-        let path = CallersPath::replace(executor.work, routine);
-        if path.is_some() && !program.basis.holds_in(executor.catalog()) {
-            program = Program::of_source(executor.catalog(), &program.source);
+        if path.is_some() && !program.is_for(executor.catalog()) {
+            program = Arc::new(Program::by_path_of(executor.catalog(), &program.source));
         }
         let result =
             Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
@@ -231,7 +228,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 Err(stop) => return Err(stop),
             }
             if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
-                && !program.basis.holds_in(self.executor.catalog())
+                && !program.is_for(self.executor.catalog())
             {
                 program = program.recompile(self.executor.catalog(), self.activation.position)?;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);

@@ -128,3 +128,31 @@ fn known_issue_a_record_filled_in_two_branches_is_refused() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "one name is given one schema")]
+fn known_issue_a_view_calls_functions_of_one_name_in_one_schema_only() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run("CREATE SCHEMA other").await;
+        client.run("SET search_path = public, other").await;
+        client.run("CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'").await;
+        client.run("CREATE FUNCTION other.f(bool) RETURNS int LANGUAGE sql AS 'SELECT 2'").await;
+        let view = client.query("CREATE VIEW v AS SELECT f(1) + f(true)").await;
+        assert!(view.is_ok(), "one name is given one schema");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a cursor did not outlive a change of schema")]
+fn known_issue_a_cursor_with_volatile_and_stable_functions_ends_at_a_change_of_schema() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run("CREATE FUNCTION one() RETURNS int STABLE LANGUAGE sql AS 'SELECT 1'").await;
+        client.run("BEGIN").await;
+        client.run("DECLARE c CURSOR FOR SELECT one(), random() FROM generate_series(1, 2)").await;
+        client.run("CREATE TABLE t (n int)").await;
+        let row = client.query("FETCH 1 FROM c").await;
+        assert!(row.is_ok(), "a cursor did not outlive a change of schema");
+    });
+}
