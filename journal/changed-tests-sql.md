@@ -7,3 +7,6 @@ An independent review compared them with what they were before this round.
 - `compatibility/written.rs`, `clients.rs` and `value/tests/properties.rs` only gained tests.
 
 It found none removed, and none less strict.
+
+The review's own fix changed one line of `cases/meanings.sql`. It expected a stored call of a name with forms in two schemas to be refused.
+That call works now, so the line compares its answer with PostgreSQL's.

@@ -147,5 +147,5 @@ insert into coded values (2, 1)
 -- A call is stored with the schema of the form that it means.
 create schema near; create function near.form(numeric) returns int language sql as 'select 1'; create function form(int) returns int language sql as 'select 2'
 set search_path = near, public
-refused: create view formed as select form(1)
+create view formed_bare as select form(1); table formed_bare; drop view formed_bare
 create view formed as select public.form(1); table formed
