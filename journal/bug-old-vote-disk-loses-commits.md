@@ -17,7 +17,7 @@ was decided and never settled can still be forgotten; it had no effect, and a di
 counterexample now demands that all its properties hold: `one_disk_that_forgot_and_one_that_is_unreachable_decide_nothing`.
 
 **Cost.** Availability. With three failure groups, a cold start that lacks a whole group now waits for it or for the operator. So does a cluster of three or four
-disks that lacks a vote disk. One missing disk of six or more still needs nobody.
+disks that lacks a vote disk. Six disks that are each a failure group go on without any one; six on three hosts wait for three of the six.
 
 **Fault tests that changed.** Four demanded a cold start of four disks without one that votes, which no node can tell from the loss above:
 `whatever_else_stays_broken_one_sound_node_is_enough` in `cluster` and in `instance`, `a_disk_that_is_late_at_a_cold_start_is_compared_only_where_it_was_written` and

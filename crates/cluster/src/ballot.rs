@@ -78,7 +78,8 @@ pub(crate) fn has_restarted_voter(view: &View, evidence: &DiskEvidence) -> bool 
 /// missing, if the restarted disks of some failure group were old copies (invariant 10).
 ///
 /// Such an epoch was accepted by a majority of the vote disks, and fenced on a disk of every mirror
-/// set. So it is ruled out by enough trustworthy voters, or by one set whose disks are all trustworthy.
+/// set, even of one that it dropped. So it is ruled out by enough trustworthy voters, or by one set
+/// whose disks are all trustworthy.
 fn may_hide_an_epoch(view: &View, condition: impl Fn(DiskId) -> Option<Condition>) -> bool {
     let could_hide = |old_group: u16| {
         let is_suspect = |id: DiskId| match condition(id) {
@@ -172,5 +173,25 @@ impl Proposal {
         } else {
             Tally::Open
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture;
+
+    /// Six disks on three hosts, as `conclave init` lays them out. A host has two votes, and a disk
+    /// in two of the three pairs, so a voter in the third pair could have served with that host alone.
+    #[test]
+    fn on_three_hosts_a_cold_start_waits_for_some_single_disks() {
+        let mut view = fixture::first_record(1, 6, &[&[1, 5], &[4, 3], &[2, 6]]).view;
+        for (id, disk) in &mut view.disks {
+            (disk.failure_group, disk.vote) = ((id.0 - 1) % 3, id.0 <= 5);
+        }
+        let waits_for = |&missing: &u16| {
+            may_hide_an_epoch(&view, |id| (id.0 != missing).then_some(Condition::Restarted))
+        };
+        assert_eq!(Vec::from_iter((1..=6).filter(waits_for)), [2, 3, 4]);
     }
 }

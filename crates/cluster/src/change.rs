@@ -184,6 +184,12 @@ fn set_mirror_sets(draft: &mut Record, sets: &[Vec<DiskId>]) -> Result<(), Refus
         }
     }
     if draft.view.mirror_sets != sets {
+        let view = &draft.view;
+        let in_group = |set: &Vec<DiskId>| {
+            Vec::from_iter(set.iter().copied().filter(|disk| view.disks[disk].in_group()))
+        };
+        let dropped = view.mirror_sets.iter().filter(|set| !sets.contains(set));
+        draft.former_mirror_sets.extend(dropped.map(in_group));
         draft.view.mirror_sets = sets.to_vec();
         draft.note(Event::MirrorSetsChanged);
     }

@@ -33,10 +33,14 @@ impl Record {
     pub(crate) fn fence_targets(&self) -> impl Iterator<Item = Target> {
         let disks = self.view.disks.iter();
         disks
-            .filter(|(id, disk)| {
-                disk.in_group() || disk.vote || self.former_vote_disks.contains(id)
-            })
+            .filter(|&(&id, disk)| disk.in_group() || disk.vote || self.is_former_witness(id))
             .map(|(&id, disk)| Target { disk: id, boot: disk.boot, open: disk.in_group() })
+    }
+
+    /// Whether `disk` has lost its vote or a mirror set, and may not have heard so.
+    fn is_former_witness(&self, disk: DiskId) -> bool {
+        let mirrors = self.former_mirror_sets.iter().flatten();
+        self.former_vote_disks.iter().chain(mirrors).any(|&former| former == disk)
     }
 
     /// Whether the epoch is fenced, given which targets have acknowledged this very record.
@@ -46,6 +50,7 @@ impl Record {
         self.view.group().all(|(disk, _)| acknowledged(disk))
             && self.holds_on_vote_majority(&acknowledged)
             && (former.is_empty() || former_acknowledged >= majority(former.len()))
+            && self.former_mirror_sets.iter().all(|set| set.iter().any(|&disk| acknowledged(disk)))
     }
 
     /// Whether the epoch is settled, given the stamp that each disk has recorded.

@@ -33,7 +33,8 @@
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
-//! so a node that has not heard of the move can neither confirm itself nor decide anything.
+//! so a node that has not heard of the move can neither confirm itself nor decide anything. Likewise a
+//! record that drops a mirror set takes effect only once a disk of that set is fenced with it.
 //!
 //! A disk that returns blank or old has forgotten its votes, and may look like one that merely
 //! restarted. By 10 it can make the cluster forget only an epoch that never took effect. A disk that

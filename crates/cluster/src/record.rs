@@ -52,6 +52,9 @@ pub(crate) struct Record {
     /// The vote disks before they last changed, until an epoch is known to have been fenced on a
     /// majority of them. A member that has not heard of the change still asks those.
     pub former_vote_disks: Vec<DiskId>,
+    /// The disks of each dropped mirror set that were in the group, until an epoch is known to have
+    /// been fenced on one of them. Else they would go on vouching for the epoch before (invariant 10).
+    pub former_mirror_sets: Vec<Vec<DiskId>>,
     /// Until this is set, only the formatter may be a member.
     pub formatted: bool,
     /// The format is a restore, whose place an empty database must not take unasked.
@@ -90,11 +93,12 @@ impl Record {
             log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),
         };
-        let (seats, former_vote_disks, lineage, history) = Default::default();
+        let (seats, former_vote_disks, former_mirror_sets, lineage, history) = Default::default();
         Self {
             view,
             seats,
             former_vote_disks,
+            former_mirror_sets,
             formatted: false,
             is_restore: false,
             lineage,
@@ -145,6 +149,7 @@ impl Record {
         next.view.epoch = self.epoch().next();
         if hindsight.recorded.epoch >= self.epoch() {
             next.former_vote_disks.clear();
+            next.former_mirror_sets.clear();
         }
         next.raise_floors(self, hindsight.recorded);
         next.add_timings(&hindsight.timings);
@@ -172,7 +177,8 @@ impl Record {
 
     /// Of all but the history.
     pub fn lasting_bytes(&self) -> usize {
-        codec::encode(&(&self.view, &self.seats, &self.former_vote_disks, &self.lineage)).len()
+        let former = (&self.former_vote_disks, &self.former_mirror_sets);
+        codec::encode(&(&self.view, &self.seats, former, &self.lineage)).len()
     }
 
     /// Notes in a successor of `base` which stamps its disks are known to have held.

@@ -60,6 +60,48 @@ fn an_old_vote_disk_and_a_stale_one_wait_for_the_disk_that_knows_better() {
     });
 }
 
+/// Has the pair of disks 5 and 6 dropped just as it dies, with the disks in `others`.
+async fn drop_a_dying_pair(cluster: &Cluster, others: &[u16]) {
+    [5, 6].iter().chain(others).for_each(|&disk| cluster.disk(disk).kill());
+    let pairs = [[1, 2], [3, 4]].map(|pair| pair.map(DiskId).into());
+    let (membership, change) = (membership(cluster, 1), Change::SetMirrorSets(pairs.into()));
+    let _ = cluster.world.runtime().timeout(seconds(20), membership.propose(change)).await;
+}
+
+/// Disks 5 and 6 would seem to show that no epoch was settled behind their backs.
+#[test]
+fn a_dropped_mirror_set_never_vouches_for_the_past() {
+    simulate(0..6, |world| async move {
+        let cluster = start_idle(&world).await;
+        let before = settle_in(&cluster).await;
+        let copy = cluster.drive(1).snapshot();
+        drop_a_dying_pair(&cluster, &[2, 4]).await;
+        let went_on = membership(&cluster, 1).view().epoch > before;
+        stop_everything(&cluster);
+        cluster.drive(1).restore(copy);
+        world.drop_observers();
+        start_all_but(&cluster, &[3]);
+        world.sleep(seconds(30)).await;
+        assert!(!went_on || cluster.life(1).is_none(), "the past is served");
+    });
+}
+
+#[test]
+fn either_disk_of_a_dropped_mirror_set_lets_the_cluster_go_on_even_if_it_is_blank() {
+    simulate(0..8, |world| async move {
+        let cluster = start_idle(&world).await;
+        settle_in(&cluster).await;
+        drop_a_dying_pair(&cluster, &[]).await;
+        let disk = 5 + world.seed() as u16 % 2;
+        if world.seed() / 2 % 2 == 0 {
+            cluster.drive(disk).wipe();
+        }
+        cluster.disk(disk).restart();
+        let has_two_sets = |life: Life<()>| life.membership.view().mirror_sets.len() == 2;
+        world.until(seconds(10), || cluster.life(1).is_some_and(has_two_sets)).await;
+    });
+}
+
 /// All disks are put back from copies, and one later returns from the future that was given up.
 #[test]
 fn a_disk_of_another_history_is_kept_out_and_left_as_it_is() {
