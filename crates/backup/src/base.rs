@@ -57,6 +57,7 @@ impl Base {
             loop {
                 reader.fill().await.map_err(|error| match error {
                     Error::Damaged(why) => Error::UnfitBase(why),
+                    Error::Io(error) => Error::UnfitBase(error.to_string()),
                     other => other,
                 })?;
                 let Some(image) = reader.peek().filter(|it| it.page < PageId(pages.end)) else {

@@ -175,11 +175,18 @@ fn decode<T: Description>(name: &str, bytes: &[u8]) -> Result<T> {
     let damaged = || Error::Damaged(format!("its {name} fails its checksum"));
     let rest = bytes.strip_prefix(MAGIC).ok_or_else(damaged)?;
     let (format, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
-    require("files", u32::from_le_bytes(*format), T::FORMAT)?;
     let (value, checksum) = rest.split_last_chunk::<4>().ok_or_else(damaged)?;
+    let format = u32::from_le_bytes(*format);
+    // Every format ends in this checksum, so a rotten number is not taken for another release's.
     if *checksum != crc32c::crc32c(&bytes[..bytes.len() - checksum.len()]).to_le_bytes() {
-        return Err(damaged());
+        return Err(match format == T::FORMAT {
+            true => damaged(),
+            false => {
+                Error::Damaged(format!("its {name} claims format {format}, and fails its checksum"))
+            }
+        });
     }
+    require("files", format, T::FORMAT)?;
     codec::decode(value).map_err(|_| damaged())
 }
 
@@ -187,9 +194,8 @@ fn decode<T: Description>(name: &str, bytes: &[u8]) -> Result<T> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn fuzz_manifests() {
-        let manifest = Manifest {
+    fn example() -> Manifest {
+        Manifest {
             formats: Formats::KNOWN,
             database: 5,
             number: 1,
@@ -199,7 +205,26 @@ mod tests {
             latest_lives: [(NodeId(1), Incarnation(2))].into(),
             parts: Vec::new(),
             runs: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_is_damage_and_only_a_sound_file_can_be_of_another_format() {
+        let sound = encode(&example());
+        for bit in 0..sound.len() * 8 {
+            let mut bytes = sound.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(
+                matches!(decode::<Manifest>(MANIFEST, &bytes), Err(Error::Damaged(_))),
+                "{bit}"
+            );
+        }
+        assert!(matches!(decode::<Draft>(DRAFT, &sound), Err(Error::UnknownFormat { .. })));
+    }
+
+    #[test]
+    fn fuzz_manifests() {
+        let manifest = example();
         conclave_simulator::fuzz("manifests", &[&encode(&manifest)], |input| {
             assert_eq!(decode::<Manifest>(MANIFEST, input).ok()?, manifest);
             Some(input.to_vec())

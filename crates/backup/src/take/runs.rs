@@ -52,13 +52,9 @@ impl Job {
         let runs: Vec<Run> = decode(&self.insist(Request::Runs).await?)?;
         let (mut pace, mut saving) = (Pace::new(self), Behind::default());
         for piece in runs.iter().flat_map(|run| run.pieces(&files)) {
-            match self.read_piece(&piece).await {
-                Err(Error::Damaged(why)) => tracing::warn!(why, "a run is copied anew"),
-                sound_or_unreadable => {
-                    sound_or_unreadable?;
-                    continue;
-                }
-            }
+            // A bad sector is rot too. If the whole directory is at fault, the copying fails.
+            let Err(error) = self.read_piece(&piece).await else { continue };
+            tracing::warn!(%error, "a run is copied anew");
             self.runtime.probe("backup: a shared run had rotted");
             match self.copy_run(piece.run, piece.blocks, &mut pace, &mut saving).await {
                 Err(Error::RunDeleted(_)) => {}

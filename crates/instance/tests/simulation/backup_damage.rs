@@ -1,7 +1,11 @@
 //! Backups beside disks that go back in time and files that rot, and restores that are cut short.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Series, Settings, Store};
 use conclave_instance::backup;
 use conclave_instance::config::{ByteSize, Layout};
@@ -9,6 +13,8 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_pages::PageId;
 use conclave_runtime::Watched;
 use conclave_simulator::{Process, World, simulate};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::backups::{start_with_runs, take_into};
 use crate::drains::{ask, connect};
@@ -97,6 +103,52 @@ fn a_run_that_has_rotted_is_copied_again_and_no_backup_goes_before_that() {
 
         verify(&files, &take(&cluster, &files).await).await.unwrap();
         verify(&files, &first).await.unwrap();
+    });
+}
+
+/// Some files cannot be read until they are written anew.
+struct BadSectors {
+    files: Arc<MemoryStore>,
+    unreadable: Mutex<BTreeSet<String>>,
+}
+
+impl Store for BadSectors {
+    fn list(&self) -> BoxFuture<'_, io::Result<BTreeMap<String, u64>>> {
+        self.files.list()
+    }
+
+    fn put(&self, name: String, contents: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        self.unreadable.lock().remove(&name);
+        self.files.put(name, contents)
+    }
+
+    fn read(&self, name: String, range: Range<u64>) -> BoxFuture<'_, io::Result<Bytes>> {
+        if self.unreadable.lock().contains(&name) {
+            return Box::pin(async { Err(io::Error::other("a bad sector")) });
+        }
+        self.files.read(name, range)
+    }
+
+    fn remove(&self, name: String) -> BoxFuture<'_, io::Result<()>> {
+        self.files.remove(name)
+    }
+}
+
+#[test]
+fn a_shared_file_that_cannot_be_read_stops_no_later_backup() {
+    simulate(0..2, |world| async move {
+        let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
+        take(&cluster, &files).await;
+        let prefix = ["run-", "pages-"][world.seed() as usize % 2];
+        let name = files.files.lock().keys().find(|name| name.starts_with(prefix)).cloned();
+        let store = Arc::new(BadSectors { files, unreadable: Mutex::new([name.unwrap()].into()) });
+        let (runtime, settings, progress) =
+            (world.runtime(), Settings::default(), Watched::default());
+        let source = backup::Cluster::reach(&runtime, &cluster.deployment, None).await.unwrap();
+        let taken =
+            conclave_backup::take(&runtime, Arc::new(source), store.clone(), &settings, &progress)
+                .await;
+        conclave_backup::verify(store, &taken.unwrap(), &settings, &progress).await.unwrap();
     });
 }
 
