@@ -6,6 +6,7 @@
 
 **Fix.** A drain waits up to 13 s, by when every commit has its answer.
 
-**Test.** `drains::a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered`.
+**Test.** `drains::a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered`. At first it passed without the fix, since its commit waited at
+the origin and was cancelled. It now makes the table hot first, and demands that the commit succeeds after more than 2.5 s.
 
 **Cost.** A client that reads nothing holds a drain up for 13 s instead of 2.

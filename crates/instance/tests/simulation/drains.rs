@@ -25,12 +25,20 @@ pub async fn start_with(
     instances: u16,
     change: impl FnOnce(&mut Settings),
 ) -> SimulatedCluster {
+    start_on(world, (instances, 4), change).await
+}
+
+pub async fn start_on(
+    world: &World,
+    (instances, disks): (u16, u16),
+    change: impl FnOnce(&mut Settings),
+) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
     settings.routing.standby = *world.choose(&[StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
     change(&mut settings);
     settings.sql.load_threshold_bytes = 256 << 10;
-    let cluster = SimulatedCluster::start(world, instances, 4, settings).await;
+    let cluster = SimulatedCluster::start(world, instances, disks, settings).await;
     let create = format!(
         "CREATE TABLE counts (id int PRIMARY KEY, n bigint, filler text); \
          INSERT INTO counts SELECT i, 0, repeat('x', 200) FROM generate_series(1, {ROWS}) i"
@@ -189,13 +197,26 @@ fn open_transactions_may_finish_but_not_for_ever() {
     });
 }
 
+/// The commit must wait on the hub: one that waits at its origin is simply cancelled.
 #[test]
 fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
     simulate(0..2, |world| async move {
         let cluster = start_with(&world, 2, |it| it.transaction = Default::default()).await;
         world.heal();
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let origin = 3 - hub;
         let (mut holder, mut payer) =
-            (connect(&cluster, 1).await.unwrap(), connect(&cluster, 2).await.unwrap());
+            (connect(&cluster, hub).await.unwrap(), connect(&cluster, origin).await.unwrap());
+        let routing = cluster.stack(origin).unwrap().router.clone();
+        let heat_the_table = async {
+            while routing.statistics().forwarded < 20 {
+                ask(&mut holder, &increment(3)).await;
+                ask(&mut payer, &increment(3)).await;
+            }
+        };
+        world.within(PATIENCE, heat_the_table).await;
+        drop(routing);
         assert_eq!(ask(&mut payer, &format!("BEGIN; {}", increment(1))).await.error, None);
         let hold = async {
             world.sleep(9 * SECOND).await;
@@ -207,13 +228,15 @@ fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
         };
         let commit = async {
             world.sleep(9800 * MILLISECOND).await;
-            ask(&mut payer, "COMMIT").await
+            let sent = world.elapsed();
+            (ask(&mut payer, "COMMIT").await, world.elapsed() - sent)
         };
-        let (reply, ..) = tokio::join!(biased; commit, hold, cluster.stop(2, Stop::Drain));
+        let ((reply, waited), ..) =
+            tokio::join!(biased; commit, hold, cluster.stop(origin, Stop::Drain));
+        assert_eq!(reply.error, None);
+        assert!(waited > 2500 * MILLISECOND, "it did not outlast a short last call: {waited:?}");
         ask(&mut holder, "ROLLBACK").await;
-        let changed = ask(&mut holder, "SELECT count(*) FROM counts WHERE n > 0").await;
-        assert_ne!(code(&reply), Some("08007"));
-        assert_eq!(changed.results, [[[i64::from(reply.error.is_none())]]]);
+        assert_eq!(ask(&mut holder, "SELECT n FROM counts WHERE id = 1").await.results, [[[1]]]);
     });
 }
 

@@ -6,7 +6,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_simulator::{LinkQuality, Process, World, simulate};
 use futures::future::select_all;
 
-use crate::drains::{Clients, ask, code, connect, increment, start};
+use crate::drains::{Clients, ask, code, connect, increment, start, start_on};
 use crate::run::{MILLISECOND, SECOND};
 
 /// From the last fault until every row can be read and written again.
@@ -67,6 +67,24 @@ fn whatever_else_stays_broken_one_sound_node_is_enough() {
         if lacks_a_witness && share == 1.0 {
             cluster.give_up_missing_disks(spared as u16 + 1);
         }
+
+        world.within(BOUND, write_everywhere(&cluster)).await;
+        world.sleep(BOUND).await;
+        world.within(SECOND, write_everywhere(&cluster)).await;
+    });
+}
+
+/// Unlike three of four, five disks of six can show that they are current, and need no operator.
+#[test]
+fn six_disks_that_restart_without_one_serve_again_by_themselves() {
+    simulate(0..6, |world| async move {
+        let cluster = start_on(&world, (2, 6), |_| {}).await;
+        let _load = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let mut disks = cluster.disks();
+        let lost = disks.remove(world.seed() as usize % 6);
+        world.choose(&[Process::kill, Process::cut_power, Process::pause])(&lost);
+        disks.iter().for_each(|disk| drop(disk.restart()));
 
         world.within(BOUND, write_everywhere(&cluster)).await;
         world.sleep(BOUND).await;
