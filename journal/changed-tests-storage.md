@@ -16,3 +16,6 @@ An independent review compared each with its earlier form. No seed or limit was 
 
 **Changed by the review.** `an_instance_paused_for_twenty_seconds_is_fenced_and_rejoins` cut the links and then began a write. A plain write now begins by reading its
 checksums, so nothing was in flight, and the test rightly failed. The relay now cuts the same links when the block's own bytes reach it. All assertions and times are the same.
+
+**Unchanged, but milder.** On separate machines, scenario 2 looks for stray writes by reading the other file. A read now passes over a single bad copy, so only `check` would
+show a write that has reached just one. On one machine, as in CI, it still looks at every device itself, and still catches its planted bug.

@@ -329,14 +329,17 @@ impl Resync<'_> {
         let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
         let (access, mirrors) = (&access, &mirrors);
         let behind = self.view()?.disks[&self.disk].behind.expect("it is being resynced");
-        let may_be_foreign = access.map.tenure.may_be_foreign(suspect.index, &behind);
+        let foreign_from = match access.map.tenure.may_be_foreign(suspect.index, &behind) {
+            true => 0,
+            false => self.control.catalog.read(|it| it.first_foreign_sums(access.map.id, &behind)),
+        };
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
             let own_sums = match &verifier.sums {
                 Some(sums) => Some(suspect.file.newer_sums_on(self.disk, sums, priority).await?),
                 None => None,
             };
-            let verifier = Verifier { may_be_foreign, own_sums, ..verifier };
+            let verifier = Verifier { foreign_from, own_sums, ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, priority).await
         };

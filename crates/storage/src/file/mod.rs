@@ -319,7 +319,7 @@ impl File {
             sums,
             own_sums: None,
             first: start / BLOCK,
-            may_be_foreign: false,
+            foreign_from: u64::MAX,
         })
     }
 

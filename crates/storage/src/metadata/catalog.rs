@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_cluster::Stamp;
+use conclave_cluster::{Behind, Stamp};
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -193,6 +193,17 @@ impl Catalog {
     /// The checksums of a plain file. They are deleted in its quarantine.
     pub fn sums_of(&self, file: FileId) -> Option<&Arc<FileMap>> {
         self.file(file.next()).filter(|next| sums::is_hidden(next))
+    }
+
+    /// The first block of `sums` that a disk so far `behind` may have from before a truncation. For a
+    /// file that is no checksums there is none.
+    pub fn first_foreign_sums(&self, sums: FileId, behind: &Behind) -> u64 {
+        let is_sums = self.file(sums).is_some_and(|file| sums::is_hidden(file));
+        let Some(owner) = is_sums.then(|| self.file(FileId(sums.0 - 1))).flatten() else {
+            return u64::MAX;
+        };
+        let grown = owner.tenure.first_grown(behind).map(|index| index * self.extent_size);
+        groups_of(&(0..grown.unwrap_or(u64::MAX).min(owner.size))).end
     }
 
     pub fn names(&self, prefix: &str) -> impl Iterator<Item = &String> {

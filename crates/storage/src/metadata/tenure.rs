@@ -27,9 +27,15 @@ impl Tenure {
     /// Whether a disk that is so far `behind` may hold another file's blocks in extent `index`.
     pub fn may_be_foreign(&self, index: u64, behind: &Behind) -> bool {
         let known = &self.growths[..self.growths.partition_point(|(first, _)| *first <= index)];
-        known.last().is_some_and(|(_, zeroed)| {
-            let stamp = self.moved.max(*zeroed);
-            stamp.epoch >= behind.since || behind.lowest_stamp.is_some_and(|shown| shown < stamp)
-        })
+        known.last().is_some_and(|(_, zeroed)| may_lack(behind, self.moved.max(*zeroed)))
     }
+
+    /// The first extent whose zeroing such a disk may have missed.
+    pub fn first_grown(&self, behind: &Behind) -> Option<u64> {
+        self.growths.iter().find(|(_, zeroed)| may_lack(behind, *zeroed)).map(|(first, _)| *first)
+    }
+}
+
+fn may_lack(behind: &Behind, stamp: Stamp) -> bool {
+    stamp.epoch >= behind.since || behind.lowest_stamp.is_some_and(|shown| shown < stamp)
 }

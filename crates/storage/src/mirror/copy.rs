@@ -29,8 +29,9 @@ pub(crate) struct Verifier<'a> {
     pub own_sums: Option<Sums>,
     /// The place in the file of the span's first block.
     pub first: u64,
-    /// The disk that is being resynced may hold there what another file left; see `metadata::tenure`.
-    pub may_be_foreign: bool,
+    /// From this place on, the disk that is being resynced may hold what another file or a truncation
+    /// left; see `metadata::tenure`.
+    pub foreign_from: u64,
 }
 
 impl Verifier<'_> {
@@ -64,7 +65,8 @@ impl Verifier<'_> {
         let ((best, offered), held) = (self.best(sources, index), self.quality(index, found));
         // Zeros also match checksums that were never written, or have turned to zeros themselves.
         let is_proven = self.sums.is_some() && found != ZEROS && held.is_sound();
-        if is_suspect && self.may_be_foreign && !is_proven {
+        let place = self.first + index as u64;
+        if is_suspect && place >= self.foreign_from && !is_proven {
             return match (held.is_sound(), offered, self.format) {
                 (true, Quality::Junk, BlockFormat::Versioned { .. }) if best != UNREADABLE => {
                     self.doubt(index, found, sources)
@@ -75,7 +77,6 @@ impl Verifier<'_> {
                 _ => self.for_new_copy(sources, index).into(),
             };
         }
-        let place = self.first + index as u64;
         if found != ZEROS && self.own_sums.as_ref().is_some_and(|it| it.entry(place).admits(found))
         {
             return found.into();

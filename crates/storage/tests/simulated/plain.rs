@@ -183,19 +183,31 @@ fn blocks_of_file(drive: &Drive) -> (u64, u64) {
     (find(|block| block == sealed_block(1)), find(|block| block[4..8] == *b"sum1"))
 }
 
+/// Cuts a file while a disk is away, grows it again then or later, and reads what was cut off.
+async fn cut_and_regrow(world: &World) -> (Cluster, Bytes) {
+    let settings = Settings { extent_size: 4 << 20, ..testing::settings() };
+    let cluster = Cluster::start(world, Shape::new(2, 2), settings).await;
+    let (group, late) = (cluster.group(1).await, 3 << 20);
+    let file = group.create("file", 4 << 20, Options::plain()).await.unwrap();
+    file.write(late, sealed_block(1), Priority::Read).await.unwrap();
+    while_away(&cluster, 2, async {
+        group.truncate("file", BLOCK).await.unwrap();
+        if world.seed().is_multiple_of(2) {
+            group.extend("file", 4 << 20).await.unwrap();
+        }
+    })
+    .await;
+    group.extend("file", 4 << 20).await.unwrap();
+    file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+    let found = file.read(late, BLOCK_SIZE, Priority::Read).await.unwrap();
+    (cluster, found)
+}
+
 #[test]
 fn what_was_cut_off_while_a_disk_was_away_does_not_return_with_it() {
     simulate(0..2, |world| async move {
-        let settings = Settings { extent_size: 4 << 20, ..testing::settings() };
-        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
-        let (group, late) = (cluster.group(1).await, 3 << 20);
-        let file = group.create("file", 4 << 20, Options::plain()).await.unwrap();
-        file.write(late, sealed_block(1), Priority::Read).await.unwrap();
-        while_away(&cluster, 2, async {
-            group.truncate("file", BLOCK).await.unwrap();
-            group.extend("file", 4 << 20).await.unwrap();
-        })
-        .await;
-        assert!(file.read(late, BLOCK_SIZE, Priority::Read).await.unwrap() == [0; BLOCK_SIZE][..]);
+        let (cluster, found) = cut_and_regrow(&world).await;
+        assert!(found == block_of(0));
+        assert!(cluster.group(1).await.check(false).await.unwrap().is_sound(), "false damage");
     });
 }

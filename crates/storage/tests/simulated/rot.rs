@@ -285,30 +285,35 @@ fn a_block_that_is_set_aside_does_not_replace_the_zeros_of_its_mirror() {
 
 #[test]
 fn a_move_elsewhere_in_a_file_does_not_let_a_resync_overwrite_its_last_good_copy() {
-    simulate(0..4, |world| async move {
-        let cluster = Cluster::start(&world, Shape::new(2, 6), settings()).await;
-        let group = cluster.group(1).await;
-        let file = group.create("file", 6 << 20, LABELLED).await.unwrap();
-        file.write(0, sealed_block(1), Priority::Read).await.unwrap();
-        let mirrors = map_of(&group, "file").await.unwrap().extents().next().unwrap();
-        let [away, bad] = [mirrors[0], mirrors[1]];
-        let is_elsewhere = |disk: &u16| ![away.disk.0, bad.disk.0].contains(disk);
-        while_away(&cluster, away.disk.0, async {
-            cluster.start_disk(11);
-            let request = crate::reshape::replace((1..=6).rfind(is_elsewhere).unwrap(), 11);
-            world
-                .runtime()
-                .timeout(Duration::from_secs(30), cluster.carry_out(&request))
-                .await
-                .ok();
-            assert!(world.probe_count("storage: step move switched") > 0);
-            cluster.drive(bad.disk.0).poke(device_offset(&group, bad) + 100, b"rot");
-            cluster.nodes().iter().for_each(|node| drop(node.restart()));
-            cluster.members(1..=2).await;
-        })
-        .await;
-        let file = cluster.group(1).await.open_file("file").await.unwrap();
-        let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
-        assert!(found.contains(&sealed_block(1)), "the last good copy is gone");
-    });
+    simulate(0..4, |world| damage_beside_a_move(world, b"rot"));
+}
+
+/// Zeros are also what a new extent holds, beside another file's blocks on the disk that was away.
+#[test]
+#[should_panic(expected = "the last good copy is gone")]
+fn known_issue_zeros_overwrite_the_last_good_copy_in_a_file_that_has_moved() {
+    simulate(0..1, |world| damage_beside_a_move(world, &[0; BLOCK_SIZE]));
+}
+
+async fn damage_beside_a_move(world: World, damage: &'static [u8]) {
+    let cluster = Cluster::start(&world, Shape::new(2, 6), settings()).await;
+    let group = cluster.group(1).await;
+    let file = group.create("file", 6 << 20, LABELLED).await.unwrap();
+    file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+    let mirrors = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+    let [away, bad] = [mirrors[0], mirrors[1]];
+    let is_elsewhere = |disk: &u16| ![away.disk.0, bad.disk.0].contains(disk);
+    while_away(&cluster, away.disk.0, async {
+        cluster.start_disk(11);
+        let request = crate::reshape::replace((1..=6).rfind(is_elsewhere).unwrap(), 11);
+        world.runtime().timeout(Duration::from_secs(30), cluster.carry_out(&request)).await.ok();
+        assert!(world.probe_count("storage: step move switched") > 0);
+        cluster.drive(bad.disk.0).poke(device_offset(&group, bad), damage);
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        cluster.members(1..=2).await;
+    })
+    .await;
+    let file = cluster.group(1).await.open_file("file").await.unwrap();
+    let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
+    assert!(found.contains(&sealed_block(1)), "the last good copy is gone");
 }

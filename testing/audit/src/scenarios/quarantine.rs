@@ -196,7 +196,7 @@ fn is_written(cluster: &Testbed, copies: &Mirrors, within_extent: u64) -> bool {
 }
 
 /// Devices on other machines are looked at through `file`, which now has those `places`. A read
-/// compares the copies, and fails if only one was written.
+/// passes over a copy that does not match its checksum, so this sees only what has reached all of them.
 fn written_in(cluster: &Testbed, file: &FileMap, places: &[(&Mirrors, u64)]) -> usize {
     let starts = (0..).map(|index| index * Settings::default().extent_size);
     let starts = file.extents().zip(starts);
