@@ -50,7 +50,8 @@
 //! - *Each lane is proved.* Heartbeats say nothing of the way that blocks and pages take. Those lanes
 //!   are tried before a node is admitted, and by all as soon as one member's work stalls
 //!   (`knowledge::trials`). A disk goes only if most members lack it; otherwise the member does.
-//! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`).
+//! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
+//!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).
 //! - *Nothing grows with age.* Every list in a heartbeat has a limit, and a record that has no room
 //!   left takes nothing more in (`Record::has_room`).
 //!

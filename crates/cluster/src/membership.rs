@@ -150,6 +150,12 @@ impl Membership {
         self.agent().know(|knowledge| (knowledge.has_opened, knowledge.alarmed) = (true, true));
     }
 
+    /// Has nobody admitted for `length` from now, whatever was asked before. Members can then leave
+    /// only so often, which lets work end that each departure begins again.
+    pub fn hold_newcomers(&self, length: Duration) {
+        self.agent().know(|knowledge| knowledge.hold_newcomers(length));
+    }
+
     /// Says whether the other members' work passes through this one. If so, they wait less for it.
     pub fn set_pivotal(&self, is_pivotal: bool) {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);

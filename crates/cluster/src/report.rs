@@ -37,7 +37,8 @@ pub(crate) struct Report {
     /// That view's members. A node that is cut from the disks learns of its eviction from these.
     pub members: Vec<Member>,
     pub leaving: bool,
-    /// It is yet to be admitted, or has just been and is opening its layers.
+    /// It is yet to be admitted, or has just been and is opening its layers, or has other cause to
+    /// keep newcomers out.
     pub opening: bool,
     /// Its ordinary tasks have lately waited long for a thread, so its mesh may well be stalled.
     pub overloaded: bool,

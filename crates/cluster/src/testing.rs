@@ -35,7 +35,8 @@ pub struct Shape {
 impl Shape {
     pub fn new(nodes: u16, disks: u16) -> Self {
         let vote_disks = if disks >= 3 { 3 } else { 1 };
-        // Tests kill one node at step after step. A rest between its lives would only thin the faults out.
+        // The layers' tests kill one node at step after step, and rests would only thin those faults out.
+        // This crate's own tests have them, and so do those of whole instances.
         let settings = Settings { relapse_rest: Duration::ZERO, ..Settings::default() };
         Self { nodes, disks, vote_disks, disk_capacity: 1 << 30, settings }
     }

@@ -54,6 +54,8 @@ pub(crate) struct Knowledge {
     pub ousted: bool,
     pub leaving: bool,
     pub has_opened: bool,
+    /// Until when the layers above want no newcomer admitted.
+    newcomers_wait_until: Instant,
     pub is_pivotal: bool,
     admitted_at: Option<Instant>,
     /// Peers with which the mesh cannot go on.
@@ -122,6 +124,7 @@ impl Knowledge {
             ousted: false,
             leaving: false,
             has_opened: false,
+            newcomers_wait_until: now,
             is_pivotal: false,
             haste: Haste::new(now),
             relapses: Relapses::default(),
@@ -306,6 +309,10 @@ impl Knowledge {
     /// The mark outlasts the load by long enough for the mesh to connect again.
     pub fn note_overload(&mut self) {
         self.overloaded_until = self.now + self.settings.cut_timeout;
+    }
+
+    pub fn hold_newcomers(&mut self, length: Duration) {
+        self.newcomers_wait_until = self.now + length;
     }
 
     pub fn note_timing(&mut self, epoch: Epoch, timing: Timing) {

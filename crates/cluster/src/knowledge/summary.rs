@@ -36,14 +36,15 @@ impl Knowledge {
         let to_peers = others.filter_map(|it| self.lives.get(&it.token)).map(|it| &it.link.delays);
         let to_disks = self.disks.values().map(|it| &it.link.delays);
         let losses = count_losses(&Vec::from_iter(to_peers), to_disks, self.now);
+        let is_opening = !self.has_opened
+            && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience);
         Some(Report {
             seat: self.seat(record),
             sequence: self.reports_made,
             published: view.map(|view| view.epoch).unwrap_or_default(),
             members: view.map(|view| view.members.clone()).unwrap_or_default(),
             leaving: self.leaving,
-            opening: !self.has_opened
-                && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience),
+            opening: is_opening || self.now < self.newcomers_wait_until,
             overloaded: self.is_overloaded(),
             pivotal: self.is_pivotal,
             doubts_data_lanes: self.doubts_data_lanes(),

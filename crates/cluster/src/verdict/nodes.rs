@@ -194,19 +194,27 @@ impl Court<'_> {
             Lane::Slow => is_slow_throughout(node, view),
             _ => false,
         };
-        // Two members that each lack a disk of their own must not put each other out.
-        let is_better = |other: &&NodeEvidence, disk| {
+        let waits =
+            |node: &NodeEvidence| node.report.as_ref().is_some_and(|it| it.doubts_data_lanes);
+        let is_held_up = |node: &NodeEvidence| {
+            waits(node)
+                && view.group().any(|(it, _)| is_sick(node, it) && is_clear_for_any(&members, it))
+        };
+        // Members that each wait for a disk of their own must not all go, nor all stay. The lowest
+        // stays, and its word then puts its disk out.
+        let is_better = |other: &NodeEvidence, node: &NodeEvidence, disk| {
             other.disk(disk).lane == Lane::Clear
-                && !view.group().any(|(it, _)| is_sick(other, it) && is_clear_for_any(&members, it))
+                && (!is_held_up(other) || other.seat.member < node.seat.member)
         };
         let waited = self.settings.cut_timeout;
         roll.evict_where(|node| {
-            node.report
-                .as_ref()
-                .filter(|it| it.doubts_data_lanes && self.believed(waited) == waited)?;
+            if !waits(node) || self.believed(waited) < waited {
+                return None;
+            }
             let mut lacking =
                 view.group().map(|(disk, _)| disk).filter(|&disk| is_sick(node, disk));
-            let disk = lacking.find(|&disk| members.iter().any(|other| is_better(other, disk)))?;
+            let disk =
+                lacking.find(|&disk| members.iter().any(|other| is_better(other, node, disk)))?;
             Some((Reason::CutFromDisk(disk), waited))
         });
     }

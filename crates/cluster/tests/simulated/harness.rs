@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::testing::{self, Shape};
 use conclave_cluster::{
-    Change, DiskEvent, DiskState, Event, Evicted, Membership, Published, Reason,
+    Change, DiskEvent, DiskState, Event, Evicted, Membership, Published, Reason, Settings,
 };
 use conclave_disk::{DataClient, Durability, Priority};
 use conclave_mesh::{Channel, Gone};
@@ -26,8 +26,10 @@ pub const fn millis(count: u64) -> Duration {
 }
 
 /// Starts a cluster whose disks are mirrored in pairs, 1 with 2 and so on. Each member keeps
-/// writing to every disk of the group, and confirming its membership.
-pub async fn start(world: &World, shape: Shape) -> Cluster {
+/// writing to every disk of the group, and confirming its membership. Nodes rest between short
+/// lives as they do in production, since these tests say how soon they are back.
+pub async fn start(world: &World, mut shape: Shape) -> Cluster {
+    shape.settings.relapse_rest = Settings::default().relapse_rest;
     let disks: Vec<_> = (1..=shape.disks).map(DiskId).collect();
     let format = |_, membership: Membership| async move {
         let pairs = disks.chunks_exact(2).map(<[_]>::to_vec).collect();

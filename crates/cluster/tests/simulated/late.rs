@@ -181,3 +181,58 @@ fn a_slow_disk_delays_no_verdict_on_its_mirror_or_on_another() {
         assert_eq!(state(6), if victim == 5 { DiskState::Online } else { DiskState::Offline });
     });
 }
+
+/// A new connection takes four round trips, and only one is allowed for.
+#[test]
+#[should_panic(expected = "a sound disk went offline")]
+fn known_issue_a_disk_whose_connections_are_reset_as_heartbeats_turn_late_stays_online() {
+    simulate(5..6, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        make_heartbeats_late(&cluster);
+        cluster.nodes().iter().for_each(|node| world.break_connections(node, &cluster.disk(2)));
+        world.sleep(seconds(30)).await;
+        assert_eq!(disk_events_after(&cluster, epoch, 2), [], "a sound disk went offline");
+    });
+}
+
+#[test]
+fn one_connection_that_is_reset_while_heartbeats_are_late_costs_nothing() {
+    simulate([2, 5, 11], |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        make_heartbeats_late(&cluster);
+        world.sleep(seconds(12)).await;
+        world.break_connections(&cluster.node(1), &cluster.disk(1));
+        demand_contact(&cluster, seconds(40)).await;
+        assert_eq!(events_after(&cluster, epoch), []);
+    });
+}
+
+/// Until the first late answer comes, that cannot be told from a cut.
+#[test]
+#[should_panic(expected = "work is refused")]
+fn known_issue_heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
+    simulate(5..6, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        settle_in(&cluster).await;
+        make_heartbeats_late(&cluster);
+        make_late(&cluster, Lane::DiskData);
+        demand_contact(&cluster, seconds(20)).await;
+    });
+}
+
+#[test]
+fn a_cluster_starts_cold_and_takes_a_restarted_disk_back_while_heartbeats_are_late() {
+    simulate([2, 5], |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        settle_in(&cluster).await;
+        make_heartbeats_late(&cluster);
+        world.sleep(seconds(12)).await;
+        cluster.disk(1).restart();
+        world.sleep(seconds(10)).await;
+        world.within(seconds(90), cluster.whole()).await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.within(seconds(120), cluster.whole()).await;
+    });
+}

@@ -1,8 +1,8 @@
 //! Nodes whose heartbeats are sound although they are not. Each must cost only itself.
 
 use conclave_cluster::testing::Shape;
-use conclave_cluster::{Event, Settings, join};
-use conclave_simulator::{Lane, simulate};
+use conclave_cluster::{Event, join};
+use conclave_simulator::{Lane, LinkQuality, simulate};
 use conclave_types::{Epoch, NodeId};
 
 use crate::harness::*;
@@ -52,8 +52,7 @@ fn a_node_whose_blocks_do_not_reach_a_disk_is_not_admitted() {
 #[test]
 fn a_node_that_keeps_crashing_rests_for_longer_each_time() {
     simulate(0..2, |world| async move {
-        let shape = Shape { settings: Settings::default(), ..Shape::new(3, 4) };
-        let cluster = start(&world, shape).await;
+        let cluster = start(&world, Shape::new(3, 4)).await;
         let epoch = settle_in(&cluster).await;
         let crashes = async {
             loop {
@@ -91,5 +90,21 @@ fn a_node_that_is_started_twice_does_not_cost_the_first_its_seat() {
         });
         world.sleep(seconds(30)).await;
         assert_eq!(cluster.life(1).map(|it| it.membership.view().epoch), Some(epoch));
+    });
+}
+
+/// Whatever either of the two asks of the other takes seconds, and the rest wait behind that.
+#[test]
+#[should_panic(expected = "both ends of a slow link are still members")]
+fn known_issue_one_end_of_a_slow_link_goes() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, Shape::new(4, 4)).await;
+        let epoch = settle_in(&cluster).await;
+        let quality = LinkQuality { delay: millis(400)..millis(401), loss: 0.0 };
+        world.set_link_quality(&cluster.node(1), &cluster.node(2), quality.clone());
+        world.set_link_quality(&cluster.node(2), &cluster.node(1), quality);
+        world.sleep(seconds(20)).await;
+        let evictions = evictions_after(&cluster, epoch);
+        assert!(!evictions.is_empty(), "both ends of a slow link are still members");
     });
 }

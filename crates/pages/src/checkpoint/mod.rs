@@ -10,10 +10,12 @@
 //! A round belongs to one generation and begins only after its recovery, so no log is cut while it
 //! is being read. But one that a mere join has cut short is *resumed*: the next round has the old one
 //! for its *horizon*, writes only the pages that are dirty from before that, and cuts the logs where
-//! they ended then. A member that noted no end then cuts nothing.
+//! they ended then. A member that noted no end then cuts nothing. Departures could still put off every
+//! recovery and every round, but `setbacks` sees to it that they cease.
 
 mod coordinator;
 mod inbox;
+mod setbacks;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,6 +30,7 @@ use tokio::sync::Semaphore;
 
 use crate::cache::{BufferCache, Round};
 use crate::checkpoint::inbox::Inbox;
+use crate::checkpoint::setbacks::Setbacks;
 use crate::context::Context;
 use crate::disk::PageWriter;
 use crate::error::Error;
@@ -71,6 +74,7 @@ pub(crate) struct Checkpointer {
     finished: Watched<(Round, Lsn)>,
     /// Somebody is waiting for this round, or a later one, to finish.
     awaited: AtomicU64,
+    setbacks: Mutex<Setbacks>,
 }
 
 impl Checkpointer {
@@ -97,12 +101,15 @@ impl Checkpointer {
             unfinished,
             finished,
             awaited,
+            setbacks: Mutex::default(),
         })
     }
 
     pub fn adopt(&self, generation: Epoch) {
         self.inbox.set(Inbox { generation, ..Inbox::default() });
         self.cache.begin_round(Round::start_of(generation));
+        let is_log_full = self.redo.usage().waiting;
+        self.setbacks.lock().generation_began(&self.context, is_log_full);
     }
 
     pub fn receive(&self, generation: Epoch, from: NodeId, message: ToCheckpointer) {
@@ -154,6 +161,7 @@ impl Checkpointer {
     ) -> Result<(), Error> {
         let is_coordinator = roster.coordinator() == self.context.me.node;
         let dead = Vec::from_iter(dead_logs.iter().map(|log| log.member));
+        self.setbacks.lock().recovery_ended();
         tokio::select! {
             biased;
             result = self.take_part(roster, &dead) => result,
@@ -173,7 +181,7 @@ impl Checkpointer {
                 used: log.used,
                 capacity: log.capacity,
                 has_news: self.redo.end() > covered,
-                is_urgent: is_awaited || log.waiting,
+                is_urgent: is_awaited || log.waiting || self.setbacks.lock().keeps_newcomers_out(),
             };
             if reported.replace(usage) != Some(usage) {
                 let report = Message::ToCheckpointer(ToCheckpointer::Usage(usage));
@@ -323,6 +331,7 @@ impl Checkpointer {
             checkpointer.redo.cut(covered).await?;
             checkpointer.context.counters.checkpoints.add(1);
             checkpointer.finished.set((round, covered));
+            checkpointer.setbacks.lock().round_ended(&checkpointer.context);
             drop(unfinished);
             Ok(())
         });

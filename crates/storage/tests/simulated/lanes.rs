@@ -108,3 +108,20 @@ fn a_member_that_is_late_to_the_vote_disks_alone_stays_though_they_are_most_disk
         assert_eq!(events_after(&cluster, 2, epoch), []);
     });
 }
+
+#[test]
+fn when_every_member_lacks_another_disk_one_of_them_goes_on() {
+    simulate(0..3, |world| async move {
+        let (cluster, _, _writers) = start_writers(&world).await;
+        for node in 1..=3 {
+            let disk = (node + world.seed() as u16) % 4 + 1;
+            world.cut_lane(&cluster.node(node), &cluster.disk(disk), Lane::DiskData);
+        }
+        world.sleep(30 * SECOND).await;
+        let member = (1..=3).find(|&node| cluster.life(node).is_some()).expect("one is left");
+        let file = cluster.file(member, "file1").await;
+        let write = file.write(0, Bytes::from(vec![2; FILE_BYTES as usize]), Priority::Read);
+        world.within(10 * SECOND, write).await.unwrap();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    });
+}
