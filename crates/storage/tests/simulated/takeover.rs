@@ -53,7 +53,9 @@ fn each_operation_is_whole_or_absent_wherever_the_control_node_dies() {
             [Operation::Create, Operation::Extend, Operation::Truncate, Operation::Delete];
         let operation = operations[world.seed() as usize % 4];
         let (asker_dies, successor_dies) = (world.seed() & 4 != 0, world.seed() & 8 != 0);
-        let cluster = Cluster::small(&world, NODES, 4).await;
+        // With the rests between short lives that production has.
+        let shape = Shape { settings: Default::default(), ..Shape::new(NODES, 4) };
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
         let trap = Trap::new(&world);
         for step in 1.. {
             if !kill_at(&cluster, &trap, operation, step, asker_dies, successor_dies).await {

@@ -1,0 +1,11 @@
+# Tests that the fixes to membership changed
+
+An independent review found:
+
+| change | verdict |
+|---|---|
+| `cluster::testing::Shape::new` turned the rests between short lives off, after `takeover::each_operation_*` had waited over its 60 s with rests of up to 64 s. | **Less strict, and partly undone.** The faults were as dense as before, so safety was tried no less. But bounds on rejoining were checked with a setting that production lacks. The rests now end at 32 s. That test and the cluster's own simulations (`harness::start`) have them again, and pass with their limits and seeds as they were. The other tests from storage to SQL still run without, since rests would thin out their kills. Those of whole instances always had them. |
+| `voting::a_slot_belongs_to_the_highest_incarnation_*` | **As strict.** It demanded that a newcomer hide a member, which was [the bug](bug-instance-started-twice.md). It demands the reverse in both orders, the old order among newcomers, and that a fenced life gets no slot. |
+| `fixture::PROMPT` has a clear lane, and `SILENT` an untried one. | **As strict.** They are new fields, and no assertion changed. |
+| `lasting::whatever_else_stays_broken_*` gives the operator's word when one of four disks is lost, it voted, and all others restart. | **Weaker in that one case, as [the fix for old vote disks](bug-old-vote-disk-loses-commits.md) requires:** serving there could lose commits. Every other case demands service unaided, as before. |
+| `verdict::tests::a_cold_start_goes_on_only_if_*` | **As strict.** The operator's word moved from the settings to the evidence, and the cases are the same. |
