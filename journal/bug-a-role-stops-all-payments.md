@@ -11,8 +11,9 @@ waits or runs again. Any hold beyond the role's own grants is overseen by a task
 somebody waits after 2 s. The role then rests for four times as long. A plain time limit was rejected: it would fail an
 honest long routine for which nobody waits.
 
-**Test.** In `crates/sql/tests/simulation/large_work`: the module `holds`.
+**Test.** In `crates/sql/tests/simulation/large_work`: the module `holds`. Of its two tests of a reader, only
+`a_run_that_is_spoilt_in_its_last_round_...` fails without the fix.
 
 **Cost.** A role's long routine on rows that others keep changing cannot commit; it must be split, or the role be
-granted the table. There is one more question between members. A role that may write a table can still hold it, as with
+granted the table. There is one more question between members. A role that may change a table's rows can still hold it, as with
 `LOCK` in PostgreSQL.

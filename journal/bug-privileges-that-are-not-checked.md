@@ -16,3 +16,7 @@ are checked against the newest catalog too.
 
 **Cost.** The catalog's format is 7; older ones are still read, and have no owners, so repeat any `OWNER TO`. A role's later
 statements on a snapshot each read the schema version, which takes a round trip to the vote disks.
+
+**Found later,** by an independent review. `ALTER VIEW ... OWNER TO` a misspelt name left a view with the administrator's rights; it is now 42704,
+so a dump with unknown owners of views needs `--no-owner`. And a `REVOKE` from a view's owner did not reach an open report; now it does (`Uses::lent`).
+The tests are `a_routine_or_a_view_has_the_rights_of_its_owner` and `a_revocation_from_the_owner_of_a_view_reaches_an_open_report`.

@@ -60,6 +60,8 @@ pub struct Settings {
     pub holder_silence_limit: Duration,
     /// How long others wait for a role that holds a table which it may not write itself.
     pub lent_hold_limit: Duration,
+    /// The same if the role may insert into the table, and change none of its rows.
+    pub inserter_hold_limit: Duration,
     /// How long a hub keeps another instance's idle transaction, and its places in queues.
     pub remote_idle_limit: Duration,
     /// How often a hub tells an origin that its transaction is still waiting for a row.
@@ -90,6 +92,7 @@ impl Default for Settings {
             deadlock_timeout: Duration::from_millis(800),
             holder_silence_limit: Duration::from_secs(120),
             lent_hold_limit: Duration::from_secs(2),
+            inserter_hold_limit: Duration::from_secs(30),
             remote_idle_limit: Duration::from_secs(600),
             queued_report_interval: Duration::from_secs(2),
             request_limit: Duration::from_secs(9),

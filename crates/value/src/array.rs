@@ -19,9 +19,9 @@ pub struct Array {
 }
 
 /// What a value counts for inside another. One that has parts counts double, as its quotes do in
-/// the text; so the limit on size bounds nesting too.
+/// the text; so the limit on size bounds nesting too, and the time that wide numbers take.
 pub(crate) fn weight(item: &Value) -> usize {
-    item.memory_size() << usize::from(item.items().is_some())
+    item.handling_size() << usize::from(item.items().is_some())
 }
 
 impl Array {

@@ -126,22 +126,28 @@ pub(crate) fn parse(target: Type, text: &str) -> Result<Value> {
         return Ok(Value::Json(text.into()));
     }
     let mut normal = String::with_capacity(text.len());
-    normalize(text, 0, &mut normal).map(|()| Value::Jsonb(normal.into()))
+    normalize(text, 0, &mut normal, &mut 0).map(|()| Value::Jsonb(normal.into()))
 }
 
-fn normalize(text: &str, depth: usize, output: &mut String) -> Result<()> {
+/// `excess` adds up what wide numbers count for beyond their size.
+fn normalize(text: &str, depth: usize, output: &mut String, excess: &mut usize) -> Result<()> {
     if depth > DEPTH_MAX {
         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "JSON is nested too deeply"));
     }
     match Node::of(text)? {
         Node::Null | Node::Bool(_) => *output += text.trim_ascii(),
-        Node::Number(number) => *output += &Numeric::parse(number)?.to_string(),
+        Node::Number(number) => {
+            let number = Numeric::parse(number)?;
+            *output += &number.to_string();
+            let number = Value::Numeric(number);
+            *excess = checked_size(*excess + number.handling_size() - number.memory_size())?;
+        }
         Node::String(string) => *output += &quote(&string),
         Node::Array(items) => {
             output.push('[');
             for (position, item) in items.into_iter().enumerate() {
                 *output += if position == 0 { "" } else { ", " };
-                normalize(item, depth + 1, output)?;
+                normalize(item, depth + 1, output, excess)?;
             }
             output.push(']');
         }
@@ -153,7 +159,7 @@ fn normalize(text: &str, depth: usize, output: &mut String) -> Result<()> {
             output.push('{');
             for (position, (name, value)) in members.into_iter().enumerate() {
                 output.extend([if position == 0 { "" } else { ", " }, &quote(&name), ": "]);
-                normalize(value, depth + 1, output)?;
+                normalize(value, depth + 1, output, excess)?;
             }
             output.push('}');
         }

@@ -23,6 +23,11 @@ impl Value {
         let bytes = checked_size(values.iter().map(weight).sum())?;
         Ok(Self::Record(Arc::new(Record { names, values, bytes })))
     }
+
+    /// What has been stored can be read, however it is weighed now.
+    pub(crate) fn stored_record(names: Arc<[Text]>, values: Vec<Self>) -> Self {
+        Self::Record(Arc::new(Record { names, bytes: values.iter().map(weight).sum(), values }))
+    }
 }
 
 impl Record {

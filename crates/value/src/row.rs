@@ -243,7 +243,7 @@ fn take_rare(tag: u8, input: &mut &[u8], depth: usize) -> Option<Value> {
             let fields = (0..take_integer(input)?)
                 .map(|_| Some((part(input)?.as_str()?.into(), part(input)?)));
             let (names, values): (Vec<crate::Text>, _) = fields.collect::<Option<_>>()?;
-            Value::record(names.into(), values).ok()?
+            Value::stored_record(names.into(), values)
         }
         _ => return None,
     })

@@ -135,6 +135,15 @@ impl Value {
             }
     }
 
+    /// The same, but more for a wide number: to divide, parse or print one takes time that grows with its square.
+    pub fn handling_size(&self) -> usize {
+        let size = self.memory_size();
+        match self {
+            Self::Numeric(_) => size + (size - size_of::<Self>()).pow(2) / 1024,
+            _ => size,
+        }
+    }
+
     /// Orders values of different kinds, which only nulls are in a well-typed statement.
     fn rank(&self) -> u8 {
         match self {

@@ -445,6 +445,8 @@ impl<'a> Binder<'a> {
             .cover(&object, privilege)
         {
             self.uses.forbidden.get_or_insert(object);
+        } else if let Some(owner) = &self.view_owner {
+            self.uses.lent.push((owner.clone(), (object, privilege)));
         }
     }
 }

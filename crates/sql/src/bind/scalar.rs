@@ -279,7 +279,7 @@ impl Binder<'_> {
         }
         let folded = fold(expression)?;
         let constant = folded.as_ref().ok().and_then(Expression::as_constant);
-        self.part_count += constant.map_or(0, Value::memory_size) / super::PART_BYTES;
+        self.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
         Some(folded)
     }
 

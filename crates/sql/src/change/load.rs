@@ -16,7 +16,7 @@ use super::rewrite::touches_every_row;
 use super::write::{check_key_length, check_row};
 use crate::activity::{Meter, Stage};
 use crate::catalog::{ForeignKey, Object, Path, Table};
-use crate::execute::{Built, Concern, Executor, Frame, RowStore, Space, TableReader, Work};
+use crate::execute::{Built, Concern, Executor, Frame, RowStore, Space, TableReader, Title, Work};
 use crate::memory::size_of_values;
 use crate::plan::{Action, CopyIn, Modify, Node, Plan};
 use crate::stop::{Flow, Stop};
@@ -248,6 +248,12 @@ impl Changer<'_, '_> {
             self.executor.require_draft(&[])?;
         }
         let is_cheap = match modify.is_insert() {
+            // A COPY would hold the table for as long as its client takes.
+            true if matches!(modify.source, Node::CopyIn(_))
+                && self.executor.work.title_to(table) == Title::Inserter =>
+            {
+                false
+            }
             true => !self.is_busy(table) && self.is_small(table).await?,
             false => touches_every_row(modify),
         };

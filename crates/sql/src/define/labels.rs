@@ -118,9 +118,8 @@ impl Definer<'_, '_> {
         }
         let is_administrator = name == self.executor.engine.settings().administrator
             || matches!(name, "postgres" | "current_user" | "current_role" | "session_user");
-        let is_definer = matches!(object, Object::Routine(routine) if routine.security_definer);
-        if !is_administrator && (is_definer || object.grants().and_then(|it| it.owner()).is_some())
-        {
+        let lends = !matches!(object, Object::Routine(routine) if !routine.security_definer);
+        if !is_administrator && (lends || object.grants().and_then(|it| it.owner()).is_some()) {
             crate::stop::fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
         }
         Ok(None)

@@ -14,6 +14,8 @@ use crate::catalog::{Grants, Object, Role};
 use crate::stop::{Flow, fail, unsupported};
 
 const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// Each iteration hashes two blocks.
+const HASHED_BYTES: usize = SCRAM_ITERATIONS.get() as usize * 2 * 64;
 /// A verifier is all that a role without grants can put in the catalog, which every instance keeps.
 const PASSWORD_BYTES_MAX: usize = 1024;
 
@@ -64,6 +66,7 @@ impl Definer<'_, '_> {
             role.verifier = password
                 .map(|password| scram_verifier(password, salt.as_flattened()))
                 .transpose()?;
+            self.executor.note_copied(password.map_or(0, |_| HASHED_BYTES));
         }
         self.executor.work.put_object(Object::Role(Arc::new(role))).await
     }

@@ -9,7 +9,7 @@ use conclave_syntax::ast::Privilege;
 use conclave_value::SqlError;
 
 use super::{Executor, Work};
-use crate::catalog::{Catalog, Object, Rights, Table, permission_denied};
+use crate::catalog::{Catalog, Need, Object, Rights, Table, permission_denied};
 use crate::plan::Uses;
 use crate::stop::Flow;
 
@@ -101,7 +101,15 @@ impl Executor<'_> {
                 .iter()
                 .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
         }
-        uses.forbidden.as_ref().map_or(Ok(()), |object| Err(permission_denied(object).into()))
+        let revoked = self.authority.present.as_ref().and_then(|present| {
+            let is_revoked = |(owner, (object, privilege)): &&(String, Need)| {
+                let object = present.owner_of(object.oid()).unwrap_or(object);
+                !present.rights_of_owner(Some(owner)).cover(object, *privilege)
+            };
+            uses.lent.iter().find(is_revoked).map(|(_, (object, _))| object)
+        });
+        let forbidden = uses.forbidden.as_ref().or(revoked);
+        forbidden.map_or(Ok(()), |object| Err(permission_denied(object).into()))
     }
 
     /// A `SECURITY DEFINER` routine does not lend its rights to the errors that leave it.

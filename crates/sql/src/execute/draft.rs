@@ -13,7 +13,7 @@ use conclave_syntax::ast::Privilege;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
-use super::{Authority, Drawn, Executor, Work};
+use super::{Authority, Drawn, Executor, Title, Work};
 use crate::Engine;
 use crate::catalog::{Catalog, ForeignKey, ObjectKey, Path, Table};
 use crate::configuration::Configuration;
@@ -196,10 +196,19 @@ impl Work {
     }
 
     /// Whether the session's role may do so by its own grants.
-    pub(super) fn may_write(&self, table: &Table) -> bool {
+    fn may_write(&self, table: &Table) -> bool {
+        self.title_to(table) > Title::Lent
+    }
+
+    pub fn title_to(&self, table: &Table) -> Title {
         use Privilege::{Delete, Insert, Truncate, Update};
         let rights = self.catalog.rights_of(self.configuration.role.as_ref());
-        [Insert, Update, Delete, Truncate].into_iter().any(|it| rights.allow(&table.grants, it))
+        let has = |privilege| rights.allow(&table.grants, privilege);
+        match [Update, Delete, Truncate].into_iter().any(has) {
+            true => Title::Full,
+            false if has(Insert) => Title::Inserter,
+            false => Title::Lent,
+        }
     }
 
     /// Keeps the measures against its next conflict off the tables that its role may not write. Returns

@@ -18,7 +18,7 @@ use conclave_transaction::{Error, Transaction, TreeId};
 use conclave_value::Value;
 
 use super::oversight::Oversight;
-use super::{Executor, LockRequest, Work};
+use super::{Executor, LockRequest, Title, Work};
 use crate::Engine;
 use crate::activity::Blockage;
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
@@ -356,7 +356,7 @@ impl Executor<'_> {
     pub async fn try_hold(&mut self, trees: &[TreeId], excludes: Exclusion) -> Flow<Option<Hold>> {
         let (engine, member) = (self.engine, self.engine.database().me());
         let overseen = self.role_to_oversee(trees);
-        if let Some(role) = &overseen {
+        if let Some((role, _)) = &overseen {
             self.sleep(engine.rests().left_of(role, engine.runtime().now())).await?;
         }
         let new =
@@ -388,13 +388,17 @@ impl Executor<'_> {
         Ok(obstacle)
     }
 
-    /// The transaction's role, if these would be its first holds beyond its own rights.
-    fn role_to_oversee(&self, trees: &[TreeId]) -> Option<Arc<str>> {
+    /// The transaction's role and its title, if these would be the weakest of its holds, and need oversight.
+    fn role_to_oversee(&self, trees: &[TreeId]) -> Option<(Arc<str>, Title)> {
         let role = self.work.restricted_role()?;
         let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
-        let is_own = |tree| catalog.tables().any(|it| it.tree == tree && self.work.may_write(it));
-        let is_overseen = self.work.tape.holds.as_ref().is_some_and(|it| it.oversight.is_some());
-        (!is_overseen && !trees.iter().copied().all(is_own)).then(|| role.clone())
+        let title_to = |&tree| {
+            let table = catalog.tables().find(|it| it.tree == tree);
+            table.map_or(Title::Lent, |table| self.work.title_to(table))
+        };
+        let title = trees.iter().map(title_to).min()?;
+        let oversight = self.work.tape.holds.as_ref().and_then(|it| it.oversight.as_ref());
+        (title < oversight.map_or(Title::Full, |it| it.title)).then(|| (role.clone(), title))
     }
 
     /// None of a role's statements may run while it holds a table that it only reads.

@@ -44,7 +44,7 @@ use self::analysis::Counts;
 pub(crate) use self::authority::{Authority, Principal};
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
-pub(crate) use self::oversight::Rests;
+pub(crate) use self::oversight::{Rests, Title};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
@@ -405,8 +405,18 @@ impl<'a> Executor<'a> {
             None if !self.is_worker && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
                 Stop::Declined
             }
-            _ => Stop::Error(error),
+            _ => {
+                // It has computed for long, and must not be taken for one that a failure has blocked.
+                if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED {
+                    self.lift_deadline();
+                }
+                Stop::Error(error)
+            }
         }
+    }
+
+    fn lift_deadline(&self) {
+        self.origin.iter().for_each(|origin| origin.identity.deadline.lift());
     }
 
     /// Accounts for the memory and the time that large values have taken.
@@ -507,7 +517,7 @@ impl<'a> Executor<'a> {
         self.ticks = self.ticks.wrapping_add(1);
         (self.effort_since_tick, self.made_since_tick) = (0, 0);
         if self.ticks == TICKS_OF_SHORT_REQUEST {
-            self.origin.iter().for_each(|origin| origin.identity.deadline.lift());
+            self.lift_deadline();
         }
         match self.ticks.is_multiple_of(TICKS_PER_PAUSE) {
             true => Either::Right(Box::pin(self.pause())),

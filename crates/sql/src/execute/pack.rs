@@ -2,7 +2,7 @@
 
 use conclave_value::key;
 
-use super::{Executor, Frame, TICKS_PER_PAUSE};
+use super::{Executor, Frame, TICKS_OF_SHORT_REQUEST, TICKS_PER_PAUSE};
 use crate::plan::{Expression, Slot, SortKey};
 use crate::spill::{self, Pool};
 use crate::stop::Flow;
@@ -18,10 +18,14 @@ impl Executor<'_> {
 
     /// Brings the next pause nearer.
     #[inline]
-    pub(super) fn note_copied(&mut self, bytes: usize) {
+    pub(crate) fn note_copied(&mut self, bytes: usize) {
         if bytes >= BYTES_PER_TICK {
             let left = !self.ticks % TICKS_PER_PAUSE;
+            let was_short = self.ticks < TICKS_OF_SHORT_REQUEST;
             self.ticks += (bytes / BYTES_PER_TICK).min(left as usize) as u32;
+            if was_short && self.ticks >= TICKS_OF_SHORT_REQUEST {
+                self.lift_deadline();
+            }
         }
     }
 

@@ -21,6 +21,9 @@ const FORWARDED_BYTES_MAX: usize = 1 << 20;
 /// These make large values from short ones.
 const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
 
+/// What a logarithm or an exponential of a `numeric` counts for.
+const SERIES_BYTES: usize = 16 << 10;
+
 /// Bytes of large values that have been read or made.
 #[derive(Default)]
 pub(crate) struct Effort {
@@ -48,6 +51,19 @@ impl Effort {
         match value {
             Value::Jsonb(_) | Value::Array(_) | Value::Record(_) | Value::Numeric(_) => {
                 self.count(value)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn count_series(&self, function: &Function, arguments: &[Value]) -> Result<()> {
+        match arguments {
+            [first @ Value::Numeric(_), rest @ ..] => {
+                match hidden_bytes(function, first, rest.first()) {
+                    ..LONG_BYTES => Ok(()),
+                    bytes => self.add(bytes),
+                }
             }
             _ => Ok(()),
         }
@@ -88,7 +104,22 @@ pub(crate) fn is_costly<'a>(
     function: &Function,
     mut arguments: impl Iterator<Item = &'a Value>,
 ) -> bool {
-    EXPANDING.contains(&function.name()) || arguments.any(is_long)
+    let (first, second) = (arguments.next(), arguments.next());
+    EXPANDING.contains(&function.name())
+        || first.into_iter().chain(second).chain(arguments).any(is_long)
+        || first.is_some_and(|first| hidden_bytes(function, first, second) >= SERIES_BYTES)
+}
+
+/// The work of a call on short numbers, which neither they nor its result show.
+#[inline]
+fn hidden_bytes(function: &Function, first: &Value, second: Option<&Value>) -> usize {
+    match (function.name(), first, second) {
+        ("^" | "power" | "pow", Value::Numeric(base), Some(Value::Numeric(exponent))) => {
+            base.working_size_of_power(exponent).map_or(SERIES_BYTES, |it| it + it.pow(2) / 1024)
+        }
+        ("exp" | "ln" | "log" | "log10", Value::Numeric(_), _) => SERIES_BYTES,
+        _ => 0,
+    }
 }
 
 #[inline]
@@ -101,11 +132,11 @@ fn length(value: &Value) -> usize {
     match value {
         Value::Text(text) | Value::Char(text) => text.len(),
         Value::Bytes(bytes) => bytes.len(),
-        // To divide, parse or print a wide number takes time that grows with its square.
-        Value::Numeric(_) => value.memory_size() + value.memory_size().pow(2) / 1024,
-        Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => {
-            value.memory_size()
-        }
+        Value::Numeric(_)
+        | Value::Json(_)
+        | Value::Jsonb(_)
+        | Value::Array(_)
+        | Value::Record(_) => value.handling_size(),
         _ => 0,
     }
 }

@@ -438,12 +438,14 @@ impl Evaluator<'_> {
             Operation::Function(function) if operands.len() == 2 => {
                 let arguments = [operand(0)?, operand(1)?];
                 self.effort.count_matching(function, &arguments)?;
+                self.effort.count_series(function, &arguments)?;
                 function.call(&arguments, self.context)?
             }
             Operation::Function(function) => {
-                let arguments: Result<SmallVec<[Value; 4]>, _> =
-                    (0..operands.len()).map(operand).collect();
-                function.call(&arguments?, self.context)?
+                let arguments: SmallVec<[Value; 4]> =
+                    (0..operands.len()).map(operand).collect::<Result<_, _>>()?;
+                self.effort.count_series(function, &arguments)?;
+                function.call(&arguments, self.context)?
             }
             Operation::Cast(cast) => cast.apply(operand(0)?, self.context)?,
             Operation::And => self.connect(operands, false)?,

@@ -89,6 +89,8 @@ pub(crate) struct Uses {
     pub needs: Vec<Need>,
     /// What a view reads that its owner may not.
     pub forbidden: Option<Object>,
+    /// What views read by the grants of their owners, unless that is the administrator.
+    pub lent: Vec<(String, Need)>,
     /// Once for each time that it is read or changed, through views too.
     pub tables: Vec<Arc<Table>>,
     pub routines: Vec<RoutineId>,
@@ -118,6 +120,7 @@ impl Uses {
 
     pub fn add(&mut self, other: Self) {
         self.needs.extend(other.needs);
+        self.lent.extend(other.lent);
         self.forbidden = self.forbidden.take().or(other.forbidden);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);

@@ -22,6 +22,8 @@ use crate::{Charge, Engine, Field, Severity};
 /// In the units of a plan's nesting. It keeps recursion well within a thread's stack.
 const DEPTH_MAX: usize = 1500;
 const CALL_DEPTH: usize = 8;
+/// What a conversion that has failed counts for, since it leaves no value to tell how far it got.
+const FAILED_CONVERSION_BYTES: usize = 64 << 10;
 
 /// What one running routine has, besides its frame.
 #[derive(Default)]
@@ -170,9 +172,10 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
     result.map(|()| Outcome::of("DO"))
 }
 
-fn store(executor: &Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
     for Target { slot, field, value } in targets {
         let (value, old) = (value.evaluate(row, &executor.work.context)?, &frame.slots[*slot]);
+        executor.note_copied(value.handling_size());
         let value = match *field {
             None => value,
             Some((base, position)) => {
@@ -437,7 +440,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
     }
 
     fn take_result(
-        &self,
+        &mut self,
         plan: &Plan,
         result: &RowStore,
         targets: &Targets,
@@ -478,6 +481,11 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             let handler =
                 guard.handlers.iter().find(|(conditions, _)| conditions.iter().any(wants));
             if let Some((_, start)) = handler.filter(|_| guard.body.contains(&position)) {
+                if SqlState::DATA_EXCEPTION.covers(error.state)
+                    || error.state == SqlState::PROGRAM_LIMIT_EXCEEDED
+                {
+                    self.executor.note_copied(FAILED_CONVERSION_BYTES);
+                }
                 self.executor.work.roll_back_to(&mark);
                 self.executor.set_loading(false);
                 self.activation.position = *start;

@@ -56,13 +56,15 @@ impl Canceller {
 
     /// The error with which the connection must be closed, if the session has been terminated.
     pub fn termination(&self) -> Option<SqlError> {
-        let error = || match self.0.is_expelled.load(Ordering::Acquire) {
+        let error = || {
+            match self.0.is_expelled.load(Ordering::Acquire) {
             false => error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"),
             true => error!(
                 ADMIN_SHUTDOWN,
-                "terminating connection: it keeps others out of a table that its role may not write"
+                "terminating connection: it keeps others out of a table for longer than its role may"
             )
             .with_hint("Do less in each transaction."),
+        }
         };
         self.0.is_terminated.load(Ordering::Acquire).then(error)
     }

@@ -63,3 +63,70 @@ fn one_long_expression_gives_its_thread_up() {
         assert!(turns(calls(500)).await > 100 && turns(all(500)).await > 100);
     });
 }
+
+/// How often it is polled.
+async fn turns_of(running: impl Future) -> usize {
+    let (mut running, mut turns) = (pin!(running), 0);
+    poll_fn(|context| {
+        turns += 1;
+        running.as_mut().poll(context)
+    })
+    .await;
+    turns
+}
+
+#[test]
+fn wide_numbers_are_counted_wherever_they_hide() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut client = connect(&cluster, 1).await;
+        let numbers = repeated("9e131071", 8);
+        let powers = repeated("0.5 ^ (100000 + g)", 200);
+        for value in [
+            format!("cardinality(string_to_array('{numbers},' || g, ',')::numeric[])"),
+            format!("jsonb_array_length(('[{numbers},' || g || ']')::jsonb)"),
+            format!("greatest({powers})"),
+        ] {
+            let statement = format!("SELECT {value} FROM generate_series(1, 1) g");
+            assert_eq!(client.refusal(&statement).await, "54000", "{statement:.40}");
+        }
+        let honest = "SELECT round(1.05 ^ 360), cardinality('{9e131071,1e-16383}'::numeric[])";
+        assert_eq!(client.run(honest).await, "42476396|2");
+    });
+}
+
+/// Nothing else counts a conversion that fails, or one into a variable.
+#[test]
+fn a_loop_of_conversions_gives_its_thread_up() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut client = connect(&cluster, 1).await;
+        client.run("CREATE USER guest").await;
+        for (body, count) in [
+            ("BEGIN PERFORM t::numeric(5); EXCEPTION WHEN others THEN END", 1000),
+            ("SELECT t INTO n", 1000),
+            ("ALTER ROLE guest PASSWORD 'x'", 300),
+        ] {
+            let statement = format!(
+                "DO $$ DECLARE t text := '1e30000'; n numeric;
+                 BEGIN FOR i IN 1..{count} LOOP {body}; END LOOP; END $$"
+            );
+            let turns = turns_of(client.run(&statement)).await;
+            assert!(turns > 25, "{turns} turns for {body}");
+        }
+    });
+}
+
+/// With larger values the same call takes seconds, until a bound of its own ends it.
+#[test]
+#[should_panic(expected = "one call has kept its thread")]
+fn known_issue_one_call_of_a_function_cannot_be_interrupted() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut client = connect(&cluster, 1).await;
+        let statement =
+            "SELECT a @> a FROM (SELECT jsonb_agg(g) a FROM generate_series(1, 1000) g) list";
+        let turns = turns_of(client.run(statement)).await;
+        assert!(turns > 100, "one call has kept its thread for half a million comparisons");
+    });
+}

@@ -73,7 +73,7 @@ fn a_routine_or_a_view_has_the_rights_of_its_owner() {
             GRANT SELECT ON inner_view, outer_view TO bank"
         );
         let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
-        for object in ["FUNCTION lent", "VIEW inner_view"] {
+        for object in ["FUNCTION lent", "VIEW inner_view", "VIEW outer_view", "TABLE outer_view"] {
             let mistake = format!("ALTER {object} OWNER TO clerck");
             assert_eq!(administrator.refusal(&mistake).await, "42704");
         }
@@ -252,5 +252,35 @@ fn a_full_budget_refuses_no_small_statement() {
         let mut bank = Connection::new(cluster.next_life(1).await.layers, "bank", false);
         assert_eq!(bank.run("UPDATE private SET id = 2 RETURNING id").await, "2");
         assert_eq!(bank.refusal(&format!("SELECT 1 IN ({}1)", "1,".repeat(20_000))).await, "53200");
+    });
+}
+
+#[test]
+fn a_revocation_from_the_owner_of_a_view_reaches_an_open_report() {
+    simulate(0..1, |world| async move {
+        let setup = format!(
+            "{PRIVATE}; CREATE ROLE clerk; GRANT SELECT ON private TO clerk;
+            CREATE VIEW lent AS TABLE private; ALTER VIEW lent OWNER TO clerk; GRANT SELECT ON lent TO bank"
+        );
+        let (_cluster, mut administrator, mut bank) = with_bank(&world, &setup).await;
+        bank.run("BEGIN READ ONLY").await;
+        for _ in 0..2 {
+            assert_eq!(bank.run("TABLE lent").await, "1");
+        }
+        administrator.run("REVOKE SELECT ON private FROM clerk").await;
+        assert_eq!(bank.refusal("TABLE lent").await, "42501");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it sees the other's statement")]
+fn known_issue_a_new_role_sees_the_sessions_of_a_dropped_one_of_its_name() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut administrator, mut old) = with_bank(&world, PRIVATE).await;
+        old.run("SELECT 'secret'").await;
+        administrator.run("DROP USER bank; CREATE USER bank").await;
+        let mut new = Connection::new(cluster.next_life(2).await.layers, "bank", false);
+        let shown = new.run("SELECT query FROM pg_stat_activity").await;
+        assert!(!shown.contains("secret"), "it sees the other's statement");
     });
 }

@@ -2,7 +2,7 @@
 
 use num_bigint::BigInt;
 use num_integer::Integer;
-use num_traits::{Signed, ToPrimitive};
+use num_traits::{Signed, ToPrimitive, Zero};
 
 use super::{Numeric, SCALE_MAX, overflow, power_of_ten};
 use crate::{Result, SqlError, SqlState};
@@ -10,6 +10,8 @@ use crate::{Result, SqlError, SqlState};
 /// An inexact result gets at least this many significant digits, and at most this scale.
 const SIGNIFICANT_DIGITS_MIN: i64 = 16;
 const CHOSEN_SCALE_MAX: i64 = 1000;
+/// Of the exact value of a power, before it is rounded.
+const WORKING_BITS_MAX: u64 = 500_000;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Rounding {
@@ -123,9 +125,12 @@ impl Numeric {
                 None => Self::from_big(self.coefficient_at(scale as u32), scale as u32),
             };
         }
-        let dropped = power_of_ten((i64::from(self.scale()) - scale) as u32);
-        let kept = divide(&self.coefficient(), &dropped, rounding);
-        Self::from_big(kept * power_of_ten((-scale).max(0) as u32), scale.max(0) as u32)
+        // A small number with a small result must take no time. To drop more digits than it has changes nothing.
+        let coefficient = self.coefficient();
+        let dropped = ((i64::from(self.scale()) - scale) as u64).min(coefficient.bits() / 3 + 2);
+        let kept = divide(&coefficient, &power_of_ten(dropped as u32), rounding);
+        let zeros = if kept.is_zero() { 0 } else { (-scale).max(0) as u32 };
+        Self::from_big(kept * power_of_ten(zeros), scale.max(0) as u32)
     }
 
     /// Makes this a `numeric(precision, scale)`.
@@ -174,8 +179,19 @@ impl Numeric {
         )
     }
 
+    fn bits_of_factor(&self) -> u64 {
+        self.coefficient().bits().max(4 * u64::from(self.scale()))
+    }
+
+    /// The bytes of the widest number on the way to a whole power, which may itself be short.
+    /// `None` for any other power.
+    pub fn working_size_of_power(&self, exponent: &Self) -> Option<usize> {
+        let times = exponent.to_i64().filter(|&times| Self::from(times) == *exponent)?;
+        let bits = self.bits_of_factor().saturating_mul(times.unsigned_abs());
+        Some(bits.min(WORKING_BITS_MAX) as usize / 8)
+    }
+
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {
-        const WORKING_BITS_MAX: u64 = 500_000;
         if self.is_nan() || exponent.is_nan() {
             let is_one = exponent.is_zero() || *self == Self::from(1);
             return Ok(if is_one { Self::from(1) } else { Self::NAN });
@@ -194,7 +210,7 @@ impl Numeric {
         if whole != *exponent {
             return self.fractional_power(exponent);
         }
-        let bits = self.coefficient().bits().max(4 * u64::from(self.scale()));
+        let bits = self.bits_of_factor();
         let times = whole
             .coefficient()
             .magnitude()
