@@ -13,7 +13,8 @@
 
 **Fix.** `guard_move` guards every move onwards, and the skipped values too if the run has seen the sequence (1, 2). A rollback
 stores its place unless others are beyond it (3). A step that draws on a snapshot first reads the current catalog (4). A step
-whose rows have left is not forgotten (5). After one pending `setval`, all are pending (6).
+whose rows have left is not forgotten (5). After one pending `setval`, all are pending (6). At first the guard took a range that
+the transaction's own draws had called for ahead of need for another's draw, so it now waits for those.
 
 **Test.** `sql/tests/simulation/sequence_places.rs`; each was seen to fail.
 

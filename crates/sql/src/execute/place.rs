@@ -19,7 +19,7 @@ use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
-use super::sequence::{ROW_KEY, await_refill, decode_last, give_back, within_limits};
+use super::sequence::{ROW_KEY, await_ranges_ahead, decode_last, give_back, within_limits};
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
 use crate::catalog::{Object, Sequence, SequenceId};
@@ -206,7 +206,7 @@ impl Executor<'_> {
     async fn guard_move(&mut self, sequence: &Sequence, to: Place, reserves: bool) -> Flow<()> {
         let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
         // A range that the run's own draws have called for must not pass for another's.
-        await_refill(self.engine, sequence).await;
+        await_ranges_ahead(self.engine, sequence).await;
         let from = Place::stored(sequence, self.look_at(sequence).await?.0);
         if !from.has_given(sequence, to.next(sequence)) {
             let next = if reserves { from } else { to }.next(sequence);

@@ -48,6 +48,8 @@ struct Stock {
     /// There while a range is being taken. Those who wait for it are all woken at once: a queue behind
     /// a lock that is handed from task to task would never end.
     refilled: Option<Watched<bool>>,
+    /// Counts the tasks that are to take a range ahead of need, from before they begin.
+    ahead: Watched<usize>,
 }
 
 impl Stock {
@@ -244,8 +246,13 @@ fn draw_at_once(engine: &Engine, sequence: &Arc<Sequence>) -> Option<i64> {
     if is_low {
         let (own, sequence) = (engine.clone(), sequence.clone());
         engine.runtime().probe("sql: took a run of a sequence ahead of need");
+        let ahead = engine.stocks().with(&sequence, |stock| stock.ahead.clone());
+        ahead.update(|count| *count += 1);
         // If this fails, whoever finds the stock empty tries again, and hears why.
-        engine.runtime().spawn(async move { drop(refill(&own, &sequence).await) });
+        engine.runtime().spawn(async move {
+            drop(refill(&own, &sequence).await);
+            ahead.update(|count| *count -= 1);
+        });
     }
     Some(value)
 }
@@ -337,7 +344,13 @@ async fn commit_last(transaction: &mut Transaction, sequence: &Sequence, last: i
     })?)
 }
 
-pub(super) async fn await_refill(engine: &Engine, sequence: &Sequence) {
+/// Waits for the ranges that draws have called for, also if their tasks have yet to begin.
+pub(super) async fn await_ranges_ahead(engine: &Engine, sequence: &Sequence) {
+    let ahead = engine.stocks().with(sequence, |stock| stock.ahead.clone());
+    ahead.wait_until(|&count| count == 0).await;
+}
+
+async fn await_refill(engine: &Engine, sequence: &Sequence) {
     if let Some(refilled) = engine.stocks().with(sequence, |stock| stock.refilled.clone()) {
         refilled.wait_until(|&is_over| is_over).await;
     }

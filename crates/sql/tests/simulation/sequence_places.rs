@@ -115,6 +115,20 @@ fn a_setval_follows_one_that_is_still_pending() {
 }
 
 #[test]
+fn a_range_that_is_taken_ahead_is_not_the_draw_of_another() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        for count in (40..130).step_by(5) {
+            let draws = format!("SELECT max(nextval('s{count}')) FROM generate_series(1, {count})");
+            a.run(&format!("CREATE SEQUENCE s{count}")).await;
+            a.run(&format!("BEGIN; CREATE TABLE t{count} ()")).await;
+            a.run(&format!("{draws}; SELECT setval('s{count}', 100000)")).await;
+            a.run("COMMIT").await;
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "given twice")]
 fn known_issue_a_transaction_that_is_lost_takes_its_pending_setval_with_it() {
     simulate(0..1, |world| async move {
