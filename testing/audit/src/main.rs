@@ -162,7 +162,8 @@ fn main() -> Result<ExitCode> {
 /// the trades again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
-    let of_their_own = [Fault::SLOWING, Fault::RESHAPING, &[OldVoteMajority], &[HundredsOfEpochs]];
+    let of_their_own =
+        [Fault::SLOWING, Fault::RESHAPING, &[OldVoteMajority; 3], &[HundredsOfEpochs]];
     let apart = [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
