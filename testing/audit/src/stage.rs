@@ -1,5 +1,6 @@
 //! A cluster with clients at work on it, and the notes of what is done to it.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,7 +15,7 @@ use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_runtime::Runtime;
 use conclave_storage::FileMap;
 use conclave_testbed::{Options, Process, Testbed};
-use conclave_types::Incarnation;
+use conclave_types::{Incarnation, NodeId};
 
 use crate::clients::{Crowd, Load, SECRET};
 use crate::faults::Taken;
@@ -54,7 +55,7 @@ pub struct Stage<'a> {
     has_forwarded: bool,
     placement: Placement,
     /// Of each instance, when the cluster was last whole.
-    incarnations: Vec<Incarnation>,
+    incarnations: BTreeMap<NodeId, Incarnation>,
     /// The length of the cluster's trail when the last fault came.
     trail_mark: usize,
     last_disk: u16,
@@ -92,7 +93,7 @@ pub fn perform_on(
         episodes: Vec::new(),
         has_forwarded: false,
         placement: Placement::Spread,
-        incarnations: Vec::new(),
+        incarnations: BTreeMap::new(),
         trail_mark: 0,
         last_disk: cluster.disks().len() as u16,
         backups: Vec::new(),
@@ -176,7 +177,8 @@ impl Stage<'_> {
                 it.victims.contains(&id) || it.stall_bound.is_none() && !it.is_planned
             })
         };
-        for (now, before) in instances.iter().zip(&self.incarnations) {
+        for now in &instances {
+            let before = self.incarnations.get(&now.id).unwrap_or(&now.incarnation);
             if now.incarnation != *before && !may_go(now.id.0) {
                 let life = format!("instance {}.{before} ", now.id);
                 let why = history.iter().flat_map(|it| &it.events).filter(|it| it.contains(&life));
@@ -184,7 +186,7 @@ impl Stage<'_> {
                 self.crowd.object(Claim::Spared, format!("in {when}, {life}ended: {why:?}"));
             }
         }
-        self.incarnations = instances.iter().map(|it| it.incarnation).collect();
+        self.incarnations = instances.iter().map(|it| (it.id, it.incarnation)).collect();
     }
 
     /// Waits for the end of every recovery, after which what is not found must never take effect.
