@@ -17,3 +17,23 @@ Against 4faee0d the new work broke these claims, where the old work broke none:
 | `old-vote-majority`, `rot-before-resync` | 3,900 acknowledged writes were lost; the only sound copies were overwritten |
 | `kill-behind-locked-row` | a payment that was absent after the recovery landed later |
 | late heartbeats, single lanes | 12,000 refusals with no failure; the dead stayed; the healthy were evicted; stalls of 24 to 60 s |
+| `hundreds-of-epochs` | the hub aborted on an overflow. It did not show the heartbeats that outgrew their slot |
+
+`batches` did not show the `WITH` that lost rows, since three threads break ties alike; `queues` did show its cause.
+
+## After the fixes
+
+At 7247a4e most faults ran (two rounds gave up early, for want of progress), and at 68a725d the trades and the late heartbeats ran again.
+The machine was busy with builds, at a load of 60 to 210 on 32 cores, so every time below is an upper bound.
+**No acknowledged row was lost, and no answer was wrong.** These promises were still broken:
+
+| promise | what happened |
+|---|---|
+| P31 | A drain stalled payments for 0.2 to 2.6 s, against 0.25. An instance that had crashed in a loop was kept out for 28 s after its next death, against 10. |
+| P30 | An instance without its mesh stalled the others for 10 s, against 4; a hub whose blocks were lost or late, for 11 to 13 s. Nothing acts on one slow link between two instances. |
+| P60, P70 | A cast that needs 1 s of a processor outlasted its timeout by 10 to 28 s, and then got 57P03 from a healthy instance. |
+| P70 | Three small transactions got 08007 with no fault, while changes of schema had slowed the cluster to a crawl. |
+| P41 | After a drain of 63 s, two idle clients lost their connections without reading the 57P01. |
+| P27, P30 | At a load of 120 to 210, `TRUNCATE` twice took 17 to 20 s to give space back, four stalls passed their bounds by up to 2 s, and a large `COPY` got no answer in time. |
+
+The short form in `make test` has none of the new work: a busy machine breaks the strict claims by itself.
