@@ -15,7 +15,10 @@ impl Control {
             self.commit(Record::BeginWrite(intent.clone())).await?;
         }
         let turn = |it: &Catalog| it.is_turn_of(&intent).then(|| it.contents().sequence);
-        Ok(self.catalog.wait_for(turn).await)
+        let sequence = self.catalog.wait_for(turn).await;
+        let is_clear = |dead: &Option<Intent>| dead.as_ref().is_none_or(|it| !it.overlaps(&intent));
+        self.dead_turn.wait_for(|dead| is_clear(dead).then_some(())).await;
+        Ok(sequence)
     }
 
     pub async fn end_write(&self, request: RequestId) -> Result<(), Error> {
@@ -54,18 +57,28 @@ impl Control {
                 intent = self.catalog.wait_for(due) => intent,
                 _ = node.disks.view_when(|view| view.epoch > epoch) => continue,
             };
-            node.runtime.probe("storage: a dead writer's mirrors were made equal");
-            let file = File::from_id(node, intent.file).await?;
-            let turn = self.catalog.read(|catalog| catalog.contents().sequence);
-            let make_equal = || async {
-                let outcome = file.make_equal(intent.bytes.clone(), turn).await;
-                let lacks_a_copy = matches!(outcome, Err(Error::Rotten { .. }));
-                self.dead_turn_lacks_a_copy.set(lacks_a_copy);
-                if lacks_a_copy { Err(Error::Unreadable) } else { outcome }
-            };
-            persist(node, make_equal).await?;
-            node.stamps.raise().await?;
-            self.end_write(intent.request).await?;
+            // The writer's own request to end it may still be on its way to the log, and would let the next in.
+            self.dead_turn.set(Some(intent.clone()));
+            if self.catalog.read(|catalog| catalog.has_intent(intent.request)) {
+                self.end_dead_turn(&intent).await?;
+            }
+            self.dead_turn.set(None);
         }
+    }
+
+    async fn end_dead_turn(&self, intent: &Intent) -> Result<(), Error> {
+        let node = &self.node;
+        node.runtime.probe("storage: a dead writer's mirrors were made equal");
+        let file = File::from_id(node, intent.file).await?;
+        let turn = self.catalog.read(|catalog| catalog.contents().sequence);
+        let make_equal = || async {
+            let outcome = file.make_equal(intent.bytes.clone(), turn).await;
+            let lacks_a_copy = matches!(outcome, Err(Error::Rotten { .. }));
+            self.dead_turn_lacks_a_copy.set(lacks_a_copy);
+            if lacks_a_copy { Err(Error::Unreadable) } else { outcome }
+        };
+        persist(node, make_equal).await?;
+        node.stamps.raise().await?;
+        self.end_write(intent.request).await
     }
 }

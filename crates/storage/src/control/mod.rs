@@ -21,7 +21,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub(crate) use self::log::Log;
 use crate::headroom::{headroom_bytes, is_tight};
-use crate::metadata::catalog::{Catalog, Record};
+use crate::metadata::catalog::{Catalog, Intent, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
 use crate::metadata::sums;
@@ -52,6 +52,8 @@ pub(crate) struct Control {
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
     /// When the rebalancing last ended a rest.
     rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,
+    /// The dead writer's turn in which this node is making copies equal.
+    dead_turn: Watched<Option<Intent>>,
     /// A dead writer's turn cannot end, since its checksums are sound on no disk that is online.
     dead_turn_lacks_a_copy: Watched<bool>,
     resyncs: parking_lot::Mutex<BTreeMap<DiskId, ResyncProgress>>,
@@ -86,6 +88,7 @@ impl Control {
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
+            dead_turn: Watched::new(None),
             dead_turn_lacks_a_copy: Watched::new(false),
             resyncs: parking_lot::Mutex::default(),
             resync_idle_at: parking_lot::Mutex::new(node.runtime.now()),

@@ -200,9 +200,7 @@ impl File {
             let Some(turn) = self.turn(now).await else { break };
             let start = blocks.start.max(group * GROUP_BYTES);
             let blocks = turn.access.within(start..blocks.end.min((group + 1) * GROUP_BYTES));
-            if !blocks.is_empty() {
-                turn.mend(blocks, |_| true).await?;
-            }
+            turn.mend(blocks, |_| true).await?;
         }
         Ok(())
     }
@@ -314,6 +312,10 @@ impl Turn<'_> {
     /// Writes the right contents of those of `blocks` that are `chosen` to every copy. One that has
     /// no sound copy is left as it is.
     async fn mend(&self, blocks: Range<u64>, chosen: fn(&Finding) -> bool) -> Result<(), Error> {
+        // The file has shrunk, and the group in which it now ends is not part of this turn.
+        if blocks.is_empty() {
+            return Ok(());
+        }
         let (mut sums, mut writes) = (self.sums_to_change(&blocks).await?, Vec::new());
         for block in self.survey(blocks).await?.blocks.into_iter().filter(chosen) {
             let Some(right) = block.right else { continue };

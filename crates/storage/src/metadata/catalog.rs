@@ -35,7 +35,7 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
-    fn overlaps(&self, other: &Intent) -> bool {
+    pub fn overlaps(&self, other: &Intent) -> bool {
         // The blocks of a group share one block of checksums.
         let (ours, theirs) = (groups_of(&self.bytes), groups_of(&other.bytes));
         self.file == other.file && ours.start < theirs.end && theirs.start < ours.end

@@ -211,3 +211,29 @@ fn what_was_cut_off_while_a_disk_was_away_does_not_return_with_it() {
         assert!(cluster.group(1).await.check(false).await.unwrap().is_sound(), "false damage");
     });
 }
+
+/// The log stands still until the writer is evicted, perhaps with the end of its turn in the queue.
+#[test]
+fn the_next_writer_waits_while_a_dead_one_is_tidied_up_after() {
+    simulate(0..48, |world| async move {
+        let cluster = Cluster::small(&world, 3, 3).await;
+        cluster.group(1).await.create("file", 2 * BLOCK, Options::plain()).await.unwrap();
+        let next = cluster.group(2).await.open_file("file").await.unwrap();
+        let writer = cluster.in_every_life(3, |life| async move {
+            let file = life.layers.open_file("file").await?;
+            for value in 1.. {
+                file.write(0, block_of(value), Priority::Read).await?;
+            }
+            Ok::<_, Error>(())
+        });
+        let time = Duration::from_millis(50)..Duration::from_millis(100);
+        world.sleep(world.random_duration(time)).await;
+        cluster.node(3).pause();
+        cluster.disk(3).kill();
+        write_block(&next, 1, 7).await;
+        drop(writer);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        let file = cluster.group(1).await.open_file("file").await.unwrap();
+        assert!(file.read(BLOCK, BLOCK_SIZE, Priority::Read).await == Ok(block_of(7)));
+    });
+}
