@@ -70,6 +70,8 @@ pub(crate) struct Checkpointer {
     open_round: Mutex<Option<OpenRound>>,
     /// Shared by the cuts under way, which a new generation must wait for.
     unfinished: Arc<tokio::sync::RwLock<()>>,
+    /// Where the latest of those cuts is. It is durable, and is set before the cut begins.
+    pub cutting: Watched<Lsn>,
     /// The last round finished here, and the end of the log when it began.
     finished: Watched<(Round, Lsn)>,
     /// Somebody is waiting for this round, or a later one, to finish.
@@ -99,6 +101,7 @@ impl Checkpointer {
             inbox,
             open_round: Mutex::default(),
             unfinished,
+            cutting: Watched::default(),
             finished,
             awaited,
             setbacks: Mutex::default(),
@@ -325,6 +328,7 @@ impl Checkpointer {
         let checkpointer = self.clone();
         self.context.spawn(async move {
             checkpointer.redo.durable(covered).await?;
+            checkpointer.cutting.update(|cutting| *cutting = covered.max(*cutting));
             checkpointer
                 .context
                 .observe(|| Event::Cut { log: checkpointer.context.me, end: covered });

@@ -367,6 +367,11 @@ impl Pages {
         self.0.recovery.notes_of(dead, since).await
     }
 
+    /// Waits until this instance begins to cut its log beyond `last`, and returns where.
+    pub async fn cut_beyond(&self, last: Lsn) -> Lsn {
+        self.0.checkpointer.cutting.wait_until(|&cutting| cutting > last).await
+    }
+
     /// Returns once everything that this instance has logged is on disk, and cut from its log.
     pub async fn checkpoint(&self) -> Result<(), Error> {
         self.0.checkpointer.checkpoint().await

@@ -99,6 +99,14 @@ struct State {
     log_reached: HashMap<Member, Lsn>,
 }
 
+impl State {
+    /// Positions come over two channels, and so in no order.
+    fn note_reached(&mut self, hub: Member, position: Lsn) {
+        let reached = self.log_reached.entry(hub).or_default();
+        *reached = position.max(*reached);
+    }
+}
+
 struct Unanswered {
     hub: Member,
     /// Its record, if any, lies after this in the hub's log.
@@ -174,7 +182,7 @@ impl Forwarder {
     fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, reply: &[u8]) {
         let entry = {
             let mut state = self.state.lock();
-            state.log_reached.insert(hub, durable);
+            state.note_reached(hub, durable);
             state.unanswered.remove(&number)
         };
         if let Some(entry) = entry {
@@ -190,7 +198,7 @@ impl Forwarder {
 
     /// Takes note that `hub`'s log has reached `position`, which shortens a later search of it.
     pub fn note_log_position(&self, hub: Member, position: Lsn) {
-        self.state.lock().log_reached.insert(hub, position);
+        self.state.lock().note_reached(hub, position);
     }
 
     pub fn serve(

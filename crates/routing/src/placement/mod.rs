@@ -50,6 +50,8 @@ enum Message {
     },
     /// The answer to a report from a member that is not the hub: whom it takes for that.
     Referral(Hub),
+    /// The hub is cutting its log here.
+    Cut(Lsn),
 }
 
 /// What one instance saw in one interval.
@@ -133,6 +135,7 @@ impl Placement {
         if placement.settings.forwarding {
             runtime.spawn(placement.clone().exchange(database.clone()));
             runtime.spawn(placement.clone().follow_membership());
+            runtime.spawn(placement.clone().announce_cuts());
         }
         placement
     }
@@ -228,8 +231,22 @@ impl Placement {
         trees
     }
 
+    /// An origin that knew only an earlier position could learn nothing from the log if the hub died.
+    async fn announce_cuts(self: Arc<Self>) {
+        let (me, mut cut) = (self.membership.me(), Lsn::default());
+        loop {
+            cut = self.forest.pages().cut_beyond(cut).await;
+            if self.hub() == Some(me) {
+                let (view, message) = (self.membership.view(), codec::encode(&Message::Cut(cut)));
+                let others = view.members.iter().filter(|&&member| member != me);
+                others.for_each(|&member| self.send(member, &message));
+            }
+        }
+    }
+
     fn receive(&self, from: Member, message: Message) {
         match message {
+            Message::Cut(position) => self.forwarder.note_log_position(from, position),
             Message::Report(report) if self.hub() == Some(self.membership.me()) => {
                 self.judge.lock().hear(from, report);
             }

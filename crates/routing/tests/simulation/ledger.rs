@@ -286,6 +286,25 @@ fn every_answer_is_true_under_faults() {
 }
 
 #[test]
+fn a_hub_that_dies_just_after_a_checkpoint_leaves_no_outcome_unknown() {
+    simulate([1, 2, 3, 5, 6, 7], |world| async move {
+        let ledger = Ledger::start(&world).await;
+        ledger.drive(Duration::from_secs(2)).await;
+        world.configure(|settings| settings.buggify = false);
+        let hub = ledger.cluster.next_life(1).await.layers.statistics().hub.unwrap().node.0;
+        // No reply tells the others of this payment's record.
+        ledger.pay(hub).await;
+        let life = ledger.cluster.next_life(hub).await;
+        life.layers.database().forest().pages().checkpoint().await.unwrap();
+        world.sleep(Duration::from_millis(2)).await;
+        ledger.cluster.node(hub).pause();
+        join_all((1..=NODES).filter(|&node| node != hub).map(|node| ledger.pay(node))).await;
+        let history = ledger.history.lock();
+        assert_eq!(history.acknowledged.len(), history.sent.len());
+    });
+}
+
+#[test]
 fn clients_of_survivors_learn_their_outcomes_when_the_hub_dies() {
     let coverage = simulate((0..32).filter(|seed| seed % 4 != 0), |world| async move {
         let ledger = Ledger::start(&world).await;
