@@ -195,3 +195,144 @@ Entries stay as they were written, and many use words that the code has since gi
 - [203. What the next 20,000 seeds found](203-a-tombstone-that-was-a-row.md)
 - [260. Temporary tables, domains and generated columns](260-temporary-tables-and-domains.md)
 - [261. What other people's SQL found](261-what-others-sql-found.md)
+
+## Bugs
+
+One file for each bug that an independent review of 4faee0d found, or that attacks on the fixes found. Those still open are in the [README](../README.md#known-issues).
+
+- [A bank made every payment of an account wait](bug-a-bank-makes-every-payment-wait.md)
+- [A value of the wrong type reached the ledger](bug-a-bank-makes-the-ledger-unreadable.md)
+- [A plain file lost a write, with no disk damaged](bug-a-dead-turn-ends-twice.md)
+- [A role filled the log](bug-a-role-fills-the-log.md)
+- [A role could hold the ledger for as long as it liked](bug-a-role-stops-all-payments.md)
+- [A role that may only insert could hold a table for as long as it liked](bug-an-inserter-holds-a-table.md)
+- [A verified backup restored a state that never existed](bug-backup-mixes-two-histories.md)
+- [A backup succeeded although a run that it shared had rotted](bug-backup-shares-a-rotten-run.md)
+- [A wrong filter admitted duplicates, even after the scrub had named it](bug-bad-filter-admits-a-duplicate.md)
+- [One bad sector stopped a rebuild for ever](bug-bad-sector-stops-a-rebuild.md)
+- [A batch for a table that was gone spun on the hub](bug-batch-spins-on-a-dropped-tree.md)
+- [A load in many statements ran out of patches](bug-batches-in-one-transaction-run-out.md)
+- [An instance without a mesh was admitted for ever](bug-blocked-mesh-port-stalls-everyone.md)
+- [A queue before the disks cost disks and instances](bug-busy-disk-network-evicts-healthy-instances.md)
+- [A caller's search path redirected a hardened routine](bug-callers-search-path-redirects-settle.md)
+- [DROP TYPE … CASCADE dropped a whole column for one field](bug-cascade-drops-a-whole-column.md)
+- [`conclave check` passed tables with orphans](bug-check-misses-orphans.md)
+- [A returning disk's checksums were not heard](bug-checksums-of-a-returning-disk.md)
+- [An acknowledged update was dropped after ROLLBACK was prepared](bug-commit-dropped-after-preparing-rollback.md)
+- [An instance that kept crashing was always admitted at once](bug-crashing-instance-stops-everyone.md)
+- [One damaged manifest stopped all later backups](bug-damaged-old-backup-stops-new-ones.md)
+- [A slow disk was neither present nor absent](bug-dead-disk-beside-a-slow-mirror-stops-everyone.md)
+- [A dead instance's payment committed after its recovery](bug-dead-instance-commits-after-its-recovery.md)
+- [Instances that died in turn put off every recovery and checkpoint](bug-deaths-in-turn-put-off-every-recovery.md)
+- [A deferred foreign key showed a key that the role may not read](bug-deferred-check-shows-a-forbidden-key.md)
+- [Deferred triggers ran as the administrator](bug-deferred-trigger-runs-as-administrator.md)
+- [A disk from before a restore passed for current](bug-disk-of-the-last-database.md)
+- [A drain aborted with much snapshot memory](bug-drain-aborts-with-much-snapshot-memory.md)
+- [A drain left a commit's outcome unknown](bug-drain-leaves-a-commit-unknown.md)
+- [Drains, and a busy hub, left the outcomes of uploads unknown](bug-drain-leaves-uploads-unknown.md)
+- [A sequence was dropped while a default used it](bug-drop-loses-a-sequence-in-use.md)
+- [A dropped column stopped all inserts](bug-dropped-column-stops-inserts.md)
+- [A dropped default disabled a constraint elsewhere](bug-dropped-default-disables-a-constraint.md)
+- [DROP INDEX took a foreign key along](bug-dropped-index-takes-a-foreign-key.md)
+- [A dropped mirror set vouched for an old vote disk](bug-dropped-mirror-set-vouches-for-the-past.md)
+- [A dropped role's session became the next role of that name](bug-dropped-role-lives-on.md)
+- [A dump could not be restored](bug-dump-does-not-restore.md)
+- [An error showed a row of a table in another schema](bug-error-shows-a-forbidden-row.md)
+- [An instance that could not open was readmitted every second](bug-failing-instance-is-readmitted-for-ever.md)
+- [The first long query of a reloaded table got 40001](bug-first-report-after-a-reload-fails.md)
+- [Fixes that refused, or ran without end on, SQL that had worked](bug-fixes-that-refused-promised-sql.md)
+- [FOR UPDATE showed an old row](bug-for-update-shows-an-old-row.md)
+- [Garbage ended a log in silence](bug-garbage-ends-a-log-in-silence.md)
+- [A hub that died just after a checkpoint left outcomes unknown](bug-hub-dies-after-a-checkpoint.md)
+- [A count that doubled with each change of hub](bug-hub-panics-after-64-drains.md)
+- [An instance that could move no blocks stayed, and the disks were blamed](bug-hub-that-cannot-write-stops-everyone.md)
+- [Indexes hid a transaction's own rows after ADD COLUMN](bug-index-misses-own-rows-after-add-column.md)
+- [A draft forgot what its workers read](bug-insert-from-own-table-misses-a-commit.md)
+- [A second copy of an instance had the first evicted](bug-instance-started-twice.md)
+- [A large disk that was away aborted instances](bug-large-disk-away-aborts-instances.md)
+- [A large insert returned no rows when it ran again](bug-large-insert-returns-nothing.md)
+- [A draft deleted a parent that had just been given a child](bug-late-child-of-a-parent-that-comes-again.md)
+- [With late heartbeats, the dead stayed members](bug-late-heartbeats-keep-a-dead-instance.md)
+- [With late heartbeats, payments were refused](bug-late-heartbeats-refuse-payments.md)
+- [A late mirror ended the database](bug-late-mirror-ends-the-database.md)
+- [A late row was judged by what its draft had done later](bug-late-rows-judged-by-a-later-state.md)
+- [Listing the sessions aborted an instance](bug-listing-sessions-crashes-an-instance.md)
+- [A load followed by many `setval`s never committed](bug-load-with-setvals-never-commits.md)
+- [Waits for locks that never ended](bug-lock-waits-never-end.md)
+- [A lone client could not commit](bug-lone-client-cannot-commit.md)
+- [A long error aborted one hub after another](bug-long-error-kills-the-hubs.md)
+- [A loop of updates in a draft kept all its variables](bug-loop-of-updates-keeps-all-memory.md)
+- [A lost portal ended early, and held cursors showed rows that were rolled back](bug-lost-portal-ends-early.md)
+- [Runs that were thrown away carried out setval](bug-lost-run-restarts-a-sequence.md)
+- [Members that each lacked a disk of their own waited for ever](bug-members-that-each-lack-a-disk.md)
+- [A sequence gave values twice while a transaction moved it](bug-moved-sequence-gives-values-twice.md)
+- [A new function erased an old one](bug-new-function-erases-an-old-one.md)
+- [A new sequence replaced a table](bug-new-sequence-replaces-a-table.md)
+- [An old vote disk and a late host left 1 row of 1,001](bug-old-vote-disk-loses-acknowledged-rows.md)
+- [An old vote disk made a majority, and the past was served](bug-old-vote-disk-loses-commits.md)
+- [One bad disk rolled back the list of files](bug-one-bad-disk-rolls-back-the-files.md)
+- [One sick instance had sound disks taken offline](bug-one-instance-takes-sound-disks-offline.md)
+- [One query aborted the hub, and whoever ran it next](bug-one-line-aborts-hub-and-origin.md)
+- [One stale page of manifests had whole runs deleted](bug-one-stale-page-deletes-runs.md)
+- [One stale page was served, and deleted runs](bug-one-stale-page-is-served.md)
+- [The only copy of a log went back unnoticed](bug-only-copy-of-a-log-goes-back.md)
+- [Idle transactions made an instance refuse every statement](bug-open-transactions-stop-every-query.md)
+- [Plain files served rot](bug-plain-write-spreads-rot.md)
+- [Ten ways past the grants](bug-privileges-that-are-not-checked.md)
+- [`\l+` failed with psql 15.20](bug-psql-lists-databases.md)
+- [A burst of updates ended every open report](bug-read-only-report-is-given-up.md)
+- [A table that was written anew followed other writers wrongly](bug-rebuilt-table-follows-writers-wrongly.md)
+- [One PL/pgSQL record passed for another](bug-record-passes-for-another.md)
+- [After a refused BEGIN, half a transfer was committed](bug-refused-begin-commits-half-a-transfer.md)
+- [Ordinary reloads got 40001 with nobody else connected](bug-reload-of-two-tables-never-commits.md)
+- [A replaced function changed what its callers compute](bug-replaced-function-changes-its-callers.md)
+- [What queries had spilled was never given back](bug-reports-fill-the-disks-for-good.md)
+- [A second run kept the older nextval and clock](bug-rerun-keeps-older-serial-and-time.md)
+- [Later runs misplaced advisory locks](bug-rerun-misplaces-advisory-locks.md)
+- [A batch was judged against a table as it was before a patch](bug-resent-rows-pass-after-a-large-copy.md)
+- [A killed restore gave way to an empty database](bug-restore-killed-gives-empty-database.md)
+- [A restore succeeded on disks where no instance could start](bug-restored-cluster-cannot-start.md)
+- [A resync overwrote the only good copy with its mirror's rot](bug-resync-destroys-the-good-copy.md)
+- [A resync kept an old page whose checksum equalled the new one's](bug-resync-forgets-a-payment.md)
+- [A resync kept the old block of a plain file](bug-resync-skips-a-plain-write.md)
+- [A change of type stored wrong rows](bug-retype-stores-wrong-rows.md)
+- [Descriptions of rows aborted the hub](bug-role-without-grants-crashes-the-hub.md)
+- [Heartbeats that grew with every epoch](bug-rolling-restarts-wedge-the-cluster.md)
+- [A routine altered the table that its caller was using](bug-routine-alters-the-table-in-use.md)
+- [A routine's search path held only for its own queries](bug-routine-truncates-the-callers-table.md)
+- [PL/pgSQL kept stale values](bug-routines-keep-stale-values.md)
+- [The scrub mended a block and did not say so](bug-scrub-does-not-count-a-repair.md)
+- [A sequence that was altered in large work gave values twice](bug-sequence-gives-values-twice.md)
+- [Handing a sequence over repeated numbers](bug-sequence-handed-over-repeats-numbers.md)
+- [A disk server served without direct I/O](bug-serves-without-direct-io.md)
+- [Three flaws in what a resync keeps](bug-set-aside-blocks.md)
+- [One `setval` was applied a thousand times](bug-setval-is-applied-many-times.md)
+- [A slow transaction on a busy row never committed](bug-slow-transaction-on-a-busy-row-never-commits.md)
+- [A small `delta` made every process panic](bug-small-delta-crashes-every-instance.md)
+- [Small faults of migrations](bug-small-faults-of-migrations.md)
+- [Small faults of sessions](bug-small-faults-of-sessions.md)
+- [Small requests took gigabytes outside the budget](bug-small-requests-exhaust-memory.md)
+- [Small wrong answers, and differences that stored other rows](bug-small-wrong-answers.md)
+- [Statements that could not be cancelled](bug-statements-that-cannot-be-cancelled.md)
+- [A fault test of storage could read a stale block](bug-storage-seed-1013.md)
+- [A stranger could test the administrator's password offline](bug-stranger-tests-passwords-offline.md)
+- [Triggers were seen, or tested, at the wrong moment](bug-triggers-store-wrong-rows.md)
+- [Two backups destroyed each other where the directory could not be locked](bug-two-backups-destroy-each-other.md)
+- [Bad sectors lost a disk, and stopped a rebuild](bug-two-bad-sectors-lose-a-disk.md)
+- [Late answers were taken for lost packets](bug-uneven-heartbeats-evict-a-healthy-instance.md)
+- [ALTER TABLE changed what a view answers](bug-view-changes-its-answer.md)
+- [Large work had thousands of long values in memory at once](bug-wide-load-fills-the-memory.md)
+- [Wide numbers still outlasted a timeout](bug-wide-numbers-outlast-a-timeout.md)
+- [A WITH query was run anew at each mention](bug-with-query-loses-rows.md)
+
+## Checking the fixes
+
+- [Tests that the fixes for hostile clients changed](changed-tests-clients.md)
+- [Tests that the fixes to membership changed](changed-tests-cluster.md)
+- [Existing tests that the fixes for large work changed](changed-tests-large.md)
+- [Tests that were changed with the fixes for second runs](changed-tests-reruns.md)
+- [Existing tests that the fixes of queries and of the schema changed](changed-tests-sql.md)
+- [The tests that changed with the fixes for bad disks](changed-tests-storage.md)
+- [The fault tests that changed with the wait for missing disks](changed-tests-votes-and-backups.md)
+- [Checking the promises after an independent review](check-of-the-promises.md)
+- [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)

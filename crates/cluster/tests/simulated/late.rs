@@ -223,7 +223,7 @@ fn known_issue_heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
 }
 
 #[test]
-fn a_cluster_starts_cold_and_takes_a_restarted_disk_back_while_heartbeats_are_late() {
+fn the_nodes_start_cold_and_take_a_restarted_disk_back_while_heartbeats_are_late() {
     simulate([2, 5], |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;

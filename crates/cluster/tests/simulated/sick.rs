@@ -31,6 +31,21 @@ fn a_node_without_a_mesh_goes_whatever_its_number_and_stays_out_until_it_has_one
 }
 
 #[test]
+#[should_panic(expected = "the others still wait for it")]
+fn known_issue_a_node_without_a_mesh_is_out_within_four_seconds() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        settle_in(&cluster).await;
+        for other in [1, 2] {
+            world.cut_lane(&cluster.node(3), &cluster.node(other), Lane::Mesh);
+        }
+        let (caller, callee) = (membership(&cluster, 1), membership(&cluster, 3).me());
+        let call = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
+        assert!(call.is_ok(), "the others still wait for it");
+    });
+}
+
+#[test]
 fn a_node_whose_blocks_do_not_reach_a_disk_is_not_admitted() {
     simulate(0..4, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
