@@ -36,4 +36,9 @@ The machine was busy with builds, at a load of 60 to 210 on 32 cores, so every t
 | P41 | After a drain of 63 s, two idle clients lost their connections without reading the 57P01. |
 | P27, P30 | At a load of 120 to 210, `TRUNCATE` twice took 17 to 20 s to give space back, four stalls passed their bounds by up to 2 s, and a large `COPY` got no answer in time. |
 
+At 0e01e9d every fault and trade ran, at a load of 40 to 100: 130 episodes and 3.3 million commits, with nothing lost or wrong.
+Drains then took 0.04 to 0.18 s, and no refusal or unknown outcome lacked a fault. What was left: the lanes and the slow link (P30, up to 19 s);
+`TRUNCATE` (P27, 13 and 21 s); and two short reports that got 72000 beside large loads, with 2 MiB of `snapshot_memory` (P55).
+A report that was given up used to get 40001, so a lenient run now takes 72000 as it took that, and a strict one still fails.
+
 The short form in `make test` has none of the new work: a busy machine breaks the strict claims by itself.

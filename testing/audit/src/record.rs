@@ -24,6 +24,7 @@ pub const DUPLICATE_KEY: &str = "23505";
 pub const CHECK_VIOLATED: &str = "23514";
 pub const KEY_VIOLATED: &str = "23503";
 pub const DISKS_FULL: &str = "53100";
+pub const SNAPSHOT_TOO_OLD: &str = "72000";
 pub const DAMAGED: &str = "XX001";
 
 #[derive(Debug, Default)]
@@ -277,7 +278,8 @@ impl Outcome {
         match self {
             Self::Committed => false,
             Self::Refused { code, .. } => {
-                ["40001", "40P01", NOT_SERVING, DRAINED, DISKS_FULL].contains(&code.as_str())
+                ["40001", "40P01", NOT_SERVING, DRAINED, DISKS_FULL, SNAPSHOT_TOO_OLD]
+                    .contains(&code.as_str())
             }
             Self::Abandoned | Self::Unknown | Self::Unanswered => true,
         }

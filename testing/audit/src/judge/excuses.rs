@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use super::stalls::ANSWER_BOUND;
 use crate::errands::Due;
-use crate::record::{DISKS_FULL, Episode, Exchange, Form, Moment, Outcome, Record, Work};
+use crate::record::{
+    DISKS_FULL, Episode, Exchange, Form, Moment, Outcome, Record, SNAPSHOT_TOO_OLD, Work,
+};
 use crate::{Claim, Findings};
 
 pub fn check(record: &Record, findings: &mut Findings) {
@@ -37,6 +39,7 @@ fn is_earned(record: &Record, exchange: &Exchange, idle_since: Moment) -> bool {
         Outcome::Refused { code, .. } if exchange.outcome.is_inconclusive() => {
             match code.as_str() {
                 "40001" | "40P01" => may_conflict(exchange) || is_large(exchange) && has_failed(),
+                SNAPSHOT_TOO_OLD => false,
                 DISKS_FULL => {
                     episodes_since(exchange.sent).any(|it| it.excused == Some(DISKS_FULL))
                 }
