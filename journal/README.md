@@ -334,5 +334,6 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Existing tests that the fixes of queries and of the schema changed](changed-tests-sql.md)
 - [The tests that changed with the fixes for bad disks](changed-tests-storage.md)
 - [The fault tests that changed with the wait for missing disks](changed-tests-votes-and-backups.md)
+- [The planted lack of a quarantine showed first in another way](changed-tests-planted-quarantine.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)

@@ -129,7 +129,8 @@ fn reading_without_a_membership_check_is_caught() {
 
 #[test]
 fn a_missing_quarantine_is_caught() {
-    assert_caught(Bug::NoQuarantine, &["went astray"]);
+    // In some seeds a late read of the reused extent fails first, which says nothing of writes.
+    catch_bug_by(Bug::NoQuarantine, &["went astray"], 0..400, scenario);
 }
 
 #[test]
