@@ -337,3 +337,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The planted lack of a quarantine showed first in another way](changed-tests-planted-quarantine.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)
+- [What the fixes cost payments](what-the-fixes-cost.md)

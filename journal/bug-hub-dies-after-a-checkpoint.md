@@ -8,8 +8,9 @@ up to 250 ms old, and a checkpoint had cut the log beyond it, although the reque
 
 **Fix.** The hub tells every member where it is cutting, before it does (`Placement::announce_cuts`), and an origin keeps the greatest position.
 
-**Left.** A request that is already in flight at the cut, and whose hub dies before it answers, still gets 08007. Closing that means that a
-checkpoint waits for the origins, which a full log would turn into a deadlock. It has no test.
+**Left.** A request that is already in flight at the cut, and whose hub dies before it answers, still gets 08007, and so do the other
+requests that its origin has with that hub. Closing that means that a checkpoint waits for the origins, which a full log would turn into a deadlock.
+`known_issue_a_request_in_flight_at_a_checkpoint_is_unknown_if_the_hub_dies` shows it.
 
 **Test.** `ledger::a_hub_that_dies_just_after_a_checkpoint_leaves_no_outcome_unknown`. The test that found it is unchanged.
 

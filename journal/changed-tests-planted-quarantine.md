@@ -5,3 +5,5 @@ XX001 for a run whose extent had been reused, and the test demanded that the *fi
 
 It now passes over seeds with other symptoms (`catch_bug_by`), each of which must still pass without the bug. It demands the same symptom within the
 same 400 seeds. Adding XX001 to the symptoms would have been milder, since that shows nothing of stray writes.
+
+An independent review found the old test wrong and the new one as strict, and had the symptom narrowed to "went astray: extent".

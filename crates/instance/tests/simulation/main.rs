@@ -130,7 +130,7 @@ fn reading_without_a_membership_check_is_caught() {
 #[test]
 fn a_missing_quarantine_is_caught() {
     // In some seeds a late read of the reused extent fails first, which says nothing of writes.
-    catch_bug_by(Bug::NoQuarantine, &["went astray"], 0..400, scenario);
+    catch_bug_by(Bug::NoQuarantine, &["went astray: extent"], 0..400, scenario);
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! Forwarded work whose origin dies before the hub has come to it.
+//! Forwarded work whose origin, or hub, dies before the hub has come to it.
 
 use std::time::Duration;
 
 use conclave_routing::Router;
 use conclave_simulator::simulate;
-use conclave_transaction::{Intent, Settings, TreeId, committed, testing};
+use conclave_transaction::{Error, Intent, Settings, TreeId, committed, testing};
 use futures::FutureExt;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -44,4 +44,26 @@ fn nothing_of_a_dead_instance_commits_after_its_recovery() {
         assert_eq!(found, Ok(false));
     })
     .assert_reached(&["transaction: its origin had been evicted"]);
+}
+
+#[test]
+#[should_panic(expected = "the hub's log could not tell")]
+fn known_issue_a_request_in_flight_at_a_checkpoint_is_unknown_if_the_hub_dies() {
+    simulate(0..1, |world| async move {
+        let open = async |_, database| Router::small(&database);
+        let cluster = testing::start(&world, 2, Settings::small(), open).await;
+        cluster.whole().await;
+        let (origin, hub) = (cluster.next_life(1).await.layers, cluster.next_life(2).await.layers);
+        [&origin, &hub].into_iter().for_each(serve_slow_writes);
+        let cut_and_die = async {
+            let mut transaction = hub.database().begin();
+            committed!(transaction, { transaction.put(TreeId::ROOT, b"other", b"row")? }).unwrap();
+            hub.database().forest().pages().checkpoint().await.unwrap();
+            cluster.node(2).kill();
+        };
+        let mut transaction = origin.database().begin();
+        let sending = origin.forward(&mut transaction, hub.database().me(), &[]);
+        let (outcome, ()) = futures::future::join(sending, cut_and_die).await;
+        assert_ne!(outcome, Err(Error::Unknown), "the hub's log could not tell");
+    });
 }
