@@ -5,10 +5,12 @@ use std::sync::Mutex;
 
 use conclave_audit::{Claim, Fault, Load, Round, Verdict};
 use conclave_runtime::Bug;
+use conclave_testbed::{Options, Testbed};
 
 /// A round keeps a small machine busy, so they take turns.
+static TURN: Mutex<()> = Mutex::new(());
+
 fn run(round: &Round) -> Verdict {
-    static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
     round.run(Path::new(env!("CARGO_BIN_EXE_conclave")))
 }
@@ -87,4 +89,31 @@ fn bugs_beside_the_back_office_are_caught() {
     ] {
         assert_caught_in(&round, bug, claim);
     }
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn a_stale_read_from_a_warm_cache_is_caught_in_every_round() {
+    for seed in 0..4 {
+        let bugs = vec![Bug::NoMembershipCheckOnReads];
+        let verdict = run(&Round { bugs, seed, ..Round::new(&[Fault::IsolateWarm]) });
+        assert!(verdict.findings.broken().contains(&Claim::Fresh), "{verdict}");
+    }
+}
+
+/// The disks and the file are sparse, so this shows that all of it can be addressed, and not how it
+/// behaves when it is full of rows.
+#[test]
+#[ignore = "`make audit` runs it"]
+fn the_largest_cluster_settles_for_3000_connections_beside_a_file_of_12_terabytes() {
+    let _turn = TURN.lock();
+    let options = Options { instances: 8, disks: 24, disk_size: 1 << 40, ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    cluster.succeed(["fs", "create", "history", "12TB"]);
+    assert!(cluster.run(["fs", "write", "history", "11999999999997"], b"end").status.success());
+    cluster
+        .succeed("bench --accounts=20000 --connections=3000 --rate=1000 --duration=10s".split(' '));
+    cluster.restart_everything();
+    assert_eq!(cluster.succeed(["fs", "read", "history", "11999999999996", "4"]), "\0end");
+    cluster.succeed(["bench", "--accounts=20000", "--steps=verify"]);
 }

@@ -44,6 +44,7 @@ claims! {
     Moves: "A row that is moved by WITH, or taken with SKIP LOCKED, is in exactly one place",
     Numbers: "A sequence gives no value twice, and the latest number or time is the latest entry's",
     Rights: "A role does only what it was granted, and no log or monitor shows a secret",
+    Shown: "Sessions and locks are shown on every instance, and `status` explains each eviction",
     OneSide: "Only the rightful side serves, and the other refuses everything (promise 3)",
     Files: "A change to a file is whole or absent, and no extent has two owners (promise 4)",
     Backup: "A restored backup is the database at one instant, after the backup began (promise 6)",

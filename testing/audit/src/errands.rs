@@ -29,6 +29,18 @@ pub enum Trade {
     Intruders,
     /// A plain file is rewritten for as long as the run lasts
     Documents,
+    /// Migrations call `setval`, draw, and then commit, fail or are lost
+    Renumbering,
+    /// Cursors are read on after their own transaction, and others, have changed their table
+    Cursors,
+    /// Savepoints and `EXCEPTION` clauses undo a part of a transaction
+    Savepoints,
+    /// Sessions have temporary tables of one name
+    Scratchpads,
+    /// A role is dropped under its session, and another takes its name
+    Successors,
+    /// One instance is asked about a session, and its lock, on another
+    Overseers,
 }
 
 impl Trade {
@@ -36,13 +48,15 @@ impl Trade {
     pub fn claim(self) -> Claim {
         match self {
             Self::Batches | Self::Queues => Claim::Moves,
-            Self::Balances | Self::Sequences => Claim::Numbers,
-            Self::Migrations => Claim::Schema,
+            Self::Balances | Self::Sequences | Self::Renumbering => Claim::Numbers,
+            Self::Migrations | Self::Scratchpads => Claim::Schema,
             Self::Uploads => Claim::LargeWork,
             Self::Guards => Claim::Triggers,
             Self::Claims => Claim::Exclusive,
-            Self::Scripts => Claim::Once,
-            Self::Intruders => Claim::Rights,
+            Self::Scripts | Self::Savepoints => Claim::Once,
+            Self::Cursors => Claim::Serializable,
+            Self::Overseers => Claim::Shown,
+            Self::Intruders | Self::Successors => Claim::Rights,
             Self::Documents => Claim::Durable,
         }
     }

@@ -40,7 +40,7 @@ mod stage;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -58,6 +58,7 @@ pub use self::clients::Load;
 use self::deeds::JOB_KINDS;
 pub use self::errands::Trade;
 pub use self::faults::Fault;
+use self::faults::{CHECKPOINT_SECONDS, MIGRATING};
 use self::judge::Faults;
 use self::judge::stalls::Stalls;
 use self::record::Record;
@@ -85,6 +86,10 @@ pub struct Round {
     pub bugs: Vec<Bug>,
     /// Fixes the choices of the faults.
     pub seed: u64,
+    /// Whether `disks sync` is run on the instances' hosts after each change of disks.
+    pub syncs_hosts: bool,
+    /// What a rolling upgrade installs, if not the same program again.
+    pub successor: Option<PathBuf>,
 }
 
 impl Round {
@@ -96,18 +101,22 @@ impl Round {
             load: Load::default(),
             bugs: Vec::new(),
             seed: 0,
+            syncs_hosts: false,
+            successor: None,
         }
     }
 
     pub fn run(&self, program: &Path) -> Verdict {
-        let needs_office = self.faults.iter().any(|it| Fault::OF_THE_OFFICE.contains(it));
-        let load = Load { back_office: self.load.back_office || needs_office, ..self.load };
+        let load = self.load();
         stage::perform(program, self.cluster(), load, |stage| {
             stage.remarks.push(format!("The faults were drawn from seed {}.", self.seed));
             for (position, fault) in self.faults.iter().enumerate() {
                 draws::begin(self.seed, position);
                 stage.await_placement(self.placement);
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
+                if self.syncs_hosts && Fault::RESHAPING.contains(fault) {
+                    stage.cluster.sync_hosts();
+                }
             }
             for count in (1..=JOB_KINDS).filter(|_| load.back_office) {
                 let is_done = || (stage.crowd.jobs_done() >= count).then_some(());
@@ -130,6 +139,18 @@ impl Round {
         })
     }
 
+    fn has_any(&self, faults: &[Fault]) -> bool {
+        self.faults.iter().any(|fault| faults.contains(fault))
+    }
+
+    /// With the work that the faults are aimed at.
+    fn load(&self) -> Load {
+        let mut trades = BTreeSet::from_iter(self.load.trades.iter().copied());
+        trades.extend(MIGRATING.into_iter().filter(|_| self.has_any(Fault::OF_MIGRATIONS)));
+        let back_office = self.load.back_office || self.has_any(Fault::OF_THE_OFFICE);
+        Load { back_office, trades: Vec::from_iter(trades).leak(), ..self.load }
+    }
+
     /// Small caches and frequent checkpoints mean that faults find pages on
     /// their way to and from the disks, and logs being cut. Before-images spill early, and rows
     /// are flushed and compacted all the time.
@@ -146,6 +167,9 @@ impl Round {
                 snapshot_memory: Some(ByteSize(2 * MIB)),
                 always_spread: Some(self.placement == Placement::Spread),
                 delta: Some(ByteSize(MIB / 4)),
+                checkpoint_interval_seconds: self
+                    .has_any(Fault::OF_A_LONE_COPY)
+                    .then_some(CHECKPOINT_SECONDS),
                 ..Tuning::default()
             },
             threads: Some(3),
@@ -162,6 +186,7 @@ impl Round {
             .any(has),
             false_clocks: has(Fault::ClockJumps),
             bugs: self.bugs.clone(),
+            successor: self.successor.clone(),
             ..Options::default()
         }
     }

@@ -53,6 +53,12 @@ enum Command {
         /// For a busy machine: excuse waits beyond their bounds, and refusals and evictions without a fault
         #[arg(long)]
         lenient: bool,
+        /// After each change of disks, run `disks sync` for every instance
+        #[arg(long, requires = "faults")]
+        sync_hosts: bool,
+        /// The build that rolling-upgrade installs. It must have the same protocol [default: the same one]
+        #[arg(long)]
+        upgrade_to: Option<PathBuf>,
         #[command(flatten)]
         load: LoadArguments,
     },
@@ -126,12 +132,23 @@ fn main() -> Result<ExitCode> {
             seed,
             at_once,
             lenient,
+            sync_hosts: syncs_hosts,
+            upgrade_to: successor,
             load,
         } => {
             let placement = chosen.unwrap_or(Placement::Spread);
             let seed = seed.unwrap_or_else(rand::random);
             let load = Load { is_strict: !lenient, ..load.into() };
-            let template = Round { faults, instances, placement, load, bugs: bug, seed };
+            let template = Round {
+                faults,
+                instances,
+                placement,
+                load,
+                bugs: bug,
+                seed,
+                syncs_hosts,
+                successor,
+            };
             let rounds = if template.faults.is_empty() {
                 all_rounds(&template, chosen)
             } else {
@@ -162,8 +179,15 @@ fn main() -> Result<ExitCode> {
 /// the trades again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     use Fault::*;
-    let of_their_own =
-        [Fault::SLOWING, Fault::RESHAPING, &[OldVoteMajority; 3], &[HundredsOfEpochs]];
+    let of_their_own = [
+        Fault::SLOWING,
+        Fault::RESHAPING,
+        Fault::OF_A_LONE_COPY,
+        Fault::OF_MIGRATIONS,
+        &[OldVoteMajority; 3],
+        &[HundredsOfEpochs],
+        &[HoldRows, Loiter],
+    ];
     let apart = [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
@@ -196,7 +220,8 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let load = Load { trades: Trade::value_variants(), ..template.load };
     let trading = of_the_trades.into_iter().filter(is_chosen).map(|it| Round { load, ..round(it) });
     let others = groups.zip(placements).chain(aimed.into_iter().filter(is_chosen));
-    others.map(round).chain(trading).collect()
+    let reshaping = round((Fault::RESHAPING, template.placement));
+    others.map(round).chain([Round { syncs_hosts: true, ..reshaping }]).chain(trading).collect()
 }
 
 /// Takes the rounds from the end, where the longest are. Returns whether all passed.

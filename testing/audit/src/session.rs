@@ -61,6 +61,8 @@ pub struct Request {
     pub statements: Vec<Statement>,
     /// Whether an interactive transaction ends with `ROLLBACK`.
     pub rolls_back: bool,
+    /// Whether it ends by losing its connection instead.
+    pub hangs_up: bool,
     /// Makes it `READ ONLY`, and has it wait so long between two statements.
     pub dwell: Option<Duration>,
     /// What is sent when a `COPY` asks for it.
@@ -75,6 +77,7 @@ impl Request {
             form,
             statements,
             rolls_back: false,
+            hangs_up: false,
             dwell: None,
             input: String::new(),
             is_long: false,
@@ -184,6 +187,10 @@ impl Session {
                 }
                 if request.form == Form::Dawdling {
                     runtime.sleep(random_range(Duration::ZERO..DAWDLE_MAX)).await;
+                }
+                if request.hangs_up {
+                    self.is_lost = true;
+                    return Err(Mishap::Lost);
                 }
                 self.may_commit = !request.rolls_back;
                 self.control(if request.rolls_back { "ROLLBACK" } else { "COMMIT" }).await

@@ -43,7 +43,10 @@ const BUSY_HUB_SILENCES_MAX: usize = 3;
 const RECOVERY_LAG: Duration = Duration::from_millis(300);
 
 /// "About ten seconds", in which `TRUNCATE` and `DROP` give space back.
-const RELEASE_BOUND: Duration = Duration::from_secs(12);
+pub const RELEASE_BOUND: Duration = Duration::from_secs(12);
+
+/// "About zero".
+const DEBT_MAX: u64 = 1 << 20;
 
 pub const BALLAST_ROW_BYTES: usize = 1000;
 pub const BALLAST_ROWS_AT_ONCE: u64 = 500;
@@ -107,11 +110,15 @@ pub fn perform_on(
     };
     let mut play = Some(play);
     let is_whole = crowd.work(|| {
-        guarded(Claim::Recovers, &mut || {
+        let is_whole = guarded(Claim::Recovers, &mut || {
             stage.await_calm();
             play.take().expect("it is played once")(&mut stage);
             stage.await_calm();
-        })
+        });
+        if is_whole && load.is_strict {
+            guarded(Claim::Reclaimed, &mut || await_end_of_debt(cluster));
+        }
+        is_whole
     });
     if !is_whole && !cluster.is_attached() {
         // What was acknowledged must be there all the same.
@@ -217,6 +224,10 @@ impl Stage<'_> {
         episode.stall_bound = victims.first().map(|_| DRAIN_STALL_BOUND);
     }
 
+    pub fn bound_stalls(&mut self, bound: Duration) {
+        self.current().stall_bound = Some(bound);
+    }
+
     /// Notes that the fault comes now.
     pub fn strike(&mut self, victims: &[u16], stall_bound_seconds: Option<u64>) {
         self.trail_mark = self.cluster.trail().len();
@@ -247,16 +258,27 @@ impl Stage<'_> {
     /// The same without the payments, which may be waiting for a row.
     pub fn await_recovery(&mut self) {
         let victims = self.current().victims.clone();
-        self.cluster.await_status(&format!("the instances {victims:?} are evicted"), |status| {
+        let what = format!("the instances {victims:?} are evicted");
+        let status = self.cluster.await_status(&what, |status| {
             let mut members = status.instances.iter().filter(|it| it.member);
             status.settled && !members.any(|it| victims.contains(&it.id.0))
         });
         self.forbid_victims();
+        victims.iter().for_each(|&victim| self.look_for_reason(&status, victim));
         let Episode { opened, evicted, .. } = *self.current();
         if let Some(survivor) = self.instances().find(|id| !victims.contains(id)) {
             self.settle_unknown(survivor, |it| {
                 victims.contains(&it.instance) && opened < it.answered && Some(it.sent) < evicted
             });
+        }
+    }
+
+    /// The last that `status` says of an instance which is out must be that it left, or why it was evicted.
+    fn look_for_reason(&self, status: &Status, victim: u16) {
+        let mut events = status.history.iter().flat_map(|epoch| &epoch.events);
+        let last = events.rfind(|event| event.starts_with(&format!("instance {victim}.")));
+        if last.is_none_or(|event| !event.contains("was evicted: ") && !event.contains(" left")) {
+            self.crowd.object(Claim::Shown, format!("instance {victim} is out after {last:?}"));
         }
     }
 
@@ -444,6 +466,13 @@ pub fn processes(instances: &[u16]) -> Vec<Process> {
 
 pub fn any<T: Copy>(choices: &[T]) -> T {
     choices[crate::draws::random_range(0..choices.len())]
+}
+
+/// The clients are still at work.
+fn await_end_of_debt(cluster: &Testbed) {
+    cluster.await_status("compaction's debt returns to about zero", |status| {
+        status.runs.is_some_and(|runs| runs.debt_bytes <= DEBT_MAX)
+    });
 }
 
 /// The clients must have stopped, so that no more runs are made.

@@ -4,7 +4,9 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
-use crate::{Options, Testbed};
+use rustix::process::Signal;
+
+use crate::{Options, Testbed, signal};
 
 impl Testbed {
     /// Takes a backup into the directory `path`, or finishes one there.
@@ -19,6 +21,13 @@ impl Testbed {
         command.arg(format!("--rate={bytes_per_second}"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command.spawn().expect("the program can be run")
+    }
+
+    /// Keeps a command that has been started paused while `meanwhile` runs.
+    pub fn silence_command(&self, command: &Child, meanwhile: impl FnOnce()) {
+        signal(command.id(), Signal::STOP);
+        meanwhile();
+        signal(command.id(), Signal::CONT);
     }
 
     /// Runs `verify-backup`, which needs no cluster. An error is the reason that it gave.

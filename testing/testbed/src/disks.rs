@@ -2,7 +2,7 @@
 //!
 //! The links of a disk that is added have no relays, so they cannot be cut. With
 //! [`Options::cuttable`](crate::Options) the instances keep their first `cluster.toml`, like hosts
-//! that an operator has forgotten.
+//! that an operator has forgotten, until [`Testbed::sync_hosts`].
 
 use std::process::{Child, Stdio};
 
@@ -29,6 +29,14 @@ impl Testbed {
 
     pub fn remove_disk(&self, old: u16, more: &[&str]) -> Reshaping<'_> {
         self.reshape(&[&["remove", &old.to_string()], more].concat(), None)
+    }
+
+    /// Runs `disks sync` wherever an instance has a `cluster.toml` of its own.
+    pub fn sync_hosts(&self) {
+        for host in self.instances().into_iter().filter(|_| self.network.is_some()) {
+            let directory = self.root.path().join(host.to_string());
+            self.succeed(["disks", "sync", "--dir", &directory.to_string_lossy()]);
+        }
     }
 
     /// Starts the command and, once that has configured it, the server of the `new` disk.

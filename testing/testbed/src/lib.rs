@@ -104,6 +104,8 @@ pub struct Options {
     pub traps: bool,
     /// Makes [`Testbed::set_wall_clock`] work. It needs the Debian package `libfaketime`.
     pub false_clocks: bool,
+    /// Another build of the program, for [`Testbed::upgrade`].
+    pub successor: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -122,6 +124,7 @@ impl Default for Options {
             bugs: Vec::new(),
             traps: false,
             false_clocks: false,
+            successor: None,
         }
     }
 }
@@ -136,6 +139,7 @@ pub struct Testbed {
     network: Option<Network>,
     root: TempDir,
     keeps_logs: AtomicBool,
+    is_upgraded: AtomicBool,
     /// Absent if the cluster is someone else's.
     claim: Option<TcpListener>,
     /// The one process of someone else's cluster that runs here.
@@ -190,6 +194,7 @@ impl Testbed {
             network,
             root,
             keeps_logs: AtomicBool::new(false),
+            is_upgraded: AtomicBool::new(false),
             claim: Some(claim),
             guest: None,
         }
@@ -210,6 +215,7 @@ impl Testbed {
             network: None,
             root: tempfile::Builder::new().prefix("conclave-").tempdir().expect("a directory"),
             keeps_logs: AtomicBool::new(false),
+            is_upgraded: AtomicBool::new(false),
             claim: None,
             guest: None,
         }
@@ -292,7 +298,13 @@ impl Testbed {
     }
 
     pub fn program(&self) -> &Path {
-        &self.program
+        let successor = self.options.successor.as_ref();
+        successor.filter(|_| self.is_upgraded.load(Ordering::Relaxed)).unwrap_or(&self.program)
+    }
+
+    /// From now on, whatever is started is [`Options::successor`], if there is one.
+    pub fn upgrade(&self) {
+        self.is_upgraded.store(true, Ordering::Relaxed);
     }
 
     /// A path for the test's own use, which is removed with the testbed.
@@ -553,7 +565,7 @@ impl Testbed {
     /// `conclave` with these arguments, aimed at this cluster.
     pub fn command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let bugs: Vec<String> = self.options.bugs.iter().map(|bug| format!("{bug:?}")).collect();
-        let mut command = Command::new(&self.program);
+        let mut command = Command::new(self.program());
         command
             .args(arguments)
             .env("CONCLAVE_DIR", self.directory())

@@ -9,6 +9,7 @@ mod expressions;
 mod hostile;
 mod oracle;
 mod peer;
+mod promises;
 mod protocol;
 mod queries;
 mod random;

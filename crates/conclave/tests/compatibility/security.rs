@@ -29,7 +29,7 @@ fn small() -> Options {
 }
 
 /// Every way into the first instance and the first disk, but for SQL.
-fn doors(cluster: &Testbed) -> [(String, Purpose); 5] {
+pub fn doors(cluster: &Testbed) -> [(String, Purpose); 5] {
     let config = &cluster.deployment().config;
     let (instance, disk) = (&config.instances[0], &config.disks[0]);
     [
@@ -42,7 +42,10 @@ fn doors(cluster: &Testbed) -> [(String, Purpose); 5] {
     .map(|(address, purpose)| (address.to_string(), purpose))
 }
 
-fn knock(credentials: &Credentials, (address, purpose): &(String, Purpose)) -> Result<(), Error> {
+pub fn knock(
+    credentials: &Credentials,
+    (address, purpose): &(String, Purpose),
+) -> Result<(), Error> {
     let connect = async |runtime| {
         conclave_transport::connect(&runtime, credentials, address, *purpose).await.map(drop)
     };
@@ -55,7 +58,7 @@ pub fn log_in_as_bank(cluster: &Testbed, instance: u16) -> Peer {
     bank
 }
 
-fn succeed(peer: &mut Peer, sql: &str) {
+pub fn succeed(peer: &mut Peer, sql: &str) {
     let answer = peer.query(sql);
     assert!(!answer.is_error() && answer.has("ready I"), "{answer}");
 }

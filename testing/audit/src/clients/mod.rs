@@ -6,13 +6,16 @@
 mod books;
 mod files;
 mod history;
+mod holders;
 mod lists;
 mod locks;
+mod loiterers;
 mod office;
 mod past;
 mod tables;
 mod trades;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -98,6 +101,8 @@ pub struct Crowd {
     paid: Mutex<Vec<Transfer>>,
     /// The last that a trade has taken.
     tickets: AtomicI64,
+    /// The instance on which each trade is changing the schema just now.
+    migrators: Mutex<BTreeMap<Trade, u16>>,
     lists: lists::Shared,
     office: office::Shared,
 }
@@ -127,6 +132,7 @@ impl Crowd {
             settled: (0..instances).map(|_| AtomicU64::new(0)).collect(),
             paid: Mutex::default(),
             tickets: AtomicI64::new(0),
+            migrators: Mutex::default(),
             lists: lists::Shared::default(),
             office: office::Shared::default(),
         }))
@@ -215,9 +221,31 @@ impl Crowd {
     /// Keeps an account locked for some seconds, and is never silent for long. The schema is left
     /// alone meanwhile, since a change would send whoever waits on the hub back to their origin.
     pub fn hold_quiet_account(self: &Arc<Self>, instance: u16) {
+        self.with_schema_at_rest(|| self.as_client(instance, books::hold_quiet_account));
+    }
+
+    /// The ledger's clients begin no change of schema while `meanwhile` runs.
+    pub fn with_schema_at_rest(&self, meanwhile: impl FnOnce()) {
         self.lists.schema_rests.store(true, Ordering::Relaxed);
-        self.as_client(instance, books::hold_quiet_account);
+        meanwhile();
         self.lists.schema_rests.store(false, Ordering::Relaxed);
+    }
+
+    pub fn migrator(&self, trade: Trade) -> Option<u16> {
+        self.migrators.lock().get(&trade).copied()
+    }
+
+    /// Times how long the holder of a row, on `instance`, keeps out a client of `other`.
+    pub fn hold_rows(self: &Arc<Self>, instance: u16, other: u16) {
+        let trial = async |client: &mut _| holders::hold_in_every_way(client, other).await;
+        if let Err(error) = self.as_client(instance, trial) {
+            self.object(Claim::Earned, format!("the holder of a row: {error:#}"));
+        }
+    }
+
+    /// Falls silent at every step at which a client can, and times how long that is borne.
+    pub fn loiter(self: &Arc<Self>, instance: u16) {
+        self.as_client(instance, async |client| loiterers::loiter_everywhere(client).await);
     }
 
     pub fn pay_from_quiet_account(self: &Arc<Self>, instance: u16) {

@@ -1,24 +1,33 @@
 //! Backups that are taken under load, and restored once it has ended.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::thread::sleep;
 use std::time::Duration;
 
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Testbed};
 
+use super::runs::owners_of_extents;
 use super::{instances, sleep_up_to};
 use crate::clients::Crowd;
 use crate::record::{Backup, Moment};
-use crate::stage::Stage;
+use crate::stage::{RELEASE_BOUND, Stage};
 use crate::{Claim, MIB};
 
 /// Bytes a second at which a backup lasts through a failure.
 const SLOWLY: u64 = 4 * MIB;
 
 const SLOW_LINK: Duration = Duration::from_millis(40);
+
+/// The longest that any attempt at an instant holds commits.
+const PAUSE_BOUND: Duration = Duration::from_millis(500);
+
+/// For which a silent backup's runs are kept.
+const SILENCE_BORNE: Duration = Duration::from_secs(15);
 
 /// Where a backup is, and when its command ran.
 pub struct Taken {
@@ -41,6 +50,35 @@ pub fn back_up(stage: &mut Stage) {
     stage.plan(&[]);
     stage.cluster.back_up(&path);
     stage.repair();
+    stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
+}
+
+/// Compaction replaces runs all the time, so some of those that are kept for it must soon go. The
+/// backup must then find a later instant.
+pub fn back_up_and_fall_silent(stage: &mut Stage) {
+    let (cluster, path, began) = (stage.cluster, next_path(stage), stage.crowd.now());
+    let runs = |stage: &Stage| BTreeSet::from_iter(owners_of_extents(stage).into_values());
+    let earlier = runs(stage);
+    stage.plan(&[]);
+    stage.bound_stalls(PAUSE_BOUND);
+    let command = cluster.start_backup(&path, 16 * SLOWLY);
+    stage.await_probe("backup: commits were released");
+    cluster.silence_command(&command, || {
+        let silent_since = stage.crowd.now();
+        stage.repair();
+        sleep(SILENCE_BORNE * 2 / 3);
+        let kept = &earlier & &runs(stage);
+        cluster
+            .await_until("a kept run is freed", || (!kept.is_subset(&runs(stage))).then_some(()));
+        let waited = stage.crowd.now() - silent_since;
+        if stage.crowd.load.is_strict && waited > SILENCE_BORNE + RELEASE_BOUND {
+            stage
+                .crowd
+                .object(Claim::Prompt, format!("a silent backup kept runs for {waited:.1?}"));
+        }
+    });
+    let output = command.wait_with_output().expect("a child can be waited for");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 

@@ -1,9 +1,11 @@
 //! Instances that an operator stops, restarts, removes and adds.
 
+use std::thread::sleep;
+
 use conclave_testbed::Process;
 
 use super::instances::relaunch;
-use super::sleep_up_to;
+use super::{LINGER, sleep_up_to};
 use crate::stage::Stage;
 
 const OFF_DUTY: &str = "instance: step off duty";
@@ -37,6 +39,21 @@ pub fn restart_in_turn(stage: &mut Stage) {
         stage.repair();
         stage.cluster.launch(Process::Instance(victim));
     }
+}
+
+/// As `docs/operations.md` has it: one process at a time, and all is well between two.
+pub fn upgrade_in_turn(stage: &mut Stage) {
+    stage.cluster.upgrade();
+    for disk in stage.cluster.disks() {
+        stage.strike(&[], Some(3));
+        stage.cluster.terminate(disk);
+        stage.cluster.launch(disk);
+        // `status` must have had time to miss it.
+        sleep(LINGER);
+        stage.repair();
+        stage.repeat();
+    }
+    restart_in_turn(stage);
 }
 
 pub fn kill_leaver(stage: &mut Stage, leaver: u16) {

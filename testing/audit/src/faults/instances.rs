@@ -104,6 +104,18 @@ pub fn pause(stage: &mut Stage, victims: &[u16]) {
     processes(victims).into_iter().for_each(|victim| stage.cluster.resume(victim));
 }
 
+/// As in the customer's third scenario.
+pub fn pause_for_long(stage: &mut Stage, victim: u16) {
+    stage.silence(&[victim]);
+    stage.excuse_victims();
+    let wakes_at = stage.crowd.now() + Duration::from_secs(20);
+    stage.cluster.pause(Process::Instance(victim));
+    stage.await_eviction();
+    sleep(wakes_at.saturating_sub(stage.crowd.now()));
+    stage.repair();
+    stage.cluster.resume(Process::Instance(victim));
+}
+
 /// The victim wakes just before its eviction, or in the middle of it.
 pub fn pause_briefly(stage: &mut Stage) {
     stage.strike(&Vec::from_iter(stage.instances()), None);
@@ -159,6 +171,16 @@ pub fn isolate(stage: &mut Stage, victim: u16, at_least: Duration) {
     stage.await_eviction();
     sleep(at_least);
     heal(stage, &[victim]);
+}
+
+/// An instance that is cut off in the middle of a change of schema lacks the catalog. It then answers
+/// nothing, and a missing check of its membership would not show.
+pub fn isolate_warm(stage: &mut Stage, victim: u16) {
+    stage.crowd.clone().with_schema_at_rest(|| {
+        sleep(2 * LINGER);
+        stage.await_whole();
+        isolate(stage, victim, Duration::ZERO);
+    });
 }
 
 /// The larger side must win, and of equal sides the one with instance 1.

@@ -1,5 +1,6 @@
 //! Space and memory that run out, and clocks that lie.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use conclave_testbed::Process;
 
 use super::{LINGER, instances};
 use crate::Claim;
+use crate::clients::Crowd;
 use crate::draws::random_range;
 use crate::record::{DISKS_FULL, Outcome};
 use crate::stage::Stage;
@@ -99,4 +101,15 @@ pub fn jump_clocks(stage: &mut Stage, hub: u16) {
         .push(format!("The hub's clock had jumped to {}.", rows.concat().concat().concat()));
     instances::kill(stage, &[hub]);
     (0..2).for_each(|_| jump());
+}
+
+/// Clients that dawdle are no failure, so nobody else may be refused for them. A change of schema would
+/// end their transactions early.
+pub fn bear(stage: &mut Stage, dawdle: impl FnOnce(&Arc<Crowd>)) {
+    stage.plan(&[]);
+    stage.crowd.with_schema_at_rest(|| {
+        sleep(LINGER);
+        dawdle(&stage.crowd);
+    });
+    stage.repair();
 }

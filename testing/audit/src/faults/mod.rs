@@ -9,6 +9,8 @@ mod instances;
 mod lanes;
 mod limits;
 mod logs;
+mod lone_copy;
+mod migrations;
 mod office;
 mod reshaping;
 mod runs;
@@ -22,6 +24,9 @@ use conclave_testbed::Lane;
 
 pub use self::backups::Taken;
 use self::disks::Return;
+pub use self::lone_copy::CHECKPOINT_SECONDS;
+use self::lone_copy::Damage;
+pub use self::migrations::MIGRATING;
 use self::reshaping::Mishap;
 use crate::draws::random_range;
 use crate::stage::{Stage, any};
@@ -56,6 +61,10 @@ pub enum Fault {
     PauseInLargeWork,
     /// Instances other than the hub die in turn, while their clients write under advisory locks
     KillLockHolders,
+    /// Instances die in the middle of changes of schema: their own, or another's
+    KillInMigrations,
+    /// The same with pauses
+    PauseInMigrations,
     /// An instance dies while its payments wait on the hub for a row
     KillBehindLockedRow,
     /// An instance dies and is started again, every 2 s
@@ -70,6 +79,8 @@ pub enum Fault {
     InterruptHub,
     /// Each instance in turn is drained and started again
     RollingRestart,
+    /// Each disk and then each instance is stopped, and started from the program of --upgrade-to
+    RollingUpgrade,
     /// The hub dies while it drains
     KillWhileDraining,
     /// Another instance dies while the hub drains
@@ -91,6 +102,8 @@ pub enum Fault {
     PauseAllInstances,
     /// An instance pauses until runs that it was reading have been freed, and their space reused
     PauseReadingRuns,
+    /// The hub pauses for 20 s
+    PauseHubForLong,
     /// Pauses of about the time that it takes to be evicted
     PauseBriefly,
     /// The hub runs for 20 ms in every 920
@@ -115,6 +128,8 @@ pub enum Fault {
     KillDuringColdStart,
     /// An instance is cut off from everything but its clients
     IsolateOne,
+    /// The same while the schema rests, so that it has all that it needs to give a stale answer
+    IsolateWarm,
     /// The same for the hub, and for longer than a request may be blocked
     IsolateHub,
     /// Two sides, which both reach the disks
@@ -173,6 +188,12 @@ pub enum Fault {
     OldVoteMajority,
     /// Runs rot on a disk while its mirror is away, which is then compared with it in full
     RotBeforeResync,
+    /// A disk has lost the last write of a page, and its mirror is away while every instance dies
+    LostWriteWithoutMirror,
+    /// The same with zeros in place of the page, while the database grows
+    ZerosWithoutMirror,
+    /// The same with garbage
+    GarbageWithoutMirror,
     /// An old copy is put in the place of a disk while its server runs
     SwapUnderServer,
     /// A disk answers late, so that redo goes round it
@@ -203,6 +224,12 @@ pub enum Fault {
     BackUpOverSlowLink,
     /// Four backups share a directory while the command and the hub die, and one is removed
     BackUpIncrementally,
+    /// A backup is timed, and another falls silent once it has its instant
+    BackUpAndFallSilent,
+    /// Clients hold rows, silently or busily, and others wait for them
+    HoldRows,
+    /// Callers fall silent in a handshake, a login, a result and a load. This takes five minutes
+    Loiter,
     /// A report stays open until the before-images that it needs have been spilled
     LongReport,
     /// Blocks of a running disk are overwritten, and the control node dies during the scrub
@@ -242,6 +269,13 @@ impl Fault {
         Self::ReplaceBesideRot,
     ];
 
+    /// These need frequent checkpoints.
+    pub const OF_A_LONE_COPY: &[Self] =
+        &[Self::LostWriteWithoutMirror, Self::ZerosWithoutMirror, Self::GarbageWithoutMirror];
+
+    /// These bring the trades that migrate into their round.
+    pub const OF_MIGRATIONS: &[Self] = &[Self::KillInMigrations, Self::PauseInMigrations];
+
     pub const OF_THE_STANDBY: &[Self] =
         &[Self::KillStandby, Self::KillHubAndStandby, Self::KillHubAheadOfStandby];
 
@@ -280,12 +314,15 @@ impl Fault {
             Self::PauseInLargeWork => office::pause_manager(stage, any(&[one, hub])),
             Self::KillLockHolders => office::kill_lock_holders(stage),
             Self::KillBehindLockedRow => instances::kill_behind_locked_row(stage, one, hub),
+            Self::KillInMigrations => migrations::strike_in_each(stage, instances::kill),
+            Self::PauseInMigrations => migrations::strike_in_each(stage, instances::pause),
             Self::CrashLoop => age::crash_in_a_loop(stage, one),
             Self::HundredsOfEpochs => age::drain_for_hundreds_of_epochs(stage),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),
             Self::InterruptHub => drains::interrupt(stage, hub),
             Self::RollingRestart => drains::restart_in_turn(stage),
+            Self::RollingUpgrade => drains::upgrade_in_turn(stage),
             Self::KillWhileDraining => drains::kill_leaver(stage, hub),
             Self::KillHeirWhileDraining => drains::kill_heir(stage, hub),
             Self::RemoveInstance => drains::remove(stage, hub),
@@ -299,6 +336,7 @@ impl Fault {
             Self::PauseSeveral => instances::pause(stage, &several),
             Self::PauseAllInstances => instances::pause(stage, &all),
             Self::PauseReadingRuns => runs::pause_until_its_runs_are_reused(stage, one),
+            Self::PauseHubForLong => instances::pause_for_long(stage, hub),
             Self::PauseBriefly => instances::pause_briefly(stage),
             Self::LimpingHub => slow::limp(stage, hub),
             Self::LimpingOne => slow::limp(stage, one),
@@ -311,6 +349,7 @@ impl Fault {
             Self::KillDiskDuringRecovery => disks::kill_during_recovery(stage, hub, vote_disk),
             Self::KillDuringColdStart => instances::kill_everything(stage, 4),
             Self::IsolateOne => instances::isolate(stage, one, Duration::ZERO),
+            Self::IsolateWarm => instances::isolate_warm(stage, one),
             Self::IsolateHub => instances::isolate(stage, hub, OUTAGE),
             Self::Split => instances::split(stage),
             Self::SplitWithDisks => instances::split_with_disks(stage, one),
@@ -344,6 +383,9 @@ impl Fault {
             Self::OldDiskRestartsAlone => logs::restart_without_mirror(stage, plain_disk),
             Self::OldVoteMajority => disks::start_with_old_vote_majority(stage),
             Self::RotBeforeResync => damage::rot_before_resync(stage, plain_disk),
+            Self::LostWriteWithoutMirror => lone_copy::damage(stage, Damage::LostWrite),
+            Self::ZerosWithoutMirror => lone_copy::damage(stage, Damage::Zeros),
+            Self::GarbageWithoutMirror => lone_copy::damage(stage, Damage::Garbage),
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
             Self::KillBehindHedgeLog => logs::kill_behind_hedge_log(stage),
@@ -369,6 +411,9 @@ impl Fault {
             Self::BackUp => backups::back_up(stage),
             Self::BackUpThroughFailures => backups::back_up_through_failures(stage, hub, vote_disk),
             Self::BackUpIncrementally => backups::back_up_incrementally(stage),
+            Self::BackUpAndFallSilent => backups::back_up_and_fall_silent(stage),
+            Self::HoldRows => limits::bear(stage, |crowd| crowd.hold_rows(one, any(&several))),
+            Self::Loiter => limits::bear(stage, |crowd| crowd.loiter(one)),
             Self::LongReport => limits::outgrow_snapshot_memory(stage),
             Self::Scrub => damage::scrub(stage, any(&[plain_disk, vote_disk])),
             Self::CorruptBlocks => damage::corrupt(stage, vote_disk),

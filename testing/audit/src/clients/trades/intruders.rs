@@ -50,7 +50,7 @@ pub const INTRUDERS: Charter = Charter {
     staff: |at| vec![intrude(at(1)).boxed(), outlive_role(at(2), at(3)).boxed()],
 };
 
-fn log_in_as(client: &mut Client, role: &str) {
+pub fn log_in_as(client: &mut Client, role: &str) {
     let target =
         Target { user: role.into(), password: SECRET.into(), ..client.dialer.target.clone() };
     client.dialer = Arc::new(Dialer::new(target).expect("the crowd reaches the same target"));

@@ -113,7 +113,7 @@ async fn migrate(mut client: Client) {
         let sql = format!("{sql}; {add_function}; SELECT pg_sleep(0.1)");
         let form = any_of(&[Form::Message, Form::Interactive]);
         let request = request(form, &Vec::from_iter(sql.split("; ")));
-        client.run(Errand { ticket: Some(ticket), ..errand }, request).await;
+        client.migrate(Errand { ticket: Some(ticket), ..errand }, request).await;
         client.move_on();
     }
 }

@@ -1,10 +1,14 @@
 //! Applications other than the ledger. Each has tables of its own, and says what must be true of
 //! them at the end, whichever of its requests took effect.
 
+mod cursors;
 mod intruders;
 mod migrations;
 mod moves;
 mod numbers;
+mod renumbering;
+mod roles;
+mod savepoints;
 mod sessions;
 
 use std::sync::Arc;
@@ -48,6 +52,12 @@ fn charter(trade: Trade) -> Charter {
         Trade::Claims => sessions::CLAIMS,
         Trade::Scripts => sessions::SCRIPTS,
         Trade::Intruders => intruders::INTRUDERS,
+        Trade::Renumbering => renumbering::RENUMBERING,
+        Trade::Cursors => cursors::CURSORS,
+        Trade::Savepoints => savepoints::SAVEPOINTS,
+        Trade::Scratchpads => savepoints::SCRATCHPADS,
+        Trade::Successors => roles::SUCCESSORS,
+        Trade::Overseers => roles::OVERSEERS,
         Trade::Documents => Charter {
             setup: "",
             tickets: None,
@@ -107,15 +117,29 @@ impl Client {
 
     /// Returns the results if it committed.
     async fn run(&mut self, errand: Errand, request: Request) -> Option<Vec<Rows>> {
+        let (outcome, results) = self.run_to_any_end(errand, request).await;
+        (outcome == Outcome::Committed).then_some(results)
+    }
+
+    /// Returns the results of the statements that were answered, however it ended.
+    async fn run_to_any_end(&mut self, errand: Errand, request: Request) -> (Outcome, Vec<Rows>) {
         let (request, mut kept) = (Request { is_long: errand.is_long, ..request }, Vec::new());
         let describe = |results: &[Rows]| {
             kept = results.to_vec();
             Work::Errand(errand)
         };
-        (self.ask(&request, describe).await == Outcome::Committed).then_some(kept)
+        (self.ask(&request, describe).await, kept)
     }
 
-    /// The same for a request whose last statement must give this number.
+    /// The same, and faults that are aimed at migrations are told where this one is.
+    async fn migrate(&mut self, errand: Errand, request: Request) -> (Outcome, Vec<Rows>) {
+        self.crowd.migrators.lock().insert(errand.trade, self.instance);
+        let answer = self.run_to_any_end(errand, request).await;
+        self.crowd.migrators.lock().remove(&errand.trade);
+        answer
+    }
+
+    /// Runs a request whose last statement must give this number.
     async fn expect(&mut self, errand: Errand, request: Request, wanted: i64) -> bool {
         let Some(results) = self.run(errand, request).await else { return false };
         if results.last().and_then(only_row) != Some([wanted]) {

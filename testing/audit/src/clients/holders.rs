@@ -1,0 +1,103 @@
+//! How long the holder of a row can keep others waiting.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use conclave_bench::Failure;
+use futures::future::join;
+
+use super::{Client, only_row};
+use crate::Claim;
+use crate::record::{Form, Outcome};
+use crate::session::{Request, Statement};
+
+/// What the waiter's own work may add to a bound.
+const OWN_WORK: Duration = Duration::from_millis(250);
+
+/// The holder stays for so long beyond the bound, so that a waiter which is not let past shows.
+const OVERSTAY: Duration = Duration::from_secs(2);
+
+const LOCK: &str = "SELECT count FROM audit_held WHERE id = 1 FOR UPDATE";
+const COUNT: &str = "UPDATE audit_held SET count = count + 1 WHERE id = 1";
+
+struct Trial {
+    what: &'static str,
+    is_silent: bool,
+    waiter: (Form, &'static [&'static str]),
+    bound: Duration,
+}
+
+const TRIALS: [Trial; 3] = [
+    Trial {
+        what: "overtaking a silent holder",
+        is_silent: true,
+        waiter: (Form::Message, &[COUNT]),
+        bound: Duration::from_millis(400),
+    },
+    Trial {
+        what: "a commit behind a busy holder",
+        is_silent: false,
+        waiter: (Form::Interactive, &[COUNT]),
+        bound: Duration::from_secs(3),
+    },
+    Trial {
+        what: "the queue behind a busy holder",
+        is_silent: false,
+        waiter: (Form::Interactive, &[LOCK]),
+        bound: Duration::from_secs(10),
+    },
+];
+
+pub async fn hold_in_every_way(client: &mut Client, other: u16) -> Result<()> {
+    let setup = "DROP TABLE IF EXISTS audit_held; \
+        CREATE TABLE audit_held (id int PRIMARY KEY, count bigint); INSERT INTO audit_held VALUES (1, 0)";
+    client.chore(setup.into()).await?;
+    let (mut waiter, mut count) = (client.crowd.client(&client.runtime, other), 0);
+    waiter.chore("SELECT FROM audit_held".into()).await?;
+    for trial in &TRIALS {
+        count += trial.run(client, &mut waiter, count).await.context(trial.what)?;
+        let found = client.chore("SELECT count FROM audit_held".into()).await?;
+        if only_row(&found[0]) != Some([count]) {
+            let evidence = format!("{} left {found:?} of {count} commits", trial.what);
+            client.crowd.object(Claim::Serializable, evidence);
+        }
+    }
+    Ok(())
+}
+
+impl Trial {
+    /// Returns how many commits have counted. The holder writes what it saw, plus one.
+    async fn run(&self, client: &Client, waiter: &mut Client, count: i64) -> Result<i64> {
+        let Client { crowd, runtime, .. } = client;
+        let mut holder = client.dialer.connect(runtime, usize::from(client.instance - 1)).await?;
+        holder.run("BEGIN", |_| ()).await?;
+        holder.run(LOCK, |_| ()).await?;
+        let began = crowd.now();
+        let hold = async {
+            while crowd.now() - began < self.bound + OVERSTAY {
+                runtime.sleep(Duration::from_millis(20)).await;
+                if !self.is_silent {
+                    holder.run("SELECT FROM audit_held WHERE id = 1", |_| ()).await?;
+                }
+            }
+            let write = format!("UPDATE audit_held SET count = {} WHERE id = 1; COMMIT", count + 1);
+            holder.run(&write, |_| ()).await
+        };
+        let (form, statements) = self.waiter;
+        let request =
+            Request::new(form, statements.iter().map(|&it| Statement::new(it, &[])).collect());
+        let wait =
+            async { (waiter.attempt(&request, crowd.load.patience).await.0, crowd.now() - began) };
+        let (held, (outcome, waited)) = join(hold, wait).await;
+        if crowd.load.is_strict && waited > self.bound + OWN_WORK {
+            let evidence = format!("{} took {waited:.2?}, against {:?}", self.what, self.bound);
+            crowd.object(Claim::Prompt, evidence);
+        }
+        ensure!(outcome == Outcome::Committed, "the waiter got {outcome:?}");
+        ensure!(
+            held.as_ref().err().map(Failure::code).is_none_or(|it| it == Some("40001")),
+            "{held:?}"
+        );
+        Ok(i64::from(held.is_ok()) + i64::from(statements.contains(&COUNT)))
+    }
+}
