@@ -437,6 +437,12 @@ impl Stage<'_> {
         }
     }
 
+    /// For a statement that can safely be repeated.
+    pub fn insist(&self, sql: &str) {
+        let commits = || (self.crowd.attempt(1, sql).0 == Outcome::Committed).then_some(());
+        self.cluster.await_until(&format!("{sql} commits"), commits);
+    }
+
     /// An id that the cluster has never had.
     pub fn new_disk(&mut self) -> u16 {
         self.last_disk += 1;
@@ -487,20 +493,16 @@ fn await_reclaim(cluster: &Testbed) {
 
 /// Empties every table, and times how long their runs stay.
 fn time_release(cluster: &Testbed, crowd: &Arc<Crowd>) {
-    let run_bytes = || -> u64 {
-        let files = list_files(cluster);
-        files.iter().filter(|it| it.name.starts_with("db/runs/")).map(|it| it.size).sum()
-    };
     let (_, tables) =
         crowd.attempt(1, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'");
     let mut tables = tables.concat().concat();
     tables.retain(|table| table.starts_with("audit_"));
-    let before = run_bytes();
+    let before = run_bytes(cluster);
     let (outcome, _) = crowd.attempt(1, &format!("TRUNCATE {}", tables.join(", ")));
     assert_eq!(outcome, Outcome::Committed, "the tables cannot be emptied");
     let emptied = Instant::now();
     // The catalog may have runs too.
-    cluster.await_until("their runs are gone", || (run_bytes() <= before / 2).then_some(()));
+    cluster.await_until("their runs are gone", || (run_bytes(cluster) <= before / 2).then_some(()));
     if emptied.elapsed() > RELEASE_BOUND {
         crowd
             .object(Claim::Prompt, format!("TRUNCATE gave no space for {:.1?}", emptied.elapsed()));
@@ -523,6 +525,11 @@ fn look_for_secrets(cluster: &Testbed) {
         }
         assert!(!metrics.contains("audit_"), "the monitor at {monitor} names a table");
     }
+}
+
+pub fn run_bytes(cluster: &Testbed) -> u64 {
+    let files = list_files(cluster);
+    files.iter().filter(|it| it.name.starts_with("db/runs/")).map(|it| it.size).sum()
 }
 
 pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {

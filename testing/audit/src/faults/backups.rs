@@ -1,21 +1,18 @@
 //! Backups that are taken under load, and restored once it has ended.
 
-use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
-use std::thread::sleep;
 use std::time::Duration;
 
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Testbed};
 
-use super::runs::owners_of_extents;
 use super::{instances, sleep_up_to};
 use crate::clients::Crowd;
 use crate::record::{Backup, Moment};
-use crate::stage::{RELEASE_BOUND, Stage};
+use crate::stage::{RELEASE_BOUND, Stage, run_bytes};
 use crate::{Claim, MIB};
 
 /// Bytes a second at which a backup lasts through a failure.
@@ -53,23 +50,27 @@ pub fn back_up(stage: &mut Stage) {
     stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 
-/// Compaction replaces runs all the time, so some of those that are kept for it must soon go. The
-/// backup must then find a later instant.
+/// A table of the backup's instant is dropped, so its runs are kept for nothing else. The backup must
+/// then find a later instant.
 pub fn back_up_and_fall_silent(stage: &mut Stage) {
-    let (cluster, path, began) = (stage.cluster, next_path(stage), stage.crowd.now());
-    let runs = |stage: &Stage| BTreeSet::from_iter(owners_of_extents(stage).into_values());
-    let earlier = runs(stage);
+    let (cluster, path, others) = (stage.cluster, next_path(stage), run_bytes(stage.cluster));
+    stage.insist(
+        "DROP TABLE IF EXISTS audit_kept; CREATE TABLE audit_kept (id int PRIMARY KEY, padding text); \
+         INSERT INTO audit_kept SELECT g, repeat('x', 500) FROM generate_series(1, 80000) g",
+    );
+    let is_kept = || run_bytes(cluster) > others + 24 * MIB;
+    cluster.await_until("the table is in runs", || is_kept().then_some(()));
+    let began = stage.crowd.now();
     stage.plan(&[]);
     stage.bound_stalls(PAUSE_BOUND);
     let command = cluster.start_backup(&path, 16 * SLOWLY);
     stage.await_probe("backup: commits were released");
     cluster.silence_command(&command, || {
-        let silent_since = stage.crowd.now();
+        let (silent_since, kept) = (stage.crowd.now(), run_bytes(cluster));
         stage.repair();
-        sleep(SILENCE_BORNE * 2 / 3);
-        let kept = &earlier & &runs(stage);
-        cluster
-            .await_until("a kept run is freed", || (!kept.is_subset(&runs(stage))).then_some(()));
+        stage.insist("DROP TABLE IF EXISTS audit_kept");
+        let is_freed = || (run_bytes(cluster) + 16 * MIB < kept).then_some(());
+        cluster.await_until("the table's runs are freed", is_freed);
         let waited = stage.crowd.now() - silent_since;
         if stage.crowd.load.is_strict && waited > SILENCE_BORNE + RELEASE_BOUND {
             stage

@@ -43,13 +43,13 @@ pub fn damage(stage: &mut Stage, damage: Damage) {
     let (cluster, table) =
         (stage.cluster, format!("audit_dormant_{}", stage.crowd.now().as_secs()));
     let [old, new] = ["old", "new"].map(|age| format!("the {age} row of {table}"));
-    insist(stage, &format!("CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY, text text)"));
-    insist(stage, &format!("INSERT INTO {table} VALUES (1, '{old}') ON CONFLICT DO NOTHING"));
+    stage.insist(&format!("CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY, text text)"));
+    stage.insist(&format!("INSERT INTO {table} VALUES (1, '{old}') ON CONFLICT DO NOTHING"));
     let mut copies = cluster.await_until("the row is on a disk", || find(stage, &old));
     copies.rotate_left(usize::from(chance(0.5)));
     let (bad, mirror) = (&copies[0], copies[1].disk);
     let mut block = cluster.await_until("it is on both", || bad.holding(&old));
-    insist(stage, &format!("UPDATE {table} SET text = '{new}' WHERE id = 1"));
+    stage.insist(&format!("UPDATE {table} SET text = '{new}' WHERE id = 1"));
     for copy in &copies {
         cluster.await_until("the change is on a disk", || copy.holding(&new));
     }
@@ -89,12 +89,6 @@ pub fn damage(stage: &mut Stage, damage: Damage) {
         let evidence = format!("after {damage:?} and the mirror's return, {new} gave");
         stage.crowd.object(Claim::Durable, format!("{evidence} {outcome:?} {rows:?}"));
     }
-}
-
-/// For a statement that can safely be repeated.
-fn insist(stage: &Stage, sql: &str) {
-    let commits = || (stage.crowd.attempt(1, sql).0 == Outcome::Committed).then_some(());
-    stage.cluster.await_until(&format!("{sql} commits"), commits);
 }
 
 fn pages(stage: &Stage) -> Arc<FileMap> {
