@@ -109,7 +109,7 @@ bugs! {
     AdvisoryLocksAreLocal,
     /// A session goes on after an eviction has cost it an advisory lock.
     SessionsOutliveTheirLocks,
-    /// Writing a row that has the text `panic` stops the process. The other instances must survive it.
+    /// Writing a row that has the text `panic`, `abort` or `overflow` stops the process. The other instances must survive it.
     PanicOnRequest,
     /// `random()` gives a value of another type than it is bound with. No table may take it.
     MistypedValue,

@@ -230,7 +230,7 @@ impl Runtime {
         Bug::CAN_BE_PLANTED && self.host.planted(bug)
     }
 
-    /// Has `words` called on a thread that panics, in place of any that were set before. It must take
+    /// Has `words` called on a thread that panics or aborts, in place of any that were set before. It must take
     /// no lock. The task that it may return runs on the other threads, if there are any, and the
     /// process ends with it, or after two seconds.
     pub fn set_last_words(&self, words: host::LastWords) {

@@ -7,6 +7,7 @@
 //! A timer for each request would cost more than looking at all of them a few times a second. The
 //! same look counts those that are blocked, for the operator.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -26,6 +27,25 @@ pub(crate) struct Deadline {
     /// Since when a session's request has been under way, unless it may take as long as it likes.
     began: AtomicU64,
     is_behind_another: AtomicBool,
+    is_held_back: AtomicBool,
+}
+
+/// Lets whoever runs a session hold its requests back.
+pub struct Pace(pub(crate) Arc<Deadline>);
+
+impl Pace {
+    /// For a wait during which the session is not polled. That is no sign of a failure, so it does not
+    /// count towards the request's deadline.
+    pub async fn hold_back<T>(&self, runtime: &Runtime, wait: impl Future<Output = T>) -> T {
+        let (deadline, since) = (&*self.0, runtime.now());
+        deadline.is_held_back.store(true, Ordering::Relaxed);
+        let outcome = wait.await;
+        deadline.is_held_back.store(false, Ordering::Relaxed);
+        let waited = runtime.now().duration_since(since).as_nanos() as u64;
+        let began = deadline.began.load(Ordering::Relaxed);
+        deadline.began.store(began.saturating_add(waited), Ordering::Relaxed);
+        outcome
+    }
 }
 
 impl Deadline {
@@ -59,6 +79,10 @@ impl Deadline {
     pub fn behind_another(&self) -> impl Drop + '_ {
         self.is_behind_another.store(true, Ordering::Relaxed);
         scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back.load(Ordering::Relaxed)
     }
 
     pub fn is_long_by_nature(&self) -> bool {

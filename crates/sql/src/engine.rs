@@ -10,7 +10,7 @@ use conclave_value::SqlError;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::activity::Sessions;
-use crate::catalog::{Catalog, Loader, read_version};
+use crate::catalog::{Catalog, Loader, Oid, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::{Rests, Stocks, Tenancies};
 use crate::memory::Budget;
@@ -58,10 +58,10 @@ pub struct Settings {
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
-    /// How long others wait for a role that holds a table which it may not write itself.
+    /// How long others wait for a role that holds a table whose rows it may not change itself.
     pub lent_hold_limit: Duration,
-    /// The same if the role may insert into the table, and change none of its rows.
-    pub inserter_hold_limit: Duration,
+    /// The same with the time for which the role is excused, because it cannot draw that out.
+    pub excused_hold_limit: Duration,
     /// How long a hub keeps another instance's idle transaction, and its places in queues.
     pub remote_idle_limit: Duration,
     /// How often a hub tells an origin that its transaction is still waiting for a row.
@@ -92,7 +92,7 @@ impl Default for Settings {
             deadlock_timeout: Duration::from_millis(800),
             holder_silence_limit: Duration::from_secs(120),
             lent_hold_limit: Duration::from_secs(2),
-            inserter_hold_limit: Duration::from_secs(30),
+            excused_hold_limit: Duration::from_secs(30),
             remote_idle_limit: Duration::from_secs(600),
             queued_report_interval: Duration::from_secs(2),
             request_limit: Duration::from_secs(9),
@@ -113,7 +113,7 @@ pub struct Login {
 
 /// The SQL layer of one incarnation, and the role whose share of its memory this handle draws on.
 #[derive(Clone)]
-pub struct Engine(Arc<Shared>, Option<Arc<str>>);
+pub struct Engine(Arc<Shared>, Option<Oid>);
 
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 struct Shared {
@@ -201,8 +201,9 @@ impl Engine {
         }
     }
 
-    /// The handle for a role's sessions. `None` stands for the administrator, whom `start` serves.
-    pub fn for_role(self, role: Option<Arc<str>>) -> Self {
+    /// The handle for the sessions of the role with this identifier. `None` stands for the administrator,
+    /// whom `start` serves.
+    pub fn for_role(self, role: Option<u32>) -> Self {
         Self(self.0, role)
     }
 
@@ -305,8 +306,8 @@ impl Engine {
         &self.0.stocks
     }
 
-    pub(crate) fn role(&self) -> Option<&Arc<str>> {
-        self.1.as_ref()
+    pub(crate) fn role(&self) -> Option<Oid> {
+        self.1
     }
 
     pub(crate) fn budget(&self) -> &Arc<Budget> {

@@ -64,7 +64,8 @@
 //!     - *Holds and places in row queues* only make others wait, and end with the transaction.
 //!     - *New trees and kept loads* are private until the commit, and used again only for the same.
 //!     - *Signals* are sent once, after the reads that chose their target have been confirmed.
-//!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither.
+//!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
+//!       an overseen hold does not sleep again either, unless it has read the clock (`execute::oversight`).
 
 mod activity;
 mod answers;
@@ -91,6 +92,7 @@ mod system;
 
 pub use activity::{Blockage, Pid, Progress, Report, Stage};
 pub use busiest::Busy;
+pub use deadline::Pace;
 pub use engine::{Engine, Login, Settings};
 pub use memory::Charge;
 pub use protocol::*;

@@ -11,6 +11,7 @@ use conclave_value::{Result, SqlError, Value};
 use parking_lot::Mutex;
 
 use crate::Engine;
+use crate::catalog::Oid;
 use crate::stop::error;
 
 /// A charge may hold this much without asking, so that small transactions share no counter, and
@@ -22,7 +23,7 @@ pub(crate) const GRAIN: usize = 32 << 10;
 const ALLOWANCE: usize = 1 << 20;
 
 /// Absent for the administrator.
-type Owner = Option<Arc<str>>;
+type Owner = Option<Oid>;
 
 pub(crate) struct Budget {
     limit: usize,
@@ -59,19 +60,14 @@ impl Budget {
 
 impl Reservation {
     pub fn new(engine: &Engine) -> Self {
-        Self {
-            budget: engine.budget().clone(),
-            owner: engine.role().cloned(),
-            bytes: 0,
-            room: usize::MAX,
-        }
+        Self { budget: engine.budget().clone(), owner: engine.role(), bytes: 0, room: usize::MAX }
     }
 
     /// Of the disks' space, which is shared out in the same way.
     pub fn on_disk(bytes: usize, engine: &Engine) -> Result<Self> {
         let budget = engine.spill_budget();
         let mut reservation =
-            Self { budget: budget.clone(), owner: engine.role().cloned(), bytes: 0, room: 0 };
+            Self { budget: budget.clone(), owner: engine.role(), bytes: 0, room: 0 };
         reservation.resize(bytes).map(|()| reservation).map_err(|_| {
             error!(CONFIGURATION_LIMIT_EXCEEDED, "the query spills too much to disk").with_detail(format!(
                 "The queries of an instance share {} MiB, and a role may hold as much as it leaves free.",
@@ -93,7 +89,7 @@ impl Reservation {
         let before = std::mem::replace(&mut self.bytes, bytes);
         let mut taken = self.budget.taken.lock();
         let own = taken.by_owner.remove(&self.owner).unwrap_or(0) + bytes - before;
-        taken.by_owner.extend((own > 0).then(|| (self.owner.clone(), own)));
+        taken.by_owner.extend((own > 0).then_some((self.owner, own)));
         taken.total = taken.total + bytes - before;
         let needed = taken.total + if self.owner.is_some() { own } else { 0 };
         self.room = self.budget.limit.saturating_sub(needed) >> u32::from(self.owner.is_some());

@@ -158,6 +158,10 @@ pub trait Client: Send {
     /// Waits for the next message of a copy, passing over `Flush` and `Sync`.
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>>;
 
+    /// Writes the audit line of a change that a role with limited rights has committed. It may repeat
+    /// that at will, but can make only so many different ones.
+    fn audit_change(&mut self, _change: &str) {}
+
     /// Whether the connection is known to be closed. It is asked while a statement waits for a lock.
     fn has_gone(&mut self) -> bool {
         false

@@ -3,8 +3,6 @@
 //! A role may hold no more of it than it leaves free. The system's own transactions do not draw on it,
 //! so no client can keep an instance from reading its catalog or its manifests.
 
-use std::sync::Arc;
-
 use conclave_types::HashMap;
 use parking_lot::Mutex;
 
@@ -18,7 +16,7 @@ pub(crate) struct Budget(Mutex<Accounts>);
 
 struct Accounts {
     free_bytes: usize,
-    bytes_by_role: HashMap<Arc<str>, usize>,
+    bytes_by_role: HashMap<u32, usize>,
 }
 
 /// What one transaction has taken from the budget.
@@ -32,16 +30,16 @@ pub(crate) struct Share {
 enum Payer {
     #[default]
     Administrator,
-    Role(Arc<str>),
+    Role(u32),
     System,
 }
 
 impl Share {
     pub const OF_SYSTEM: Self = Self { bytes: 0, payer: Payer::System };
 
-    pub fn assign_to(&mut self, role: &Arc<str>) {
+    pub fn assign_to(&mut self, role: u32) {
         if self.bytes == 0 && matches!(self.payer, Payer::Administrator) {
-            self.payer = Payer::Role(role.clone());
+            self.payer = Payer::Role(role);
         }
     }
 }
@@ -63,7 +61,7 @@ impl Budget {
             if own > left {
                 return Err(Error::TooLarge);
             }
-            accounts.bytes_by_role.insert(role.clone(), own);
+            accounts.bytes_by_role.insert(*role, own);
         }
         (accounts.free_bytes, share.bytes) = (left, used_bytes);
         Ok(())
@@ -77,7 +75,7 @@ impl Budget {
         accounts.free_bytes += bytes;
         if let Payer::Role(role) = &share.payer {
             let own = accounts.bytes_by_role.remove(role).expect("the role holds them") - bytes;
-            accounts.bytes_by_role.extend((own > 0).then(|| (role.clone(), own)));
+            accounts.bytes_by_role.extend((own > 0).then_some((*role, own)));
         }
     }
 }

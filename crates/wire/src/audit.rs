@@ -20,12 +20,18 @@ enum Account {
     Logins(String),
     Denials(String),
     WrongPasswords,
+    /// By the user and the change, so that no flood of one can hide another.
+    Changes(String, String),
 }
 
 impl Account {
     /// How many lines may come at once. A pool may open all its connections at a time.
     fn burst(&self) -> u32 {
-        if matches!(self, Self::Logins(_)) { 20_000 } else { 1000 }
+        match self {
+            Self::Logins(_) => 20_000,
+            Self::Changes(..) => 20,
+            Self::Denials(_) | Self::WrongPasswords => 1000,
+        }
     }
 }
 
@@ -35,7 +41,7 @@ struct Quota {
     unlogged: u64,
 }
 
-/// Only users who have logged in get accounts, so the catalog's roles bound their number.
+/// Only users who have logged in get accounts, so the catalog's roles and their grants bound their number.
 #[derive(Default)]
 pub(crate) struct Audit(Mutex<BTreeMap<Account, Quota>>);
 
@@ -58,6 +64,13 @@ impl Audit {
         let what = &what[..what.floor_char_boundary(MESSAGE_BYTES_MAX)];
         if let Some(unlogged) = self.charge(now, Account::Denials(user.to_owned())) {
             tracing::info!(target: "audit", user, pid, what, unlogged, "denied");
+        }
+    }
+
+    pub fn changed(&self, now: Instant, user: &str, pid: u32, change: &str) {
+        let account = Account::Changes(user.to_owned(), change.to_owned());
+        if let Some(unlogged) = self.charge(now, account) {
+            tracing::info!(target: "audit", user, pid, change, unlogged, "schema");
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) async fn serve(
     // Boxed, or every connection would keep the room that a TLS handshake needs.
     let login = Box::pin(shared.lobby.admit(&peer, async {
         let login = pin!(log_in(&runtime, &mut registration, stream, &peer));
-        Ok(runtime.timeout(shared.settings.login_timeout, shared.strangers.run(login)).await)
+        Ok(runtime.timeout(shared.settings.login_timeout, shared.strangers.run(None, login)).await)
     }));
     let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));
     let end = match outcome {
@@ -69,7 +69,7 @@ impl Connection {
     }
 
     async fn answer_batches(&mut self) -> Result<(), End> {
-        let mut next = Next::ReadMore;
+        let (mut next, pace) = (Next::ReadMore, self.session.pace());
         // Of requests that have waited behind one that a failure blocked.
         let mut overdue_bytes = 0_usize;
         while next != Next::RunAndClose {
@@ -86,9 +86,9 @@ impl Connection {
                 match &self.registration.role {
                     None => run.await?,
                     Some((_, throttle)) if may_hog => {
-                        throttle.run(pin!(self.runtime.aside(&mut run))).await?
+                        throttle.run(Some(&pace), pin!(self.runtime.aside(&mut run))).await?
                     }
-                    Some((_, throttle)) => throttle.run(run).await?,
+                    Some((_, throttle)) => throttle.run(Some(&pace), run).await?,
                 }
             }
             if self.session.was_blocked() {
@@ -177,9 +177,8 @@ impl Connection {
             self.session.release_engine();
         }
         engine.as_ref().map(|engine| self.session.list_in(engine));
-        let role = self.registration.role.as_ref().map(|(name, _)| name);
-        (self.engine, self.welcome) =
-            (engine.map(|engine| engine.for_role(role.cloned())), welcome);
+        let role = self.registration.role.as_ref().map(|(role, _)| *role);
+        (self.engine, self.welcome) = (engine.map(|engine| engine.for_role(role)), welcome);
         self.socket.payer = role.and_then(|_| self.engine.clone());
     }
 }

@@ -123,8 +123,9 @@ async fn start_session(
     let mut session =
         Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
     login.iter().for_each(|login| session.identify_role(login.oid));
-    let limit = login.and_then(|login| login.connection_limit);
-    let (process, secret) = registration.admit(&socket.runtime, &name, limit, &mut session)?;
+    assert!(login.is_some() || is_administrator, "a password has matched a decoy");
+    let (process, secret) =
+        registration.admit(&socket.runtime, &name, login.as_ref(), &mut session)?;
 
     registration.shared.audit.logged_in(socket.runtime.now(), &name, peer, process);
     (socket.is_trusted, socket.user) = (is_administrator, Some((name, process)));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
-use conclave_sql::{Canceller, Engine, Session};
+use conclave_sql::{Canceller, Engine, Login, Session};
 use conclave_transport::{Lobby, Secret};
 use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;
@@ -127,8 +127,8 @@ struct State {
     engine: Option<Engine>,
     welcome: Welcome,
     sessions: BTreeMap<CancelKey, (Arc<Notify>, Canceller)>,
-    /// How many sessions each user has, if any, and the throttle that they share.
-    shares: BTreeMap<String, (usize, Arc<Throttle>)>,
+    /// How many sessions each role, or the administrator, has, and the throttle that they share.
+    shares: BTreeMap<Option<u32>, (usize, Arc<Throttle>)>,
 }
 
 /// What a client must quote to cancel a statement: PostgreSQL's process id and secret.
@@ -283,10 +283,10 @@ pub(crate) struct Registration {
     /// Says that the engine or the welcome has changed, or that the session has been terminated.
     /// Each connection has its own, so that no transaction touches anything that others write.
     pub signal: Arc<Notify>,
-    /// Once a role has been admitted, its name and its throttle.
-    pub role: Option<(Arc<str>, Arc<Throttle>)>,
-    /// Once admitted: the cancel key, and the user.
-    session: Option<(CancelKey, String)>,
+    /// Once a role has been admitted, its identifier and its throttle.
+    pub role: Option<(u32, Arc<Throttle>)>,
+    /// Once admitted.
+    session: Option<CancelKey>,
 }
 
 impl Registration {
@@ -294,24 +294,25 @@ impl Registration {
         Self { shared, signal: Arc::default(), role: None, session: None }
     }
 
-    /// Turns a login into a session.
+    /// Turns a login into a session. The administrator has no `login`.
     pub fn admit(
         &mut self,
         runtime: &Runtime,
         user: &str,
-        limit: Option<u32>,
+        login: Option<&Login>,
         session: &mut Session,
     ) -> Result<CancelKey, SqlError> {
         let mut state = self.shared.state.lock();
         let free = self.shared.settings.connections_max - state.sessions.len();
-        let held = state.shares.get(user).map_or(0, |(held, _)| *held);
-        if free == 0 || (held >= free && user != self.shared.administrator) {
+        let role = login.map(|login| login.oid);
+        let held = state.shares.get(&role).map_or(0, |(held, _)| *held);
+        if free == 0 || (held >= free && role.is_some()) {
             return Err(SqlError::new(
                 SqlState::TOO_MANY_CONNECTIONS,
                 "sorry, too many clients already",
             ));
         }
-        if limit.is_some_and(|limit| held >= limit as usize) {
+        if login.and_then(|it| it.connection_limit).is_some_and(|limit| held >= limit as usize) {
             let message = format!("too many connections for role \"{user}\"");
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
         }
@@ -320,22 +321,23 @@ impl Registration {
         session.canceller().tell(self.signal.clone());
         state.sessions.insert(key, (self.signal.clone(), session.canceller().clone()));
         let first = || (0, Arc::new(Throttle::new(runtime, &self.shared.gate, REQUEST_GRACE)));
-        let (held, throttle) = state.shares.entry(user.to_owned()).or_insert_with(first);
+        let (held, throttle) = state.shares.entry(role).or_insert_with(first);
         *held += 1;
-        self.role = (user != self.shared.administrator).then(|| (user.into(), throttle.clone()));
-        self.session = Some((key, user.to_owned()));
+        self.role = role.map(|role| (role, throttle.clone()));
+        self.session = Some(key);
         Ok(key)
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let Some((key, user)) = self.session.take() else { return };
+        let Some(key) = self.session.take() else { return };
+        let role = self.role.as_ref().map(|(role, _)| *role);
         let mut state = self.shared.state.lock();
         state.sessions.remove(&key);
-        let (held, throttle) = state.shares.remove(&user).expect("a session is counted");
+        let (held, throttle) = state.shares.remove(&role).expect("a session is counted");
         if held > 1 {
-            state.shares.insert(user, (held - 1, throttle));
+            state.shares.insert(role, (held - 1, throttle));
         }
     }
 }

@@ -316,6 +316,11 @@ impl Client for Socket {
         Box::pin(self.write_out())
     }
 
+    fn audit_change(&mut self, change: &str) {
+        let (audit, now) = (&self.shared.audit, self.runtime.now());
+        self.user.iter().for_each(|(user, pid)| audit.changed(now, user, *pid, change));
+    }
+
     fn has_gone(&mut self) -> bool {
         self.read_ahead().is_err()
     }

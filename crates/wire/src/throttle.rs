@@ -13,6 +13,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime};
+use conclave_sql::Pace;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -70,7 +71,12 @@ impl Throttle {
     }
 
     /// Runs `request`. It has a place in the gate only while it computes, never while it waits.
-    pub async fn run<T>(&self, mut request: Pin<&mut (dyn Future<Output = T> + Send + '_)>) -> T {
+    /// A login has no session yet, and so no `pace`.
+    pub async fn run<T>(
+        &self,
+        pace: Option<&Pace>,
+        mut request: Pin<&mut (dyn Future<Output = T> + Send + '_)>,
+    ) -> T {
         let mut spent = Duration::ZERO;
         loop {
             let slice = poll_fn(|context| {
@@ -79,7 +85,7 @@ impl Throttle {
             });
             let is_held_back = self.is_held_back.load(Ordering::Relaxed);
             let (outcome, time) = match is_held_back {
-                true => Box::pin(self.through_gate(slice)).await,
+                true => Box::pin(self.through_gate(pace, slice)).await,
                 false => slice.await,
             };
             spent += time;
@@ -93,8 +99,12 @@ impl Throttle {
         }
     }
 
-    async fn through_gate<F: Future>(&self, slice: F) -> F::Output {
-        let _places = (self.approach.acquire().await, self.gate.places.acquire().await);
+    async fn through_gate<F: Future>(&self, pace: Option<&Pace>, slice: F) -> F::Output {
+        let places = async { (self.approach.acquire().await, self.gate.places.acquire().await) };
+        let _places = match pace {
+            Some(pace) => pace.hold_back(&self.runtime, places).await,
+            None => places.await,
+        };
         self.runtime.aside(slice).await
     }
 

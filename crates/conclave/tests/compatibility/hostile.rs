@@ -12,6 +12,20 @@ use crate::start_cluster;
 
 #[test]
 fn a_request_that_panics_stops_one_instance() {
+    stops_one_instance("panic", "as requested");
+}
+
+#[test]
+fn a_request_that_aborts_stops_one_instance() {
+    stops_one_instance("abort", "memory allocation of");
+}
+
+#[test]
+fn a_request_that_overflows_the_stack_stops_one_instance() {
+    stops_one_instance("overflow", "has overflowed its stack");
+}
+
+fn stops_one_instance(note: &str, complaint: &str) {
     let options = Options { disks: 3, bugs: vec![Bug::PanicOnRequest], ..Options::default() };
     let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
     let mut peers = [1, 2, 3].map(|instance| Peer::log_in(&cluster, instance));
@@ -30,8 +44,8 @@ fn a_request_that_panics_stops_one_instance() {
     });
     (0..30).for_each(|turn| drop(peers[turn % 3].query(update)));
 
-    let answer = peers[origin].query("UPDATE t SET note = 'panic' WHERE id = 1");
-    let has_panicked = |process: &Process| cluster.log(*process).contains("as requested");
+    let answer = peers[origin].query(&format!("UPDATE t SET note = '{note}' WHERE id = 1"));
+    let has_panicked = |process: &Process| cluster.log(*process).contains(complaint);
     assert_eq!(cluster.instances().into_iter().filter(has_panicked).count(), 1, "{answer}");
     assert!(answer.has("ERROR XX000"), "{answer}");
     assert!(peers[origin].query("SELECT count(note) FROM t").has("row '0'"));
@@ -59,6 +73,32 @@ fn a_role_makes_the_instance_keep_and_log_little() {
     assert!((20..4000).contains(&denials.len()), "{} lines", denials.len());
     assert!(denials.iter().all(|line| line.len() < 1000 && !line.contains("secret row")));
     assert!(longest.has("row '63'"), "{longest}");
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the quota of a real process goes by the real clock")]
+fn a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change() {
+    let cluster = start_cluster(false);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    administrator.query(
+        "CREATE USER bank PASSWORD 'secret'; CREATE TABLE own (); GRANT TRUNCATE ON own TO bank",
+    );
+    let (mut bank, began) = (log_in_as_bank(&cluster, 1), std::time::Instant::now());
+    // Lines that follow each other in one transaction are written once anyway.
+    let changes = "ALTER ROLE bank PASSWORD NULL; TRUNCATE own;".repeat(50);
+    let passwords = "BEGIN; ALTER ROLE bank PASSWORD NULL; COMMIT;".repeat(300);
+    for text in [passwords, changes] {
+        assert!(!bank.query(&text).has("ERROR"));
+    }
+    let allowed = 21 + began.elapsed().as_millis() as usize / 100;
+    administrator.query("CREATE TABLE the_end ()");
+    let log = cluster.await_until("all is logged", || {
+        Some(cluster.log(Process::Instance(1))).filter(|log| log.contains("the_end"))
+    });
+    let of_bank =
+        |what| log.lines().filter(|it| it.contains("user=\"bank\"") && it.contains(what)).count();
+    assert!((20..=allowed).contains(&of_bank("changed role")), "{} lines", of_bank("changed role"));
+    assert!(of_bank("changed table") > 0);
 }
 
 /// What a stranger is shown after the first message of SCRAM.

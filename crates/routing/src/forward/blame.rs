@@ -1,7 +1,7 @@
 //! Keeps a request that has stopped one hub from being sent to the next (invariant 4).
 //!
 //! Thousands of requests are on their way when a hub dies, and all but one deserve another try. So
-//! a hub that panics tells the origin, with its last words, which request it was running.
+//! a hub that panics or aborts tells the origin, with its last words, which request it was running.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -19,7 +19,7 @@ thread_local! {
 }
 
 impl RequestId {
-    /// Runs `work`, and blames a panic in it on this request. The handler itself is run so.
+    /// Runs `work`, and blames a panic or an abort in it on this request. The handler itself is run so.
     pub async fn answer_for<F: Future>(self, work: F) -> F::Output {
         let mut work = pin!(work);
         poll_fn(|context| {

@@ -1,48 +1,99 @@
-//! What a process says between a panic and its end.
+//! What a process says between a panic or an abort and its end.
 //!
-//! The thread that has panicked never unwinds, and keeps its locks. To the others it is merely a
+//! The thread that has failed never unwinds, and keeps its locks. To the others it is merely a
 //! thread that was descheduled before its assertion, which no safety argument minds.
+//!
+//! A stack that overflows and an allocation that fails both end in `abort`, and so in a signal on that
+//! thread. Its handler has little stack, so it leaves the work to a thread that waits for just that.
 
-use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Once, OnceLock};
+use std::thread::Thread;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::RealHost;
 use crate::host::{Host, LastWords};
 
-/// The words may need a lock that the panic has kept.
+/// The words may need a lock that the failed thread has kept.
 const LIMIT: Duration = Duration::from_secs(2);
 
-/// A panic hook belongs to the whole process, so this must too.
+/// A panic hook and a signal's handler belong to the whole process, so these must too.
 static SPEAKER: Mutex<Option<(RealHost, LastWords)>> = Mutex::new(None);
+static SPEECH: Mutex<Option<(RealHost, BoxFuture<'static, ()>)>> = Mutex::new(None);
+static HERALD: OnceLock<Thread> = OnceLock::new();
+static IS_ENDING: AtomicBool = AtomicBool::new(false);
 
 pub(super) fn set(host: RealHost, words: LastWords) {
-    static HOOK: Once = Once::new();
+    static HOOKS: Once = Once::new();
     *SPEAKER.lock() = Some((host, words));
-    HOOK.call_once(|| {
+    HOOKS.call_once(|| {
+        let herald = std::thread::Builder::new().name("last words".into()).spawn(deliver);
+        let Ok(herald) = herald else { return };
+        HERALD.get_or_init(|| herald.thread().clone());
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             report(panic);
-            speak();
+            if speak() {
+                end();
+            }
         }));
+        handle_aborts();
     });
 }
 
-/// Returns only if there is nothing to say.
-fn speak() {
-    let speaker = SPEAKER.lock().as_ref().and_then(|(host, words)| Some((host.clone(), words()?)));
-    let Some((host, words)) = speaker else { return };
-    let timer = std::thread::Builder::new().spawn(|| {
-        std::thread::sleep(LIMIT);
-        std::process::abort();
-    });
-    if timer.is_ok() {
-        host.spawn(Box::pin(async {
-            words.await;
-            std::process::abort();
-        }));
-        host.step_aside(&mut || std::thread::sleep(LIMIT));
+#[expect(unsafe_code, reason = "a signal's handler cannot be set without it")]
+fn handle_aborts() {
+    /// When it returns, `abort` ends the process.
+    extern "C" fn on_abort(_signal: libc::c_int) {
+        if !IS_ENDING.load(Ordering::Acquire) {
+            // SAFETY: It takes no pointer. Its signal ends the process, should `speak` wait for a lock
+            // that this thread has, such as the allocator's.
+            unsafe { libc::alarm(LIMIT.as_secs() as u32 + 1) };
+            speak();
+        }
     }
+    // SAFETY: Zeros are a valid `sigaction`, and the handler has the signature that these flags ask for.
+    // It runs only in a process that is ending, and no thread goes on with what it has interrupted.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_abort as extern "C" fn(libc::c_int) as usize;
+        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
+        libc::sigaction(libc::SIGABRT, &action, std::ptr::null_mut());
+    }
+}
+
+/// Returns false at once if there is nothing to say, and else only if it could not be said in time.
+fn speak() -> bool {
+    let speech = SPEAKER.lock().as_ref().and_then(|(host, words)| Some((host.clone(), words()?)));
+    let (Some((host, words)), Some(herald)) = (speech, HERALD.get()) else { return false };
+    SPEECH.lock().get_or_insert((host.clone(), words));
+    herald.unpark();
+    host.step_aside(&mut || std::thread::sleep(LIMIT));
+    true
+}
+
+fn deliver() {
+    let (host, words) = loop {
+        std::thread::park();
+        if let Some(speech) = SPEECH.lock().take() {
+            break speech;
+        }
+    };
+    // The failed thread may be kept from its own sleep, and this one from spawning.
+    _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(LIMIT);
+        end()
+    });
+    host.spawn(Box::pin(async {
+        words.await;
+        end()
+    }));
+}
+
+fn end() {
+    IS_ENDING.store(true, Ordering::Release);
     std::process::abort();
 }

@@ -20,7 +20,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::deadlock::{Cycle, find_cycle};
 pub(crate) use self::progress::Meter;
 pub use self::progress::{Progress, Stage};
-pub(crate) use self::survey::{Signal, blocking_pids, is_hold_awaited, send_signal, serve, survey};
+pub(crate) use self::survey::{
+    Signal, blocking_pids, rest_of, send_signal, serve, survey, waiter_for,
+};
+use crate::catalog::Oid;
 use crate::{Canceller, Engine, TransactionStatus, User};
 
 /// Of a statement's text, as in PostgreSQL.
@@ -50,12 +53,22 @@ pub enum Blockage {
     Client,
 }
 
+/// Who waits for a held table, from the least urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Waiter {
+    Query,
+    /// Whatever else may go on to write.
+    Writer,
+}
+
 /// One session at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub pid: Pid,
     pub node: NodeId,
     pub user: Arc<str>,
+    /// Which role of that name has logged in. Absent for the administrator.
+    pub(crate) role: Option<Oid>,
     pub database: String,
     pub application: String,
     /// Its address and port.
@@ -88,6 +101,7 @@ pub(crate) struct Activity {
 #[derive(Default)]
 struct State {
     pid: Pid,
+    role: Option<Oid>,
     application: String,
     client: String,
     is_running: bool,
@@ -96,6 +110,7 @@ struct State {
     blockage: Option<Blockage>,
     /// Those in its way, if it waits for an advisory lock.
     rivals: Vec<Pid>,
+    is_barred_query: bool,
     /// Counts its waits.
     waits: u64,
     hold: Option<u64>,
@@ -109,6 +124,10 @@ impl Activity {
     pub fn new(user: &User, database: &str, canceller: &Canceller) -> Arc<Self> {
         let (user, database, canceller) = (user.clone(), database.to_owned(), canceller.clone());
         Arc::new(Self { user, database, canceller, state: Mutex::default(), meter: Arc::default() })
+    }
+
+    pub fn identify_role(&self, oid: Oid) {
+        self.state.lock().role = Some(oid);
     }
 
     pub fn describe_client(&self, application: &str, address: Option<&str>) {
@@ -162,6 +181,23 @@ impl Activity {
         scopeguard::guard((), move |()| self.state.lock().blockage = outer)
     }
 
+    /// Says that what waits for a table is a plain query, until the result is dropped.
+    pub fn note_barred_query(&self) -> impl Drop + use<'_> {
+        self.state.lock().is_barred_query = true;
+        scopeguard::guard((), move |()| self.state.lock().is_barred_query = false)
+    }
+
+    fn waiter_for(&self, token: u64) -> Option<Waiter> {
+        let state = self.state.lock();
+        let waiter = if state.is_barred_query { Waiter::Query } else { Waiter::Writer };
+        (state.blockage == Some(Blockage::Table(token))).then_some(waiter)
+    }
+
+    /// Whether it waits for another session or for its client.
+    pub fn is_blocked(&self) -> bool {
+        self.state.lock().blockage.is_some_and(|it| it != Blockage::Sleep)
+    }
+
     fn report(&self, node: NodeId, now: Instant) -> Report {
         let state = self.state.lock();
         let is_in_transaction = state.is_running || state.status != TransactionStatus::Idle;
@@ -170,6 +206,7 @@ impl Activity {
             pid: state.pid,
             node,
             user: self.user.name.clone(),
+            role: state.role,
             database: self.database.clone(),
             application: state.application.clone(),
             client: state.client.clone(),

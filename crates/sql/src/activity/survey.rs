@@ -11,8 +11,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::deadlock::Waits;
-use super::{Activity, Blockage, Pid, Report};
-use crate::catalog::Rights;
+use super::{Pid, Report, Waiter};
+use crate::catalog::{Oid, Rights};
 use crate::execute::Executor;
 use crate::stop::{Flow, error, fail};
 use crate::{Engine, Severity};
@@ -36,10 +36,12 @@ enum Question {
     Signal {
         pid: Pid,
         signal: Signal,
-        sender: Option<Arc<str>>,
+        sender: Option<Oid>,
     },
-    /// Whether a session waits for the holds with this token.
+    /// Who waits for the holds with this token.
     IsAwaited(u64),
+    /// How long this role has yet to rest after its holds.
+    Rest(Oid),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +51,8 @@ enum Answer {
     NoSuchSession,
     Denied,
     Signalled,
-    Awaited(bool),
+    Awaited(Option<Waiter>),
+    Rest(Duration),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -66,8 +69,11 @@ pub(crate) fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + S
 fn answer(engine: &Engine, question: &Question) -> Answer {
     if let Question::IsAwaited(token) = *question {
         let listed = Vec::from_iter(engine.sessions().listed.lock().by_pid.values().cloned());
-        let waits = |it: Arc<Activity>| it.state.lock().blockage == Some(Blockage::Table(token));
-        return Answer::Awaited(listed.iter().filter_map(Weak::upgrade).any(waits));
+        let waiters = listed.iter().filter_map(|it| it.upgrade()?.waiter_for(token));
+        return Answer::Awaited(waiters.max());
+    }
+    if let Question::Rest(role) = *question {
+        return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
     }
     if let Question::Waits = question {
         return Answer::Waits(Waits::of(engine));
@@ -78,7 +84,7 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     let target = engine.sessions().listed.lock().by_pid.get(pid).and_then(Weak::upgrade);
     let Some(target) = target else { return Answer::NoSuchSession };
     match (sender, signal) {
-        (Some(role), _) if target.user.is_administrator || target.user.name != *role => {
+        (Some(role), _) if target.state.lock().role != Some(*role) => {
             return Answer::Denied;
         }
         (_, Signal::Cancel) => target.canceller.cancel(),
@@ -120,31 +126,45 @@ async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<A
     Ok(answers)
 }
 
-/// Whether any session of the cluster waits for the holds with this token.
-pub(crate) async fn is_hold_awaited(engine: &Engine, token: u64) -> bool {
+/// The most urgent of the cluster's sessions that wait for the holds with this token.
+pub(crate) async fn waiter_for(engine: &Engine, token: u64) -> Option<Waiter> {
     let (membership, question) =
         (engine.database().membership(), codec::encode(&Question::IsAwaited(token)));
     let (view, mesh) = (membership.view(), membership.mesh());
     let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Sessions, &question));
     let replies = join_all(calls.map(|call| engine.runtime().timeout(PATIENCE, call))).await;
-    let mut replies = replies.into_iter().flatten().flatten();
-    replies.any(|reply| matches!(codec::decode(&reply), Ok(Answer::Awaited(true))))
+    let waiter = |reply: &[u8]| match codec::decode(reply) {
+        Ok(Answer::Awaited(waiter)) => waiter,
+        _ => None,
+    };
+    replies.into_iter().flatten().flatten().filter_map(|reply| waiter(&reply)).max()
+}
+
+/// The answers of the members that give one soon.
+async fn ask_briefly(engine: &Engine, question: &Question) -> impl Iterator<Item = Answer> + use<> {
+    let (membership, encoded) = (engine.database().membership(), codec::encode(question));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let ask = async |&member| {
+        if member == membership.me() {
+            return Some(answer(engine, question));
+        }
+        mesh.room(member, Channel::Sessions).now_or_never()?;
+        let reply = mesh.call(member, Channel::Sessions, &encoded);
+        codec::decode(&engine.runtime().timeout(PATIENCE / 4, reply).await.ok()?.ok()?).ok()
+    };
+    join_all(view.members.iter().map(ask)).await.into_iter().flatten()
 }
 
 /// Who waits for whom, on the members that answer soon. A cycle through another is found later.
 pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
-    let (membership, question) = (engine.database().membership(), codec::encode(&Question::Waits));
-    let (view, mesh) = (membership.view(), membership.mesh());
-    let ask = async |&member| {
-        if member == membership.me() {
-            return Some(Waits::of(engine));
-        }
-        mesh.room(member, Channel::Sessions).now_or_never()?;
-        let reply = mesh.call(member, Channel::Sessions, &question);
-        let reply = engine.runtime().timeout(PATIENCE / 4, reply).await.ok()?.ok()?;
-        if let Ok(Answer::Waits(waits)) = codec::decode(&reply) { Some(waits) } else { None }
-    };
-    join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect()
+    let waits = |answer| if let Answer::Waits(waits) = answer { Some(waits) } else { None };
+    ask_briefly(engine, &Question::Waits).await.filter_map(waits).collect()
+}
+
+/// How long the role has yet to rest, whichever member it has had its holds on.
+pub(crate) async fn rest_of(engine: &Engine, role: Oid) -> Duration {
+    let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
+    ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
 }
 
 /// All sessions of the cluster.
@@ -184,7 +204,7 @@ pub(crate) async fn send_signal(
 ) -> Flow<bool> {
     let sender = match executor.rights() {
         Rights::None => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to signal a session"),
-        Rights::Of(role) => Some(role.name.as_str().into()),
+        Rights::Of(role) => Some(role.oid),
         Rights::All => None,
     };
     let question = Question::Signal { pid, signal, sender };
@@ -195,7 +215,7 @@ pub(crate) async fn send_signal(
                 INSUFFICIENT_PRIVILEGE,
                 "must be a superuser, or the role whose session is being signalled"
             ),
-            Answer::NoSuchSession | Answer::Report(..) | Answer::Awaited(_) | Answer::Waits(_) => {}
+            _ => {}
         }
     }
     Ok(false)

@@ -63,9 +63,9 @@ impl<'c> Rights<'c> {
         !matches!(self, Self::All)
     }
 
-    /// Whether they are limited to those of the role with this name.
-    pub fn are_of(self, name: &str) -> bool {
-        matches!(self, Self::Of(role) if role.name == name)
+    /// The role to whose rights they are limited.
+    pub fn role(self) -> Option<&'c Role> {
+        if let Self::Of(role) = self { Some(role) } else { None }
     }
 
     pub fn allow(self, grants: &Grants, privilege: Privilege) -> bool {

@@ -110,7 +110,7 @@ impl Changer<'_, '_> {
             "invariant 4: a table that may be read outside the transaction is written"
         );
         if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
-            assert!(new.is_none_or(|row| !row.contains(&Value::text("panic"))), "as requested");
+            new.into_iter().for_each(fail_as_requested);
         }
         new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
         new.or(old).inspect(|row| self.executor.work.note_row(table, row));
@@ -192,5 +192,19 @@ impl Changer<'_, '_> {
                 .into());
         }
         Ok(transaction.put(index.tree, key, value)?)
+    }
+}
+
+/// The planted bug: each way in which a request could end its process.
+fn fail_as_requested(row: &[Value]) {
+    fn descend(depth: u64) -> u64 {
+        if depth == u64::MAX { 0 } else { std::hint::black_box(descend(depth + 1)) }
+    }
+    let has = |word| row.contains(&Value::text(word));
+    assert!(!has("panic"), "as requested");
+    if has("abort") {
+        std::alloc::handle_alloc_error(std::alloc::Layout::new::<Value>());
+    } else if has("overflow") {
+        descend(0);
     }
 }

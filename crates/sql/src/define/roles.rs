@@ -43,7 +43,7 @@ impl Definer<'_, '_> {
 
     pub(super) async fn alter_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
         // Anyone may change their own password.
-        if !self.executor.rights().are_of(name)
+        if self.executor.rights().role().is_none_or(|own| own.name != name)
             || options.login.is_some()
             || options.superuser.is_some()
             || options.connection_limit.is_some()

@@ -126,7 +126,11 @@ impl Executor<'_> {
         if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
             // No page is kept from others meanwhile.
             self.work.transaction.confirm_midway().await?;
-            self.sleep(Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default()).await?;
+            let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();
+            // Under such a hold it would only keep others waiting, and be ended for that.
+            let credit = self.is_overseen().then(|| self.work.tape.naps.credit());
+            self.sleep(span.saturating_sub(credit.unwrap_or_default())).await?;
+            self.work.tape.naps.note_sleep(span);
         }
         Ok(Value::text(""))
     }

@@ -9,13 +9,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_syntax::ast::Privilege;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
 use super::{Authority, Drawn, Executor, Title, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, ForeignKey, ObjectKey, Path, Table};
+use crate::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path, Rights, Table};
 use crate::configuration::Configuration;
 use crate::memory::size_of_values;
 use crate::plan::{Expression, Slot};
@@ -190,9 +189,11 @@ impl Work {
     }
 
     /// The session's role, unless that may do anything.
-    pub fn restricted_role(&self) -> Option<&Arc<str>> {
-        let role = self.configuration.role.as_ref()?;
-        self.catalog.rights_of(Some(role)).are_limited().then_some(&role.name)
+    pub fn restricted_role(&self) -> Option<Oid> {
+        match self.catalog.rights_of(self.configuration.role.as_ref()) {
+            Rights::None => Some(NEW_OID),
+            rights => rights.role().map(|role| role.oid),
+        }
     }
 
     /// Whether the session's role may do so by its own grants.
@@ -201,14 +202,7 @@ impl Work {
     }
 
     pub fn title_to(&self, table: &Table) -> Title {
-        use Privilege::{Delete, Insert, Truncate, Update};
-        let rights = self.catalog.rights_of(self.configuration.role.as_ref());
-        let has = |privilege| rights.allow(&table.grants, privilege);
-        match [Update, Delete, Truncate].into_iter().any(has) {
-            true => Title::Full,
-            false if has(Insert) => Title::Inserter,
-            false => Title::Lent,
-        }
+        Title::of(self.catalog.rights_of(self.configuration.role.as_ref()), table)
     }
 
     /// Keeps the measures against its next conflict off the tables that its role may not write. Returns

@@ -18,6 +18,8 @@ pub(crate) struct Effects {
     pub finished_portals: FinishedPortals,
     /// The tables that its statements have locked, and whether each of those has been rolled back.
     pub(super) locked: Vec<Locked>,
+    /// The routines of which a call has been excused (`oversight`).
+    pub(super) excused_routines: std::collections::BTreeSet<crate::catalog::Oid>,
 }
 
 /// How things stood before a step that may be interrupted.

@@ -17,11 +17,11 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 use conclave_value::Value;
 
-use super::oversight::Oversight;
+use super::oversight::{Oversight, Terms};
 use super::{Executor, LockRequest, Title, Work};
 use crate::Engine;
-use crate::activity::Blockage;
-use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Table, write_change};
+use crate::activity::{Blockage, rest_of};
+use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Oid, Table, write_change};
 use crate::stop::{Flow, Stop, fail};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -355,9 +355,9 @@ impl Executor<'_> {
     /// transaction has already come to exclude as much.
     pub async fn try_hold(&mut self, trees: &[TreeId], excludes: Exclusion) -> Flow<Option<Hold>> {
         let (engine, member) = (self.engine, self.engine.database().me());
-        let overseen = self.role_to_oversee(trees);
-        if let Some((role, _)) = &overseen {
-            self.sleep(engine.rests().left_of(role, engine.runtime().now())).await?;
+        let overseen = self.role_to_oversee(trees, excludes);
+        if let Some((role, _)) = overseen {
+            Box::pin(self.rest(role)).await?;
         }
         let new =
             || Holds { engine: engine.clone(), token: engine.runtime().random(), oversight: None };
@@ -381,24 +381,48 @@ impl Executor<'_> {
         };
         let obstacle = obstacle(&*change_holds(engine, all_or_none).await?);
         if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
-            let oversight =
-                Oversight::start(engine, role, token, self.identity()?.canceller.clone());
+            let oversight = Oversight::start(engine, role, token, self.identity()?);
             self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);
         }
         Ok(obstacle)
     }
 
-    /// The transaction's role and its title, if these would be the weakest of its holds, and need oversight.
-    fn role_to_oversee(&self, trees: &[TreeId]) -> Option<(Arc<str>, Title)> {
-        let role = self.work.restricted_role()?;
+    /// Another of the role's sessions may earn it a further rest meanwhile.
+    async fn rest(&mut self, role: Oid) -> Flow<()> {
+        loop {
+            match rest_of(self.engine, role).await {
+                Duration::ZERO => return Ok(()),
+                left => self.sleep(left).await?,
+            }
+        }
+    }
+
+    fn terms(&self) -> Option<Terms> {
+        Some(self.work.tape.holds.as_ref()?.oversight.as_ref()?.terms())
+    }
+
+    pub(super) fn is_overseen(&self) -> bool {
+        self.terms().is_some()
+    }
+
+    pub(super) fn weakest_title(&self, trees: &[TreeId]) -> Option<Title> {
         let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
         let title_to = |&tree| {
             let table = catalog.tables().find(|it| it.tree == tree);
             table.map_or(Title::Lent, |table| self.work.title_to(table))
         };
-        let title = trees.iter().map(title_to).min()?;
-        let oversight = self.work.tape.holds.as_ref().and_then(|it| it.oversight.as_ref());
-        (title < oversight.map_or(Title::Full, |it| it.title)).then(|| (role.clone(), title))
+        trees.iter().map(title_to).min()
+    }
+
+    /// The transaction's role and the terms, if with these holds it would need oversight, or a stricter one.
+    fn role_to_oversee(&self, trees: &[TreeId], excludes: Exclusion) -> Option<(Oid, Terms)> {
+        let role = self.work.restricted_role()?;
+        let old = self.terms().unwrap_or(Terms { title: Title::Full, stops_writers: false });
+        let title = self.weakest_title(trees)?.min(old.title);
+        let stops_writers = old.stops_writers || excludes > Exclusion::Drafts;
+        let is_stricter =
+            title < old.title || (title == Title::Inserter && stops_writers && !old.stops_writers);
+        is_stricter.then_some((role, Terms { title, stops_writers }))
     }
 
     /// None of a role's statements may run while it holds a table that it only reads.

@@ -44,7 +44,7 @@ use self::analysis::Counts;
 pub(crate) use self::authority::{Authority, Principal};
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
-pub(crate) use self::oversight::{Rests, Title};
+pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
 pub(crate) use self::query::{Cursor, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};

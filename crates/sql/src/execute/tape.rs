@@ -33,6 +33,7 @@ pub(crate) struct Tape {
     pub cursors: Option<super::HeldCursors>,
     pub(super) table_locks: TableLocks,
     pub(crate) failures: Failures,
+    pub naps: super::Naps,
 }
 
 /// The statements whose errors the client has seen. In bulk they might blame another row, so they are
@@ -159,6 +160,7 @@ pub(crate) struct Load {
 
 impl Tape {
     pub fn rewind(&mut self) {
+        self.naps.rewind();
         self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }

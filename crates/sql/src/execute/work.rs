@@ -298,7 +298,7 @@ impl Work {
         if self.is_catalog_read {
             return Ok(());
         }
-        engine.role().inspect(|role| self.transaction.charge_to(role));
+        engine.role().inspect(|&role| self.transaction.charge_to(role));
         if self.is_draft() {
             Box::pin(self.begin_draft()).await?;
         } else if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot()

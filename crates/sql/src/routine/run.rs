@@ -137,6 +137,8 @@ pub(crate) fn call<'s>(
         let path = CallersPath::replace(executor, &program.source)?;
         let before = (executor.open_statements, executor.queues, executor.as_of);
         executor.as_of = caller.as_of.filter(|_| !routine.volatile);
+        let owner = routine.security_definer.then(|| program.source.owner.as_deref());
+        let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
         let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
         let outer = own.map(|own| replace(&mut executor.authority.principal, own));
         executor.open_statements += usize::from(caller.reads_tables);

@@ -33,8 +33,8 @@ pub(crate) use self::sweeper::sweep_temporary_schemas;
 use crate::activity::{Activity, Listing, Pid};
 use crate::catalog::RoleId;
 use crate::configuration::Configuration;
-use crate::deadline::Deadline;
-use crate::execute::{AdvisoryLocks, Drawn, HeldCursors, Origin, Tenancy, Work};
+use crate::deadline::{Deadline, Pace};
+use crate::execute::{AdvisoryLocks, Drawn, Excuses, HeldCursors, Origin, Tenancy, Work};
 use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -51,7 +51,8 @@ pub(crate) struct Identity {
     pub user: User,
     pub database: String,
     pub canceller: Canceller,
-    pub deadline: Deadline,
+    pub deadline: Arc<Deadline>,
+    pub excuses: Arc<Excuses>,
     pub activity: Arc<Activity>,
     /// Present once the session has met an engine.
     listing: Option<Listing>,
@@ -67,14 +68,25 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// Logs the changes of schema that the session has committed.
-    pub fn audit(&self, catalog: &crate::catalog::Catalog, has_committed: bool) {
+    pub fn audit(
+        &self,
+        catalog: &crate::catalog::Catalog,
+        has_committed: bool,
+        client: &mut dyn Client,
+    ) {
         if !(catalog.is_private && has_committed) {
             return;
         }
         let mut changes = Vec::from_iter(&catalog.changes);
         changes.dedup();
+        let is_limited = !self.user.is_administrator
+            && catalog.rights_of(self.startup.role.as_ref()).role().is_some();
         for change in changes.into_iter().rev() {
-            tracing::info!(target: "audit", user = &*self.user.name, pid = self.pid().0, change, "schema");
+            if is_limited {
+                client.audit_change(change);
+            } else {
+                tracing::info!(target: "audit", user = &*self.user.name, pid = self.pid().0, change, "schema");
+            }
         }
     }
 
@@ -146,7 +158,8 @@ impl Session {
             user,
             database: database.to_owned(),
             canceller,
-            deadline: Deadline::default(),
+            deadline: Arc::default(),
+            excuses: Arc::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
             held_cursors: HeldCursors::new(),
@@ -171,6 +184,7 @@ impl Session {
         if !self.identity.user.is_administrator {
             let role = Some(RoleId { name: self.identity.user.name.clone(), oid: Some(oid) });
             Arc::make_mut(&mut self.configuration).role = role;
+            self.identity.activity.identify_role(oid);
             self.identity.startup = self.configuration.clone();
             self.reported = self.configuration.clone();
         }
@@ -181,6 +195,10 @@ impl Session {
         self.reported
             .reported()
             .for_each(|(name, value)| client.send(Response::ParameterStatus { name, value }));
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace(self.identity.deadline.clone())
     }
 
     pub fn canceller(&self) -> &Canceller {
@@ -401,7 +419,7 @@ impl Session {
     async fn end_transaction(&mut self, work: &mut Work, ending: Ending, client: &mut dyn Client) {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
-        self.identity.audit(&work.catalog, has_committed);
+        self.identity.audit(&work.catalog, has_committed, client);
         self.identity.drawn.absorb(take(&mut work.drawn));
         self.identity.keep_cursors(work, has_committed);
         if let Some(released) = self.identity.locks.end_transaction() {

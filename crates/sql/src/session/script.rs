@@ -17,7 +17,7 @@ use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
 use super::step::Step;
 use crate::answers::Seal;
-use crate::catalog::Table;
+use crate::catalog::{Hold, Table};
 use crate::change::Changer;
 use crate::execute::{Executor, Origin, Patience, Work};
 use crate::plan::Body;
@@ -141,6 +141,7 @@ impl Script {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
         (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
+        self.work.tape.naps = Default::default();
         self.patience = Patience::of(&self.work.configuration);
         self.guarded = self
             .work
@@ -616,7 +617,7 @@ async fn take_step(
     let (statement, mark) = (executor.work.statement, executor.work.answers.mark());
     let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
     let outcome = match block.perform(step, executor).await {
-        Err(Stop::Barred(hold)) => Box::pin(executor.wait_out(*hold)).await,
+        Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
         outcome => outcome,
     };
     let outcome = match outcome {
@@ -638,7 +639,17 @@ async fn take_step(
     outcome.and_then(|()| executor.follow_mode())
 }
 
+async fn wait_out_bar(step: &Step, hold: Hold, executor: &mut Executor<'_>) -> Flow<()> {
+    let is_query = !executor.work.expects_writes
+        && matches!(step, Step::Run(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
+    let identity = executor.identity().ok().filter(|_| is_query);
+    let _noted = identity.map(|it| it.activity.note_barred_query());
+    executor.wait_out(hold).await
+}
+
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    let targets = Vec::from_iter(executor.work.draft().targets.iter().copied());
+    let _excuse = executor.excuse_last_round(&targets);
     let settled = Changer::new(executor).settle_draft().await?;
     // Others' rows may have got values from its own sequences meanwhile.
     executor.store_places().await?;

@@ -16,7 +16,8 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
     let ago = |age: Duration| Value::TimestampTz(now - age.as_micros() as i64);
     for report in &*reports {
         let rights = executor.rights();
-        let shown = Some(report).filter(|it| !rights.are_limited() || rights.are_of(&it.user));
+        let is_own = rights.role().is_some_and(|own| report.role == Some(own.oid));
+        let shown = Some(report).filter(|_| !rights.are_limited() || is_own);
         let (client, event) =
             (shown.and_then(|it| it.client.rsplit_once(':')), shown.and_then(|it| it.wait_event()));
         let progress = shown.filter(|it| it.idle.is_none()).map(|it| it.progress);

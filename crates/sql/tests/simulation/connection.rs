@@ -115,7 +115,7 @@ impl Connection {
             Session::new(User { name: user.into(), is_administrator }, "conclave", &[]).unwrap();
         Self {
             session,
-            engine: Some(engine.for_role((!is_administrator).then(|| user.into()))),
+            engine: Some(engine.for_role(None)),
             inbox: Inbox::default(),
             newcomer: (!is_administrator).then(|| user.into()),
         }
@@ -123,7 +123,9 @@ impl Connection {
 
     pub async fn send(&mut self, requests: impl IntoIterator<Item = Request>) -> Outcome {
         if let (Some(name), Some(engine)) = (self.newcomer.take(), &self.engine) {
-            self.session.identify_role(engine.role_oid(&name).await.unwrap().unwrap_or_default());
+            let oid = engine.role_oid(&name).await.unwrap().unwrap_or_default();
+            self.session.identify_role(oid);
+            self.engine = Some(engine.clone().for_role(Some(oid)));
         }
         let inbox = &mut self.inbox;
         (inbox.tags, inbox.status, inbox.flushes) = Default::default();

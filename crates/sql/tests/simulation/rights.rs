@@ -273,14 +273,31 @@ fn a_revocation_from_the_owner_of_a_view_reaches_an_open_report() {
 }
 
 #[test]
-#[should_panic(expected = "it sees the other's statement")]
-fn known_issue_a_new_role_sees_the_sessions_of_a_dropped_one_of_its_name() {
+fn a_new_role_neither_sees_nor_ends_the_sessions_of_a_dropped_one_of_its_name() {
     simulate(0..1, |world| async move {
         let (cluster, mut administrator, mut old) = with_bank(&world, PRIVATE).await;
-        old.run("SELECT 'secret'").await;
+        let pid = old.run("SELECT pg_backend_pid() -- secret").await;
         administrator.run("DROP USER bank; CREATE USER bank").await;
         let mut new = Connection::new(cluster.next_life(2).await.layers, "bank", false);
         let shown = new.run("SELECT query FROM pg_stat_activity").await;
         assert!(!shown.contains("secret"), "it sees the other's statement");
+        for signal in ["cancel", "terminate"] {
+            assert_eq!(new.refusal(&format!("SELECT pg_{signal}_backend({pid})")).await, "42501");
+        }
+    });
+}
+
+/// As the gate does while a role's other sessions want more than their share of the threads.
+#[test]
+fn a_request_that_is_held_back_is_not_taken_for_one_that_a_failure_has_blocked() {
+    simulate(0..1, |world| async move {
+        let setup = "CREATE TABLE own (n int); GRANT INSERT ON own TO bank";
+        let (cluster, _administrator, mut bank) = with_bank(&world, setup).await;
+        bank.run("SELECT 1").await;
+        let (pace, runtime) = (bank.session.pace(), cluster.next_life(2).await.runtime);
+        let mut insert = std::pin::pin!(bank.query("INSERT INTO own VALUES (1)"));
+        assert!(futures::FutureExt::now_or_never(&mut insert).is_none());
+        pace.hold_back(&runtime, world.sleep(std::time::Duration::from_secs(10))).await;
+        assert_eq!(insert.await.err(), None);
     });
 }

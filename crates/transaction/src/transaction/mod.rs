@@ -381,8 +381,8 @@ impl Transaction {
         self.account_for_memory()
     }
 
-    /// Has its memory count against a role, which may hold no more than it leaves free.
-    pub fn charge_to(&mut self, role: &Arc<str>) {
+    /// Has its memory count against the role with this identifier, which may hold no more than it leaves free.
+    pub fn charge_to(&mut self, role: u32) {
         self.memory.assign_to(role);
     }
 

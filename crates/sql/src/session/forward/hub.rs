@@ -66,9 +66,10 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
     let (engine, request) = match (engine, message) {
         (Some(engine), Ok(Message::Batch)) => return serve_batch(engine, &forwarded).await,
-        (Some(engine), Ok(Message::Request(request))) => {
-            (engine.for_role(request.role.as_ref().map(|role| role.name.clone())), request)
-        }
+        (Some(engine), Ok(Message::Request(request))) => (
+            engine.for_role(request.role.as_ref().map(|role| role.oid.unwrap_or_default())),
+            request,
+        ),
         (Some(engine), Ok(Message::Farewell(number))) => {
             engine.hosted_sessions().dismiss((forwarded.origin, number), engine.runtime().now());
             return Some(Vec::new());

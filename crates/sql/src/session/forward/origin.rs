@@ -21,8 +21,8 @@ use crate::{Engine, Response};
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// How many hubs may die under one transaction before its origin runs it.
 const HUBS_MAX: usize = 3;
-/// How many may die under a role's before it fails. A hub that panics names the request that is to
-/// blame, but one that runs out of memory or stack cannot.
+/// How many may die under a role's before it fails. A hub that panics or aborts names the request that is to
+/// blame, but one that the kernel kills cannot.
 const HUBS_OF_ROLE_MAX: usize = 2;
 
 impl Identity {

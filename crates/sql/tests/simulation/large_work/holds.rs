@@ -1,15 +1,16 @@
 //! A role keeps writers out of a table only if it may write that itself.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 use conclave_simulator::{World, simulate};
 use conclave_sql::CopyInput;
-use futures::future::{join, select};
+use futures::future::{Either, join, join_all, select};
 
 use super::{fill, start};
-use crate::connection::Connection;
+use crate::connection::{Connection, Outcome};
 use crate::{Cluster, Engine, connect};
 
 /// Reading all of `wide` makes a writer a draft.
@@ -35,14 +36,22 @@ const SLEEP_UNDER_HOLDS: &str = "PERFORM pg_sleep(1000) FROM pg_locks
 /// Returns the longest wait of a payment, and how many were made, while `attack` is sent again and again.
 async fn pay_beside(world: &World, attack: &str) -> (Duration, usize) {
     let cluster = start(world).await;
-    let mut payer = ledger(&cluster).await;
-    let engine = cluster.next_life(2).await.layers;
-    let attack = async {
+    let payer = ledger(&cluster).await;
+    pay_beside_through(world, payer, &[cluster.next_life(2).await.layers], attack).await
+}
+
+async fn pay_beside_through(
+    world: &World,
+    mut payer: Connection,
+    engines: &[Engine],
+    attack: &str,
+) -> (Duration, usize) {
+    let attack = join_all(engines.iter().map(async |engine| {
         loop {
             let mut guest = Connection::new(engine.clone(), "guest", false);
             _ = guest.query(&format!("DO $$ BEGIN {attack} END $$")).await;
         }
-    };
+    }));
     let (mut longest, mut count, end) =
         (Duration::ZERO, 0, world.elapsed() + Duration::from_secs(20));
     let pay = async {
@@ -135,9 +144,9 @@ fn a_role_that_may_only_insert_cannot_sleep_on_a_table() {
         );
         let mut longest = Duration::ZERO;
         let pay = async {
-            while longest < Duration::from_secs(10) {
+            while longest < Duration::from_secs(1) {
                 let began = world.elapsed();
-                world.within(Duration::from_secs(40), payer.run("CALL pay()")).await;
+                world.within(Duration::from_secs(4), payer.run("CALL pay()")).await;
                 longest = longest.max(world.elapsed() - began);
                 world.sleep(Duration::from_millis(50)).await;
             }
@@ -171,8 +180,7 @@ fn a_role_that_may_only_insert_uploads_at_its_own_pace_and_holds_nothing_meanwhi
 }
 
 #[test]
-#[should_panic(expected = "a payment waited")]
-fn known_issue_a_role_that_may_only_insert_can_sleep_on_a_table() {
+fn a_role_that_may_only_insert_and_reads_the_whole_table_cannot_sleep_on_it() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let mut payer = ledger(&cluster).await;
@@ -194,8 +202,7 @@ fn known_issue_a_role_that_may_only_insert_can_sleep_on_a_table() {
 }
 
 #[test]
-#[should_panic(expected = "57P01")]
-fn known_issue_a_slow_routine_of_a_role_cannot_commit_beside_payments() {
+fn a_role_that_calls_a_routine_and_sleeps_commits_beside_payments() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let mut payer = ledger(&cluster).await;
@@ -212,4 +219,94 @@ fn known_issue_a_slow_routine_of_a_role_cannot_commit_beside_payments() {
         };
         select(pin!(slow), pin!(pay)).await;
     });
+}
+
+/// Runs `statement` as the guest beside a stream of `others`. Returns its outcome, and their longest wait.
+async fn beside(
+    world: &World,
+    setup: &str,
+    statement: &str,
+    others: &[&str],
+) -> (Outcome, Duration) {
+    let cluster = start(world).await;
+    ledger(&cluster).await.run(setup).await;
+    let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+    let longest = Cell::new(Duration::ZERO);
+    let others = join_all(others.iter().map(async |text| {
+        let mut other = connect(&cluster, 1).await;
+        loop {
+            let began = world.elapsed();
+            other.run(text).await;
+            longest.set(longest.get().max(world.elapsed() - began));
+            world.sleep(Duration::from_millis(10)).await;
+        }
+    }));
+    let own = async {
+        let outcome = guest.query(statement).await;
+        world.sleep(Duration::from_secs(1)).await;
+        outcome
+    };
+    let Either::Left((outcome, _)) = select(pin!(own), pin!(others)).await else { unreachable!() };
+    (outcome, longest.get())
+}
+
+/// It reads the clock, so that every run has to sleep.
+const SLOW_ROUTINE: &str = "CREATE PROCEDURE slow(seconds float) LANGUAGE plpgsql SECURITY DEFINER
+    AS 'BEGIN CALL pay(); PERFORM clock_timestamp(); PERFORM pg_sleep(seconds); END'";
+
+#[test]
+fn a_slow_routine_of_a_role_commits_beside_payments() {
+    simulate(0..1, |world| async move {
+        let (outcome, _) = beside(&world, SLOW_ROUTINE, "CALL slow(4)", &["CALL pay()"]).await;
+        assert_eq!(outcome.err(), None);
+    });
+}
+
+#[test]
+fn a_routine_excuses_neither_a_loop_of_its_calls_nor_what_follows_it() {
+    for statement in [
+        "DO 'BEGIN FOR i IN 1..12 LOOP CALL slow(0.5); END LOOP; END'",
+        "CALL slow(0); SELECT pg_sleep(6)",
+    ] {
+        simulate(0..1, move |world| async move {
+            let (outcome, longest) = beside(&world, SLOW_ROUTINE, statement, &["CALL pay()"]).await;
+            assert_eq!(outcome.err().as_deref(), Some("57P01"), "{statement}");
+            assert!(longest < Duration::from_secs(4), "{longest:?}");
+        });
+    }
+}
+
+#[test]
+fn a_slow_summary_by_a_role_that_may_only_insert_commits_beside_its_readers() {
+    simulate(0..1, |world| async move {
+        let setup = "CREATE TABLE summary (n int); GRANT INSERT ON summary TO guest";
+        let statement = format!(
+            "DO $$ BEGIN INSERT INTO summary SELECT sum(n) FROM accounts; {LONG_READ}
+             PERFORM clock_timestamp(); PERFORM pg_sleep(4); END $$"
+        );
+        let others = ["CALL pay()", "SELECT count(*) FROM summary"];
+        assert_eq!(beside(&world, setup, &statement, &others).await.0.err(), None);
+    });
+}
+
+/// Neither another instance nor holds that are just short enough spare it the rest.
+#[test]
+fn a_role_rests_after_its_holds_on_all_instances() {
+    let insert = "INSERT INTO accounts SELECT 1e9 * random() + 2, n FROM accounts WHERE id = 1;";
+    for write in ["CALL pay();", insert] {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world).await;
+            let mut payer = ledger(&cluster).await;
+            if write == insert {
+                payer.run("GRANT INSERT ON accounts TO guest").await;
+            }
+            let engines = [cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
+            let nap = SLEEP_UNDER_HOLDS.replace("1000", "1.2");
+            let attack =
+                format!("{write} {LONG_READ} PERFORM clock_timestamp(), pg_sleep(0.2); {nap}");
+            let (_, count) = pay_beside_through(&world, payer, &engines, &attack).await;
+
+            assert!(count > 1000, "{count} payments");
+        });
+    }
 }
