@@ -120,7 +120,7 @@ enum UserSchema {
     #[default]
     Absent,
     Named(Arc<str>),
-    /// Within a routine that has a path of its own or its owner's rights. It stays what it was at the call.
+    /// Within a routine that has its owner's rights. It stays what it was at the call.
     Fixed(Option<Arc<str>>),
 }
 
@@ -293,18 +293,26 @@ impl Configuration {
     }
 
     /// The same, with a routine's own search path. Forwarded work knows its `temporary` schema only
-    /// from its catalog.
+    /// from its catalog. Unless the routine has its owner's rights, `$user` follows the role as before.
     pub fn with_search_path(
         &self,
         text: &str,
         temporary: Option<&str>,
-        user: Option<&str>,
+        (user, is_owner): (Option<&str>, bool),
     ) -> Self {
         let path = parse_search_path(text, temporary, user);
-        let user_schema = UserSchema::Fixed(user.map(Arc::from));
+        let user_schema = match is_owner {
+            true => UserSchema::Fixed(user.map(Arc::from)),
+            false => self.user_schema.clone(),
+        };
         let mut changed = Self { path, user_schema, ..self.clone() };
         changed.shown.insert(SEARCH_PATH.to_owned(), text.to_owned());
         changed
+    }
+
+    /// The same, but `$user` is who it is in `other`.
+    pub fn with_user_of(&self, other: &Self) -> Self {
+        Self { user_schema: other.user_schema.clone(), ..self.clone() }.with_path_parsed()
     }
 
     /// The same, with the search path that `other` has.

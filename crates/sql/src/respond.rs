@@ -198,17 +198,20 @@ impl<'e, 'a> Responder<'e, 'a> {
         }
         let (statement, plan, formats) =
             (self.executor.work.statement, plan.clone(), formats.clone());
+        let catalog = self.executor.work.catalog.clone();
         self.executor.work.portals.push(Portal {
             id,
             name: None,
+            is_held: false,
             statement,
             plan,
             formats,
             frame,
             cursor: Cursor::Fresh,
             stored,
-            overtaken_at: None,
+            catalog,
             failure: None,
+            drained_in: None,
         });
         self.resume_portal(id, limit).await
     }
@@ -223,7 +226,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             return self.complete(Outcome::counted("SELECT", 0));
         };
         let mut portal = self.executor.work.portals.swap_remove(position);
-        portal.require_fit(self.executor.catalog())?;
+        self.prepare_to_read(&portal).await?;
         let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
         let limit = if limit == 0 { u64::MAX } else { limit.into() };
         let (count, outcome) = match (stored, &plan.body) {
@@ -254,6 +257,18 @@ impl<'e, 'a> Responder<'e, 'a> {
         self.executor.work.answers.put(&Response::PortalSuspended)
     }
 
+    /// For a portal that has been taken from among the others, which its functions may overtake.
+    async fn prepare_to_read(&mut self, portal: &Portal) -> Flow<()> {
+        portal.require_fit(self.executor)?;
+        if portal.stored.is_none()
+            && !self.executor.work.portals.is_empty()
+            && self.executor.may_write(&portal.plan.uses.routines)
+        {
+            Box::pin(self.drain_portals()).await?;
+        }
+        Ok(())
+    }
+
     /// Keeps the open portals from seeing what is about to change. One is run to its end, unless that
     /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
     pub async fn drain_portals(&mut self) -> Flow<()> {
@@ -269,12 +284,18 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// An error is the portal's, and waits for whoever reads that far, unless it may leave changes behind.
     async fn drain(&mut self, portal: &mut Portal) -> Flow<()> {
         let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) else { return Ok(()) };
-        if !query.is_steady() {
+        if portal.is_held || !self.executor.may_read_ahead(&portal.plan) {
             assert!(portal.frame.as_of.is_some(), "invariant 6: a cursor sees later changes");
-            portal.overtaken_at.get_or_insert(self.executor.catalog().version);
             return Ok(());
         }
-        let may_write = self.executor.catalog().may_write(&portal.plan.uses.routines);
+        // If it is read on, it will be refused.
+        if portal.require_fit(self.executor).is_err() {
+            return Ok(());
+        }
+        let uses = &portal.plan.uses;
+        let may_write = self.executor.may_write(&uses.routines);
+        portal.drained_in = (uses.reads_context || !uses.routines.is_empty())
+            .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
         let reading = async {
             while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
@@ -292,7 +313,7 @@ impl<'e, 'a> Responder<'e, 'a> {
 }
 
 /// Cursors. One that ends with its transaction is a portal with a name. One that is held has all
-/// its rows worked out when it is declared.
+/// its rows worked out when it is declared; but if anything could tell, it is a portal until the commit.
 impl Responder<'_, '_> {
     /// The transaction's own copy, so that a second run finds the cursors as the first did.
     fn held(&mut self) -> Flow<&mut HeldCursors> {
@@ -328,7 +349,7 @@ impl Responder<'_, '_> {
             crate::stop::unsupported!("a data-modifying WITH in a cursor");
         }
         let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
-        if is_held {
+        if is_held && self.executor.may_read_ahead(&plan) {
             let declared_by = Some(self.executor.work.statement);
             let mut rows = RowStore::default();
             run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
@@ -346,18 +367,42 @@ impl Responder<'_, '_> {
             let portal = Portal {
                 id: u64::MAX,
                 name,
+                is_held,
                 statement,
                 plan,
                 formats,
                 frame,
                 cursor,
                 stored: None,
-                overtaken_at: None,
+                catalog: self.executor.work.catalog.clone(),
                 failure: None,
+                drained_in: None,
             };
             self.executor.work.portals.push(portal);
         }
         Ok(Outcome::of("DECLARE CURSOR"))
+    }
+
+    /// Before a commit. Returns whether there was any, whose functions may then have deferred more.
+    pub async fn keep_held_portals(&mut self) -> Flow<bool> {
+        let mut has_any = false;
+        while let Some(position) = self.executor.work.portals.iter().position(|it| it.is_held) {
+            let (mut portal, mut rows) =
+                (self.executor.work.portals.remove(position), RowStore::default());
+            self.prepare_to_read(&portal).await?;
+            let Portal { name: Some(name), plan, frame, cursor, statement, .. } = &mut portal
+            else {
+                unreachable!("it was declared")
+            };
+            let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
+            while cursor.next(&query.node, self.executor, frame).await? {
+                self.executor.add_row(&query.outputs, frame, &mut rows).await?;
+            }
+            let (plan, rows, declared_by) = (plan.clone(), Arc::new(rows), Some(*statement));
+            self.held()?.insert(name.clone(), HeldCursor { plan, rows, position: 0, declared_by });
+            has_any = true;
+        }
+        Ok(has_any)
     }
 
     /// Without `formats`, the rows are only passed over.
@@ -378,7 +423,9 @@ impl Responder<'_, '_> {
         // If it fails, it is not put back.
         let mut portal =
             self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
-        portal.iter().try_for_each(|portal| portal.require_fit(self.executor.catalog()))?;
+        if let Some(portal) = &portal {
+            self.prepare_to_read(portal).await?;
+        }
         while limit.is_none_or(|limit| count < limit.into())
             && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
         {

@@ -14,7 +14,7 @@ mod lexer;
 mod lift;
 mod parser;
 
-use conclave_value::Result;
+use conclave_value::{Result, Type};
 
 use conclave_value::keywords;
 pub use keywords::quote_identifier;
@@ -64,6 +64,8 @@ pub enum Referent {
     Column,
     /// A string that names a relation: a `regclass`, or what is given to `nextval` or its relatives.
     Sequence,
+    /// A string that is cast to `regtype`, `regproc` or `regprocedure`, without that cast.
+    Object(Type),
     /// Any other string, whose type is left to where it stands.
     Literal,
     /// A string that has its type written before or after it.

@@ -68,6 +68,11 @@ impl WriteSet {
         Some(self.value(self.rewound(self.changes(tree)?.get(key)?, as_of)?))
     }
 
+    pub fn has_written_since(&self, tree: TreeId, key: &[u8], savepoint: Savepoint) -> bool {
+        let change = self.changes(tree).and_then(|changes| changes.get(key));
+        change.is_some_and(|change| change.undo_length > savepoint.0)
+    }
+
     /// The write to the same key that was the latest at the savepoint, if there was one.
     fn rewound<'a>(
         &'a self,

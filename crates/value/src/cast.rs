@@ -213,7 +213,7 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Char(text), Type::Name) => Value::from_text(to, unpadded(&text), context)?,
         (Value::Text(text) | Value::Char(text), _) => Value::from_text(to, &text, context)?,
         (Value::Bool(truth), Type::Int4) => Value::Int(truth.into()),
-        (Value::Bool(truth), _) => {
+        (Value::Bool(truth), _) if to != Type::Name => {
             Value::from_text(to, if truth { "true" } else { "false" }, context)?
         }
         (Value::Int(integer), Type::Bool) => Value::Bool(integer != 0),

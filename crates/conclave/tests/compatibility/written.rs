@@ -86,6 +86,31 @@ fn late_lookups() {
 }
 
 #[test]
+fn interleaved() {
+    compare(include_str!("cases/interleaved.sql"));
+}
+
+#[test]
+fn cursors() {
+    compare(include_str!("cases/cursors.sql"));
+}
+
+#[test]
+fn named_objects() {
+    compare(include_str!("cases/named_objects.sql"));
+}
+
+#[test]
+fn record_shapes() {
+    compare(include_str!("cases/record_shapes.sql"));
+}
+
+#[test]
+fn grants() {
+    compare(include_str!("cases/grants.sql"));
+}
+
+#[test]
 fn small_answers() {
     compare(include_str!("cases/small_answers.sql"));
 }

@@ -27,6 +27,7 @@ mod hubs;
 mod lamps;
 mod lasting;
 mod ledger;
+mod migrations;
 mod office;
 mod pegs;
 mod reports;

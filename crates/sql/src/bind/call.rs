@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{FunctionCall, Privilege, unqualified};
+use conclave_syntax::ast::{Expr, ExprKind, FunctionCall, Privilege, unqualified};
 use conclave_value::{
     Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
     is_aggregate, resolve_function,
@@ -123,13 +123,7 @@ impl Binder<'_> {
             unsupported!("VARIADIC in a call of {name}");
         }
         match (name, &types[..]) {
-            ("pg_typeof", [base]) => {
-                let domain = self.catalog.domain_of(arguments[0].declared);
-                let name =
-                    domain.map_or_else(|| base.to_string(), |it| self.catalog.spell(&it.name));
-                let base = Value::labeled(arguments[0].declared.oid().into(), name);
-                return Ok(Called::Value(Expression::constant(base, Type::RegType)));
-            }
+            ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
             _ => {}
         }
@@ -178,6 +172,7 @@ impl Binder<'_> {
             && let Some(Value::Text(name)) = arguments[0].as_constant()
         {
             self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
+            self.trace(|trace| trace.note_conversion(&arguments[0], Type::RegClass));
         }
         let is_stored = builtin == Builtin::NextValue && self.is_in_view;
         if is_stored { Builtin::StoredNextValue } else { builtin }
@@ -219,9 +214,48 @@ impl Binder<'_> {
         self.uses.has_effects |= !task.is_reproducible();
         self.uses.has_calls |=
             !matches!(task, Task::Builtin(Builtin::Random | Builtin::RandomUuid));
+        if let Task::Identity | Task::Builtin(Builtin::NextValue | Builtin::StoredNextValue) = task
+        {
+            let name = operands[0].as_constant().and_then(Value::as_str);
+            self.uses.sequences.push(name.map(|it| unqualified(&parse_name(it)).to_owned()));
+        }
+        self.uses.reads_session |= matches!(
+            task,
+            Task::Builtin(
+                Builtin::CurrentValue
+                    | Builtin::LastValue
+                    | Builtin::CurrentSetting
+                    | Builtin::CurrentUser
+            )
+        );
+        if let Task::Builtin(Builtin::SetSetting) = task {
+            self.note_setting(operands[0].as_constant().and_then(Value::as_str));
+        }
         let expression = Expression::task(task, operands, result);
         self.volatile_count += usize::from(expression.is_volatile());
         expression
+    }
+
+    fn type_of(&self, call: &FunctionCall, value: &Expression) -> Result<Expression> {
+        let (base, spell) = (value.base(), |key| self.catalog.spell(key));
+        let is_made = matches!(&call.arguments[..], [Expr { kind: ExprKind::Row(_), .. }]);
+        let name = match (self.catalog.domain_of(value.declared), base.user()) {
+            (Some(domain), _) => spell(&domain.name),
+            (_, Some(user)) => spell(&user.name) + base.element().map_or("", |_| "[]"),
+            // It may be a table's whole row, which has forgotten its table.
+            _ if base.element().unwrap_or(base) == Type::Record && !is_made => {
+                unsupported!("the type of a whole row")
+            }
+            _ => base.to_string(),
+        };
+        Ok(Expression::constant(Value::labeled(value.declared.oid().into(), name), Type::RegType))
+    }
+
+    /// Without a `name`, it may set anything. The role decides what `$user` means.
+    pub(super) fn note_setting(&mut self, name: Option<&str>) {
+        self.uses.may_set_path |= name.is_none_or(|name| {
+            ["search_path", "role"].iter().any(|it| it.eq_ignore_ascii_case(name))
+        });
     }
 
     fn arguments(&mut self, call: &FunctionCall) -> Result<Vec<Expression>> {

@@ -57,7 +57,7 @@ impl Binder<'_> {
                         let (modify, fields) = binder.modification(statement)?;
                         binder
                             .preludes
-                            .push(Modify { is_postponed: table.mentions == 0, ..modify });
+                            .push(Arc::new(Modify { is_postponed: table.mentions == 0, ..modify }));
                         CommonSource::Prelude { position: binder.preludes.len() - 1, fields }
                     }
                 };
@@ -169,6 +169,9 @@ impl Binder<'_> {
                 (node, relation, alias.as_ref())
             }
             FromItem::Subquery { query, alias, .. } => {
+                let is_meant =
+                    |it: &&ast::Locking| it.tables.is_empty() || it.tables.contains(&alias.name);
+                self.locks.hand_down(locking.filter(is_meant));
                 let (query, names) = self.query(query)?;
                 let (node, relation) = self.derived(query, names, &alias.name)?;
                 (node, relation, Some(alias))
@@ -226,13 +229,17 @@ impl Binder<'_> {
         match object {
             Object::Table(table) => {
                 let (mut scan, mut names) = self.scan(table, name);
+                locking.inspect(|_| self.locks.add(table, scan.base));
                 // Shared locks only keep a row as it is, and the check at commit does that.
                 scan.queues = locking.is_some_and(|locking| locking.exclusive);
                 scan.wait = locking.map_or(LockWait::Wait, |locking| locking.wait);
                 scan.intent = if scan.queues { Intent::Write } else { Intent::Read };
                 Ok((Node::Scan(Box::new(scan)), names.relations.remove(0)))
             }
-            Object::View(view) => self.view(view),
+            Object::View(view) => {
+                self.locks.hand_down(locking);
+                self.view(view)
+            }
             Object::Sequence(sequence) => {
                 let columns = [
                     ("last_value", Type::Int8),
@@ -383,6 +390,12 @@ impl Binder<'_> {
             }
             _ => false,
         };
+        let result = match &called {
+            Called::Rows(Node::Routine { call, .. }, _) => {
+                self.catalog.routine(call.routine).and_then(|it| it.returns)
+            }
+            _ => None,
+        };
         let (node, mut columns) = match called {
             Called::Value(value) => {
                 single(self.allocate(1).start, ast::unqualified(&call.name).to_owned(), value)
@@ -390,7 +403,9 @@ impl Binder<'_> {
             Called::Named(name, value) => single(self.allocate(1).start, name, value),
             Called::Rows(node, columns) => (node, columns),
         };
+        let mut declared = result.and_then(Type::fields);
         if let [(_, row)] = &columns[..] {
+            declared = declared.or(row.base().fields());
             columns = super::parts::fields(row).unwrap_or(columns);
         }
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
@@ -407,6 +422,9 @@ impl Binder<'_> {
         }
         let (names, outputs) = columns.into_iter().unzip();
         let (node, mut relation) = self.derived(Query { node, outputs }, names, &call.name)?;
+        if let Some(fields) = declared.filter(|_| !with_ordinality) {
+            relation.fields = fields.iter().map(|it| it.0.to_string()).collect();
+        }
         // The alias of a function of one column also stands for that column.
         if let ([only], Some(alias)) = (&relation.columns[..], alias) {
             relation.columns.push(Name { name: hidden(&alias.name), ..only.clone() });

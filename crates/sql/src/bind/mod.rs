@@ -3,6 +3,7 @@
 mod call;
 mod from;
 mod grouping;
+mod locks;
 mod modify;
 mod parts;
 mod query;
@@ -21,6 +22,7 @@ use conclave_types::HashSet;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 pub(crate) use self::call::is_built_in;
+use self::locks::Locks;
 pub(crate) use self::parts::{field, fields, row};
 use self::scope::{CommonTable, Names, Scope};
 pub(crate) use self::trace::*;
@@ -53,7 +55,7 @@ pub(crate) struct Binder<'a> {
     references: Vec<Slot>,
     /// How many expressions bound so far are volatile.
     volatile_count: usize,
-    preludes: Vec<Modify>,
+    preludes: Vec<Arc<Modify>>,
     uses: Uses,
     /// Within a view or other stored text, which may read what its user may not.
     is_in_view: bool,
@@ -68,6 +70,7 @@ pub(crate) struct Binder<'a> {
     /// Set until the outermost query of a loop is reached; and then see [`Plan::locked`].
     is_loop: bool,
     locked: Vec<Arc<Table>>,
+    locks: Locks,
     depth: usize,
     relation_count: usize,
     part_count: usize,
@@ -79,7 +82,7 @@ pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]
         fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
     }
     if let Statement::Declare { name, is_held, query } = statement {
-        let inner = Arc::new(bind(catalog, &Statement::Query(query.clone()), parameters)?);
+        let inner = Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters)?);
         let parameters = inner.parameters.clone();
         let mut plan =
             Plan::new(Body::Declare { name: name.clone(), is_held: *is_held, inner }, None);
@@ -87,6 +90,16 @@ pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]
         return Ok(plan);
     }
     Binder::new(catalog, parameters.to_vec()).plan(statement)
+}
+
+/// Binds a query whose transaction may run other statements between its rows.
+pub(crate) fn bind_cursor(
+    catalog: &Catalog,
+    statement: &Statement,
+    parameters: &[Type],
+) -> Result<Plan> {
+    Binder { locks: Locks::of_cursor(), ..Binder::new(catalog, parameters.to_vec()) }
+        .plan(statement)
 }
 
 /// The insert of the rows of `query`, which is part of `plan`, into a table made for them.
@@ -181,6 +194,7 @@ impl<'a> Binder<'a> {
             trace: None,
             is_loop: false,
             locked: Vec::new(),
+            locks: Locks::default(),
             depth: 0,
             relation_count: 0,
             part_count: 0,
@@ -220,7 +234,7 @@ impl<'a> Binder<'a> {
             );
         }
         let main = if let Body::Modify(modify) = &plan.body { Some(&**modify) } else { None };
-        self.uses.rereads = self.preludes.iter().chain(main).any(|modify| {
+        self.uses.rereads = self.preludes.iter().map(Arc::as_ref).chain(main).any(|modify| {
             let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
             uses.count() > 1
                 || !self.uses.routines.is_empty()
@@ -323,7 +337,12 @@ impl<'a> Binder<'a> {
                 }
                 (Body::Define(Box::new(statement.clone()), Some(source)), None)
             }
-            definition => (Body::Define(Box::new(definition.clone()), None), None),
+            definition => {
+                if let Statement::Set { name, .. } = definition {
+                    self.note_setting(Some(name));
+                }
+                (Body::Define(Box::new(definition.clone()), None), None)
+            }
         })
     }
 

@@ -7,6 +7,7 @@ use conclave_syntax::ast::{self, Distinct, ExprKind, QueryBody, SelectItem, SetO
 use conclave_value::{Result, Type, Value};
 
 use super::Binder;
+use super::locks::LockMark;
 use super::scope::{BoundWindow, Name, Names, Scope};
 use crate::plan::*;
 use crate::stop::{fail, unsupported};
@@ -51,10 +52,12 @@ impl Binder<'_> {
     /// Returns also the names of the outputs. An output's type may still be unknown.
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<(Query, Vec<String>)> {
         self.count_relation()?;
-        let is_loop = take(&mut self.is_loop);
+        let (is_loop, inherited) = (take(&mut self.is_loop), self.locks.inherited.take());
+        let locking = query.locking.as_ref().or(inherited.as_ref());
         let bind = |binder: &mut Self| {
+            let mark = binder.lock_mark();
             let selection = match &query.body {
-                QueryBody::Select(select) => binder.select(select, query, is_loop)?,
+                QueryBody::Select(select) => binder.select(select, query, locking, is_loop)?,
                 _ if query.locking.is_some() => unsupported!("FOR UPDATE on this kind of query"),
                 QueryBody::Values(rows) => {
                     let (node, columns) = binder.values(rows)?;
@@ -65,7 +68,7 @@ impl Binder<'_> {
                     binder.over_columns(node, columns, query)?
                 }
             };
-            binder.arrange(selection, query)
+            binder.arrange(selection, query, mark)
         };
         let ((Query { node, outputs }, names), correlated) =
             self.with(query.with.as_ref(), query.limit.is_some(), bind)?;
@@ -76,12 +79,13 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         query: &ast::Query,
+        locking: Option<&ast::Locking>,
         is_loop: bool,
     ) -> Result<Selection> {
-        let (node, names) = self.relations(&select.from, query.locking.as_ref())?;
+        let (node, names) = self.relations(&select.from, locking)?;
         self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
         let mut locked = Vec::new();
-        if let Some(locking) = query.locking.as_ref().filter(|_| is_loop) {
+        if let Some(locking) = locking.filter(|_| is_loop) {
             self.expose_locked(&node, locking, &mut locked);
         }
         // A parameter has the type of its first use, so the clauses are bound in PostgreSQL's order.
@@ -100,7 +104,7 @@ impl Binder<'_> {
         let mut scope = self.scopes.pop().expect("it was pushed above");
         let is_grouped = !keys.is_empty() || !scope.aggregates.is_empty() || having.is_some();
         let is_merged = is_grouped || !scope.windows.is_empty() || selection.distinct.is_some();
-        if is_merged && query.locking.is_some() {
+        if is_merged && locking.is_some() {
             unsupported!("FOR UPDATE with DISTINCT, GROUP BY, aggregates or window functions");
         }
         let mut node = take(&mut selection.node);
@@ -141,8 +145,7 @@ impl Binder<'_> {
                     }
                     Some(column) => Expression::null(column.declared),
                 }));
-                let key = table.key.iter().copied().chain(table.columns.len()..table.width());
-                self.references.extend(key.map(|at| scan.base + at));
+                self.references.extend(table.key_positions().map(|at| scan.base + at));
                 self.locked.push(table.clone());
             }
             Node::Join(join) => {
@@ -355,6 +358,7 @@ impl Binder<'_> {
         &mut self,
         selection: Selection,
         query: &ast::Query,
+        mark: LockMark,
     ) -> Result<(Query, Vec<String>)> {
         let Selection { node, mut outputs, names, order, distinct, input } = selection;
         // What decides the order is computed before it, and only once.
@@ -388,6 +392,7 @@ impl Binder<'_> {
             }
             Some(on) => unique(node.sorted(keys), on),
         };
+        node = self.without_changed_rows(node, &mut outputs, mark);
         if query.limit.is_some() || query.offset.is_some() {
             let mut bind = |expr: &Option<_>, clause| match expr {
                 Some(expr) => self.row_count(expr, clause, &input),

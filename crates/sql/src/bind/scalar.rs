@@ -1,5 +1,7 @@
 //! Binds expressions, but for calls of functions.
 
+use std::sync::Arc;
+
 use conclave_syntax::ast::{self, Expr, ExprKind};
 use conclave_value::{
     Cast, Coercion, Comparison, Context, DeclaredType, Function, Resolved, Result, Type, Value,
@@ -9,6 +11,7 @@ use conclave_value::{
 use super::Binder;
 use super::parts::{field, row};
 use crate::Field;
+use crate::catalog::Domain;
 use crate::plan::{Expression, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
 use crate::stop::{error, fail, unsupported};
 
@@ -145,11 +148,58 @@ impl Binder<'_> {
             }
             value.declared = (*parameter).into();
         }
-        if let Some(domain) = self.catalog.domain_of(target) {
-            let check =
-                |value| Expression::new(Operation::Check(domain.clone()), vec![value], target);
-            return Ok(self.try_convert(value, domain.over, coercion)?.map(check));
-        } else if value.declared == target {
+        if self.catalog.domain_of(target).is_some() {
+            return self.convert_to_domain(value, target, coercion);
+        }
+        // A row that is made of its fields has had each converted.
+        let is_checked = matches!(value.operation, Operation::Row(_))
+            || (value.base() == target.base && !self.is_from_client(&value));
+        let converted = self.convert_base(value, target, coercion)?;
+        Ok(if is_checked { converted } else { converted.map(|it| self.check_fields(it)) })
+    }
+
+    fn is_from_client(&self, value: &Expression) -> bool {
+        self.variables.is_none() && value.as_slot().is_some_and(|it| it < self.parameters.len())
+    }
+
+    /// What has the domain already may break a constraint that is not valid, and is left to.
+    fn convert_to_domain(
+        &mut self,
+        value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        let (has_it, catalog) = (value.declared == target, self.catalog);
+        let check = |value, domain: &Arc<Domain>| {
+            let checked = if has_it { domain.without_unproven() } else { domain.clone() };
+            Expression::new(Operation::Check(checked), vec![value], domain.declared())
+        };
+        let domains = Vec::from_iter(catalog.domains_of(target));
+        let converted = self.try_convert(value, catalog.underlying(target), coercion)?;
+        Ok(converted.map(|value| domains.into_iter().rev().fold(value, check)))
+    }
+
+    /// For a row of a table's type, or an array of them, that was read from text.
+    fn check_fields(&self, value: Expression) -> Expression {
+        let row = value.base().element().unwrap_or(value.base());
+        let mut checks = Vec::new();
+        for (position, (_, declared)) in row.fields().unwrap_or_default().iter().enumerate() {
+            checks.extend(self.catalog.domains_of(*declared).map(|it| (position, it.clone())));
+        }
+        if checks.is_empty() {
+            return value;
+        }
+        let declared = value.declared;
+        Expression::new(Operation::CheckFields(checks), vec![value], declared)
+    }
+
+    fn convert_base(
+        &mut self,
+        value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        if value.declared == target {
             return Ok(Some(value));
         }
         self.trace(|trace| trace.note_conversion(&value, target.base));
@@ -170,6 +220,7 @@ impl Binder<'_> {
         if cast.is_noop() {
             return Ok(Some(Expression { declared: target, ..value }));
         }
+        self.uses.reads_context |= !cast.is_immutable();
         let is_literal = value.base() == Type::Unknown;
         let converted = Expression::new(Operation::Cast(cast), vec![value], target);
         // A bad literal is an error now, even if its value has to wait for the session's time zone.
@@ -206,7 +257,9 @@ impl Binder<'_> {
 
     /// Converts to a type that a resolution has chosen. A modifier is kept if the type is.
     pub(super) fn widen(&mut self, value: Expression, target: Type) -> Result<Expression> {
-        if value.base() == target {
+        if value.base() == target && self.is_from_client(&value) {
+            Ok(self.check_fields(value))
+        } else if value.base() == target {
             Ok(value)
         } else {
             self.convert(value, target, Coercion::Explicit)
@@ -267,6 +320,7 @@ impl Binder<'_> {
         let arguments = self.convert_all(arguments, &resolved.arguments)?;
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
+        self.uses.reads_context |= !resolved.function.is_immutable();
         let folded = resolved.function.is_immutable().then(|| self.fold(&call)).flatten();
         Ok(folded.and_then(Result::ok).unwrap_or(call))
     }

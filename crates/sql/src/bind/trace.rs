@@ -40,6 +40,8 @@ pub(crate) enum Use {
     },
     Row(String),
     Routine(Oid),
+    /// One that a string names.
+    Object(Oid),
 }
 
 /// One of a `FROM` clause.

@@ -53,6 +53,15 @@ impl Domain {
         Ok(())
     }
 
+    pub fn without_unproven(self: &Arc<Self>) -> Arc<Self> {
+        if self.checks.iter().all(|check| !check.is_unproven) {
+            return self.clone();
+        }
+        let mut proven = Self::clone(self);
+        proven.checks.retain(|check| !check.is_unproven);
+        Arc::new(proven)
+    }
+
     /// Only its own constraints, not those of a domain that it is over.
     pub fn check(&self, value: &Value, context: &Context) -> Result<()> {
         let (name, row) = (&self.name, std::slice::from_ref(value));

@@ -159,7 +159,7 @@ impl Contents {
                 }
                 for (position, key) in table.foreign_keys.iter().enumerate() {
                     self.edit(&key.parent, |Named { referrers, .. }| {
-                        let at = referrers.partition_point(|it| it.child.name <= table.name);
+                        let at = referrers.partition_point(|it| it.key().oid <= key.oid);
                         referrers.insert(at, Referrer { child: table.clone(), position });
                     });
                 }
@@ -353,6 +353,11 @@ impl Catalog {
         }
     }
 
+    /// Whether it has the table, and just as it is here.
+    pub fn has_table(&self, table: &Arc<Table>) -> bool {
+        self.table(&table.name).is_ok_and(|it| Arc::ptr_eq(it, table))
+    }
+
     pub fn sequence(&self, name: &str) -> Result<&Arc<Sequence>> {
         match self.relation(name)? {
             Object::Sequence(sequence) => Ok(sequence),
@@ -447,49 +452,6 @@ impl Catalog {
             compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
             program
         }))
-    }
-
-    /// Whether any of these routines, or any that they call, may change something.
-    pub fn may_write(&self, routines: &[RoutineId]) -> bool {
-        self.may_reach(routines, &|program, _| program.writes)
-    }
-
-    /// Whether a call of one of the routines may see how far a change of the table has come.
-    pub fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
-        self.may_reach(routines, &|program, catalog| {
-            program.is_volatile()
-                && (program.may_use(table)
-                    || catalog.may_reach(&program.callees, &|next, _| next.may_use(table)))
-        })
-    }
-
-    /// `is_sought` is also given the catalog, with the search path, under which the program runs.
-    fn may_reach(
-        &self,
-        routines: &[RoutineId],
-        is_sought: &dyn Fn(&Program, &Self) -> bool,
-    ) -> bool {
-        let mut reached = Vec::from_iter(routines.iter().map(|&id| (id, None::<Arc<Self>>)));
-        let mut next = 0;
-        while let Some((id, view)) = reached.get(next).cloned() {
-            next += 1;
-            let catalog = view.as_deref().unwrap_or(self);
-            let Ok(program) = catalog.program(id) else { return true };
-            let view = program.view_for_callees(catalog).map(Arc::new).or(view);
-            let catalog = view.as_deref().unwrap_or(self);
-            if program.depends_on_user(catalog) || is_sought(&program, catalog) {
-                return true;
-            }
-            for &callee in &program.callees {
-                let is_same = |(id, view): &(_, Option<Arc<Self>>)| {
-                    *id == callee && view.as_deref().unwrap_or(self).path == catalog.path
-                };
-                if !reached.iter().any(is_same) {
-                    reached.push((callee, view.clone()));
-                }
-            }
-        }
-        false
     }
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {

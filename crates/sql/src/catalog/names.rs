@@ -105,6 +105,11 @@ pub(crate) fn stored_key(referent: Referent, name: &str) -> Option<String> {
     let name = match referent {
         Referent::Relation | Referent::Type | Referent::Function => name.into(),
         Referent::Sequence => parse_name(name),
+        Referent::Object(Type::RegType) => match conclave_syntax::parse_type(name).ok()? {
+            TypeName::Named { name, .. } => name.into(),
+            TypeName::BuiltIn(_) => return None,
+        },
+        Referent::Object(_) => conclave_syntax::parse_signature(name).ok()?.name.into(),
         _ => return None,
     };
     Some(key_in(schema_name(&name), unqualified(&name)).into_owned())
@@ -119,7 +124,11 @@ pub(crate) fn names_in(text: &str) -> Vec<String> {
 
 /// How a stored text names a relation in a string.
 pub(crate) fn regclass(spelt: &str) -> String {
-    format!("'{}'::regclass", spelt.replace('\'', "''"))
+    format!("{}::regclass", quote_literal(spelt))
+}
+
+pub(crate) fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
 }
 
 impl Catalog {
@@ -284,6 +293,28 @@ impl Catalog {
         conclave_syntax::rewrite(text, |referent, name| self.respelt(referent, name, &spell))
     }
 
+    /// For the text of a `regtype`, a `regproc` or a `regprocedure`, unless it means one of the system's.
+    fn respelt_object(
+        &self,
+        kind: Type,
+        text: &str,
+        spell: &dyn Fn(&str) -> String,
+    ) -> Option<String> {
+        let brackets = |is_array| if is_array { "[]" } else { "" };
+        let spell_type = |base: Type| match base.user() {
+            Some(user) => spell(&user.name) + brackets(base.element().is_some()),
+            None => base.to_string(),
+        };
+        let oid = crate::system::identify(self, kind, text).ok()?;
+        Some(match (kind, self.owner_of(oid)?) {
+            (Type::RegProcedure, Object::Routine(routine)) => {
+                let types = Vec::from_iter(routine.input_types().into_iter().map(spell_type));
+                format!("{}({})", spell(&routine.name), types.join(","))
+            }
+            (_, object) => spell(object.name()) + brackets(oid == object.oid() + 2),
+        })
+    }
+
     pub fn respelt(
         &self,
         referent: Referent,
@@ -296,6 +327,9 @@ impl Catalog {
         match referent {
             Referent::Relation | Referent::Type => relation(name),
             Referent::Sequence => relation(&parse_name(name)).map(|it| regclass(&it)),
+            Referent::Object(kind) => {
+                self.respelt_object(kind, name, &spell).map(|it| quote_literal(&it))
+            }
             Referent::Function => match self.resolve_routine(name) {
                 key if self.overloads(&key).iter().any(|it| self.is_hidden(it, name)) => None,
                 key if !self.overloads(&key).is_empty() => Some(spell(&key)),

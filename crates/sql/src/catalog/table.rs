@@ -494,6 +494,11 @@ impl Table {
         Ok(())
     }
 
+    /// Where a row has its key, be that its own or a hidden one.
+    pub fn key_positions(&self) -> impl Iterator<Item = usize> {
+        self.key.iter().copied().chain(self.columns.len()..self.width())
+    }
+
     pub fn encode_key(&self, row: &[Value], output: &mut Vec<u8>) {
         encode_columns(&self.key, row, output);
         if self.key.is_empty() {

@@ -1,6 +1,7 @@
 //! Changes rows: inserts, updates and deletes, their constraints, bulk loads, and the commits of drafts.
 
 mod commit;
+mod interleave;
 mod load;
 mod modify;
 mod parents;

@@ -10,7 +10,7 @@ use conclave_value::Value;
 use super::Changer;
 use super::write::check_row;
 use crate::catalog::{Path, Table, Trigger, encode_columns};
-use crate::execute::{Concern, Cursor, Frame, Outcome, RowStore};
+use crate::execute::{Concern, Cursor, Frame, Outcome, Returned, RowStore};
 use crate::memory::Charge;
 use crate::plan::{
     Action, Body, Expression, Modify, Node, OnConflict, Operation, Plan, Task, Uses,
@@ -40,7 +40,7 @@ impl Modify {
         Outcome::counted(verb, count)
     }
 
-    fn name(&self) -> &'static str {
+    pub(super) fn name(&self) -> &'static str {
         let verb = self.outcome(0).verb;
         verb.strip_suffix(" 0").unwrap_or(verb)
     }
@@ -61,6 +61,18 @@ impl Modify {
         let mut late = self.returning.iter().chain(filter).chain(assigned.map(|(_, value)| value));
         (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
             || (uses.routines.len() > 1 && late.any(|it| it.any(&is_volatile_routine)))
+    }
+
+    pub(super) fn is_upsert(&self) -> bool {
+        matches!(
+            &self.action,
+            Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
+        )
+    }
+
+    /// Whether another part of its statement changes the same table.
+    pub(super) fn shares_table(&self, plan: &Plan) -> bool {
+        plan.modifications().filter(|it| it.table.tree == self.table.tree).count() > 1
     }
 
     pub(super) fn before_image<'f>(&self, frame: &'f Frame) -> &'f [Value] {
@@ -103,22 +115,25 @@ impl Changer<'_, '_> {
         plan: &Plan,
         frame: &mut Frame,
         rows: &mut RowStore,
+        enough: usize,
     ) -> Flow<Outcome> {
         // A function or another part of a `WITH` may change a row after it was found.
         frame.verifies = frame.is_disturbed || !plan.preludes.is_empty();
         self.firing.as_of = frame.as_of;
+        if self.must_interleave(plan) {
+            return Box::pin(self.interleave(plan, frame, rows, enough)).await;
+        }
         for prelude in &plan.preludes {
             let mut returned = RowStore::default();
             if !prelude.is_postponed {
                 self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
             }
-            frame.preludes.push(returned);
+            frame.preludes.push(Returned::complete(returned));
         }
         let outcome = match &plan.body {
-            Body::Query(query) => Outcome::counted(
-                "SELECT",
-                self.executor.collect(query, frame, rows, usize::MAX).await?,
-            ),
+            Body::Query(query) => {
+                Outcome::counted("SELECT", self.executor.collect(query, frame, rows, enough).await?)
+            }
             Body::Modify(modify) => {
                 let returned = Some(rows).filter(|_| !modify.returning.is_empty());
                 modify.outcome(self.change_with_triggers(plan, modify, frame, returned).await?)
@@ -170,15 +185,10 @@ impl Changer<'_, '_> {
         }
         self.executor.refuse_if_read_only(modify.name())?;
         self.executor.await_access(&modify.table).await?;
-        let updates = matches!(
-            &modify.action,
-            Action::Insert { on_conflict: Some(OnConflict { assignments: Some(_), .. }), .. }
-        );
-        self.upserted = updates.then(HashSet::default);
-        self.shares_table =
-            plan.modifications().filter(|it| it.table.tree == modify.table.tree).count() > 1;
+        self.upserted = modify.is_upsert().then(HashSet::default);
+        self.shares_table = modify.shares_table(plan);
         if modify.is_interleaved(&plan.uses)
-            || self.executor.catalog().may_watch(&plan.uses.routines, &modify.table)
+            || self.executor.may_watch(&plan.uses.routines, &modify.table)
         {
             return self.apply_each(modify, frame, returned).await;
         }
@@ -394,7 +404,7 @@ impl Changer<'_, '_> {
     }
 
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
-    async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
+    pub(super) async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
         let has_triggers = !modify.table.triggers.is_empty();
         if has_triggers
             && matches!(modify.action, Action::Insert { .. })

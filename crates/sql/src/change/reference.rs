@@ -16,8 +16,15 @@ use crate::execute::{Concern, Duty, Frame, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
 
+/// What follows a statement's changes, in their order: for each row its keys, and then its triggers.
 #[derive(Default)]
-pub(super) struct Pending(VecDeque<(Referrer, Event)>, pub VecDeque<Duty>);
+pub(super) struct Pending {
+    events: VecDeque<(Referrer, Event)>,
+    /// How many events have been taken from the front.
+    settled: usize,
+    /// Each with the number of events that were noted before it.
+    duties: VecDeque<(usize, Duty)>,
+}
 
 enum Event {
     /// A child row now refers to these values.
@@ -37,7 +44,29 @@ pub(super) fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>>
 
 impl Pending {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty() && self.1.is_empty()
+        self.events.is_empty() && self.duties.is_empty()
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        let noted = self.settled + self.events.len();
+        self.duties.extend(later.duties.into_iter().map(|(at, duty)| (noted + at, duty)));
+        self.events.append(&mut later.events);
+    }
+
+    pub fn add(&mut self, duty: Duty) {
+        self.duties.push_back((self.settled + self.events.len(), duty));
+    }
+
+    /// For a trigger that fires once, after the last change.
+    pub fn move_to_end(&mut self, duty: Duty) {
+        let is_same = |(_, it): &(_, Duty)| it.oid == duty.oid && it.values == duty.values;
+        self.duties.iter().rposition(is_same).and_then(|position| self.duties.remove(position));
+        self.add(duty);
+    }
+
+    fn take_due(&mut self) -> Vec<Duty> {
+        let count = self.duties.iter().take_while(|(at, _)| *at <= self.settled).count();
+        self.duties.drain(..count).map(|(_, duty)| duty).collect()
     }
 
     pub fn note(
@@ -51,8 +80,11 @@ impl Pending {
         if let Some(old) = old {
             for referrer in catalog.referrers(table) {
                 let columns = &referrer.key().parent_columns;
-                if let Some(values) = pick_whole(columns, old).filter(|_| changes(columns)) {
-                    self.0.push_back((
+                // Its children follow even a change that equality cannot see, as from 1.0 to 1.00.
+                let stays =
+                    new.is_some_and(|new| columns.iter().all(|&at| old[at].is_identical(&new[at])));
+                if !stays && let Some(values) = pick_whole(columns, old) {
+                    self.events.push_back((
                         referrer.clone(),
                         Event::Leaves(values, new.map(|new| pick(columns, new))),
                     ));
@@ -63,7 +95,7 @@ impl Pending {
             if let Some(values) =
                 new.filter(|_| changes(&key.columns)).and_then(|new| pick_whole(&key.columns, new))
             {
-                self.0.push_back((
+                self.events.push_back((
                     Referrer { child: table.clone(), position },
                     Event::Refers(values),
                 ));
@@ -78,40 +110,68 @@ impl Changer<'_, '_> {
             Box::pin(self.check_patched()).await?;
             Box::pin(self.find_many_parents()).await?;
         }
-        while let Some((referrer, event)) = self.pending.0.pop_front() {
-            self.executor.tick().await?;
-            let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
-            match event {
-                Event::Refers(values) if deferred.defers(&key.name, key.deferral) => {
-                    deferred.add(Duty { oid: key.oid, values })
-                }
-                Event::Leaves(values, new)
-                    if deferred.defers(&key.name, key.deferral)
-                        && if new.is_some() { key.on_update } else { key.on_delete }
-                            == ReferentialAction::NoAction =>
-                {
-                    deferred.add(Duty { oid: key.oid, values })
-                }
-                Event::Refers(values) => {
-                    self.require_parent(&referrer.child, referrer.key(), &values).await?
-                }
-                Event::Leaves(old, new) => {
-                    let action = if new.is_some() { key.on_update } else { key.on_delete };
-                    self.follow_parent(&referrer, action, &old, new).await?;
-                    // The default may be the very key that is gone.
-                    if action == ReferentialAction::SetDefault {
-                        let check =
-                            self.follow_parent(&referrer, ReferentialAction::NoAction, &old, None);
-                        Box::pin(check).await?;
-                    }
+        let mut is_disturbed = false;
+        while !self.pending.is_empty() {
+            let due = self.pending.take_due();
+            if !due.is_empty() {
+                Box::pin(self.fire_after(due)).await?;
+                is_disturbed = true;
+            }
+            if let Some((referrer, event)) = self.pending.events.pop_front() {
+                self.pending.settled += 1;
+                self.executor.tick().await?;
+                let may_act = matches!(event, Event::Leaves(..));
+                self.settle_event(&referrer, event, is_disturbed).await?;
+                is_disturbed |= may_act;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fire_after(&mut self, due: Vec<Duty>) -> Flow<()> {
+        // The events that are left go by their tables' definitions as they were.
+        let is_midway = usize::from(!self.pending.events.is_empty());
+        self.executor.open_statements += is_midway;
+        let outcome = self.discharge_all(due, false).await;
+        self.executor.open_statements -= is_midway;
+        outcome
+    }
+
+    async fn settle_event(
+        &mut self,
+        referrer: &Referrer,
+        event: Event,
+        is_disturbed: bool,
+    ) -> Flow<()> {
+        let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
+        match event {
+            Event::Refers(values) if deferred.defers(&key.name, key.deferral) => {
+                deferred.add(Duty { oid: key.oid, values })
+            }
+            Event::Leaves(values, new)
+                if deferred.defers(&key.name, key.deferral)
+                    && if new.is_some() { key.on_update } else { key.on_delete }
+                        == ReferentialAction::NoAction =>
+            {
+                deferred.add(Duty { oid: key.oid, values })
+            }
+            // A trigger or a cascade may have taken the row away again.
+            Event::Refers(values) if is_disturbed => {
+                Box::pin(self.verify_key(&referrer.child, key, &values)).await?
+            }
+            Event::Refers(values) => self.require_parent(&referrer.child, key, &values).await?,
+            Event::Leaves(old, new) => {
+                let action = if new.is_some() { key.on_update } else { key.on_delete };
+                self.follow_parent(referrer, action, &old, new).await?;
+                // The default may be the very key that is gone.
+                if action == ReferentialAction::SetDefault {
+                    let check =
+                        self.follow_parent(referrer, ReferentialAction::NoAction, &old, None);
+                    Box::pin(check).await?;
                 }
             }
         }
-        if self.pending.1.is_empty() {
-            return Ok(());
-        }
-        let duties = std::mem::take(&mut self.pending.1).into();
-        Box::pin(self.discharge_all(duties, false)).await
+        Ok(())
     }
 
     /// For a key whose check was put off: if it still has children, it must have a parent.
@@ -146,11 +206,12 @@ impl Changer<'_, '_> {
         let is_plain = |it: &&(Referrer, Event)| {
             matches!(it.1, Event::Refers(_)) && !it.0.key().deferral.is_deferrable
         };
-        let mut left = self.pending.0.iter().take_while(is_plain).count();
+        let mut left = self.pending.events.iter().take_while(is_plain).count();
         let mut count = left;
         while count > 0 {
             if self.have_parents(count).await? {
-                self.pending.0.drain(..count);
+                self.pending.events.drain(..count);
+                self.pending.settled += count;
                 left -= count;
                 count = count.min(left);
             } else {
@@ -164,7 +225,7 @@ impl Changer<'_, '_> {
     async fn have_parents(&mut self, count: usize) -> Flow<bool> {
         let mut all = Vec::<(Referrer, Parents)>::new();
         for at in 0..count {
-            let referrer = self.pending.0[at].0.clone();
+            let referrer = self.pending.events[at].0.clone();
             let is_same = |it: &(Referrer, _)| {
                 Arc::ptr_eq(&it.0.child, &referrer.child) && it.0.position == referrer.position
             };
@@ -174,7 +235,9 @@ impl Changer<'_, '_> {
                 let parents = Parents::new(self.executor, referrer.key(), &parent, true);
                 all.push((referrer, parents));
             }
-            let Event::Refers(values) = &self.pending.0[at].1 else { unreachable!("it is plain") };
+            let Event::Refers(values) = &self.pending.events[at].1 else {
+                unreachable!("it is plain")
+            };
             all[position].1.add_values(values)?;
         }
         for (_, mut parents) in all {

@@ -1,8 +1,8 @@
 //! Fires triggers, and discharges what a transaction has deferred.
 //!
 //! A trigger's function is compiled for its table as a routine of `NEW`, `OLD` and `TG_OP`. Those
-//! that fire before a change are called at once, and the others after the statement's foreign keys
-//! have been checked. The `WHEN` of either kind is tested as the row changes.
+//! that fire before a change are called at once, and the others at the end of the statement, each
+//! after its row's foreign keys. The `WHEN` of either kind is tested as the row changes.
 
 use conclave_runtime::Bug;
 use conclave_transaction::Savepoint;
@@ -139,11 +139,7 @@ impl Changer<'_, '_> {
                 self.fire(trigger, values).await?;
                 continue;
             }
-            let duties = &mut self.pending.1;
-            let earlier =
-                duties.iter().rposition(|it| it.oid == trigger.oid && it.values == values);
-            earlier.and_then(|position| duties.remove(position));
-            duties.push_back(Duty { oid: trigger.oid, values });
+            self.pending.move_to_end(Duty { oid: trigger.oid, values });
         }
         Ok(())
     }
@@ -195,7 +191,7 @@ impl Changer<'_, '_> {
         for trigger in self.fired(table, event_of(old, new), false, true) {
             let values = arguments(table, old, new)?;
             if self.is_wanted(trigger, &values).await? {
-                self.pending.1.push_back(Duty { oid: trigger.oid, values });
+                self.pending.add(Duty { oid: trigger.oid, values });
             }
         }
         Ok(())

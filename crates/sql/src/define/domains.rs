@@ -9,7 +9,7 @@ use super::drop::depended_on;
 use super::{Definer, invent_name};
 use crate::bind::Binder;
 use crate::catalog::*;
-use crate::stop::{Flow, error, fail, unsupported};
+use crate::stop::{Flow, Stop, error, fail, unsupported};
 
 impl Definer<'_, '_> {
     pub(super) async fn create_domain(
@@ -100,13 +100,22 @@ impl Definer<'_, '_> {
         }
         for position in positions {
             strict.columns[position].not_null |= domain.not_null;
-            for mut check in domain.checks.iter().cloned() {
+            for mut check in domain.checks.iter().filter(|it| !it.is_unproven).cloned() {
+                if strict.has_constraint(&check.name) {
+                    check.name =
+                        invent_name(&[&check.name], "check", |it| strict.has_constraint(it));
+                }
                 (check.oid, check.condition.columns[0].1) = (NEW_OID, position);
                 strict.checks.push(check);
             }
         }
         strict.bind_formulas()?;
-        self.changer().put_verified(table, strict).await?;
+        let mut outcome = self.changer().put_verified(table, strict).await;
+        if let Err(Stop::Error(error)) = &mut outcome {
+            // The table has no constraint of that name.
+            error.constraint = None;
+        }
+        outcome?;
         self.put_table(Table::clone(table)).await
     }
 

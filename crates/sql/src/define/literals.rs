@@ -8,7 +8,7 @@ use conclave_syntax::Referent;
 use conclave_value::{Context, Result, Type, Value};
 
 use crate::bind::{Literal, trace_default, trace_formula};
-use crate::catalog::{Catalog, ColumnDefault, Table, spell_fully};
+use crate::catalog::{Catalog, ColumnDefault, Table, quote_literal, spell_fully};
 use crate::stop::unsupported;
 
 /// Has the defaults, checks and indexes of `new` read their literals as those of `old` did.
@@ -42,31 +42,68 @@ pub(super) fn pin(
     is_loose: impl Fn(&Literal) -> bool,
     context: &Context,
 ) -> Result<String> {
-    let strings = RefCell::new(BTreeMap::new());
-    conclave_syntax::rewrite_at(text, |referent, string, position| {
-        if matches!(referent, Referent::Literal | Referent::TypedLiteral) {
-            strings.borrow_mut().insert(position, (referent, string.to_owned()));
-        }
-        None
-    })?;
-    let (strings, mut pinned) = (strings.into_inner(), BTreeMap::new());
+    let (strings, mut pinned) = (strings_of(text)?, BTreeMap::new());
     for literal in literals.iter().filter(|it| is_loose(it)) {
         // Shorthand such as `BETWEEN` reads one string twice.
         if literals.iter().any(|it| it.position == literal.position && it.base != literal.base) {
             unsupported!("keeping the meaning of '{}', which has two types here,", literal.text);
         }
-        let string = strings.range(literal.position..).next();
-        let Some((position, (referent, _))) = string.filter(|(_, it)| it.1 == literal.text) else {
-            continue;
-        };
+        let Some((position, referent)) = string_of(&strings, literal) else { continue };
         let value = Value::from_text(literal.base, &literal.text, context)?;
-        let mut spelt = format!("'{}'", value.to_text(&Context::default()).replace('\'', "''"));
-        if *referent == Referent::Literal {
+        let mut spelt = quote_literal(&value.to_text(&Context::default()));
+        if referent == Referent::Literal {
             spelt = format!("{spelt}::{}", type_name(literal.base));
         }
-        pinned.insert(*position, spelt);
+        pinned.insert(position, spelt);
     }
     conclave_syntax::rewrite_at(text, |_, _, position| pinned.get(&position).cloned())
+}
+
+/// The text, with a cast after each literal that names an object, so that it is followed like any other
+/// name. `literals` are all that it has. Fails unless the objects exist, or may yet be made.
+pub(super) fn mark_references(
+    catalog: &Catalog,
+    text: &str,
+    literals: &[Literal],
+    may_be_made: bool,
+) -> Result<String> {
+    let (strings, mut marked) = (strings_of(text)?, BTreeMap::new());
+    for literal @ Literal { base, .. } in literals {
+        if *base == Type::RegRole || base.element().is_some_and(Type::is_reference) {
+            unsupported!("storing a literal of type {base}");
+        } else if !base.is_reference() {
+            continue;
+        } else if !(may_be_made && *base == Type::RegClass) {
+            crate::system::identify(catalog, *base, &literal.text)?;
+        }
+        if let Some((position, _)) =
+            string_of(&strings, literal).filter(|_| *base != Type::RegNamespace)
+        {
+            marked.insert(position, format!("{}::{base}", quote_literal(&literal.text)));
+        }
+    }
+    conclave_syntax::rewrite_at(text, |_, _, position| marked.get(&position).cloned())
+}
+
+type Strings = BTreeMap<u32, (Referent, String)>;
+
+fn strings_of(text: &str) -> Result<Strings> {
+    use Referent::*;
+    let strings = RefCell::new(Strings::new());
+    conclave_syntax::rewrite_at(text, |referent, string, position| {
+        if matches!(referent, Literal | TypedLiteral | Sequence | Object(_)) {
+            strings.borrow_mut().insert(position, (referent, string.to_owned()));
+        }
+        None
+    })?;
+    Ok(strings.into_inner())
+}
+
+/// Where the literal's string is, unless that is known to name an object.
+fn string_of(strings: &Strings, literal: &Literal) -> Option<(u32, Referent)> {
+    let (&position, (referent, text)) = strings.range(literal.position..).next()?;
+    let is_plain = matches!(referent, Referent::Literal | Referent::TypedLiteral);
+    (is_plain && *text == literal.text).then_some((position, *referent))
 }
 
 fn type_name(base: Type) -> String {

@@ -11,7 +11,7 @@ use conclave_value::{Result, Type};
 use super::Definer;
 use super::drop::depended_on;
 use super::views::restated;
-use crate::bind::{Meaning, trace_condition, trace_default, trace_view};
+use crate::bind::{Meaning, Use, trace_condition, trace_default, trace_view};
 use crate::catalog::*;
 use crate::stop::{Flow, fail, unsupported};
 
@@ -89,7 +89,7 @@ fn meaning_of(
     place: Place,
     (text, base): &(String, Type),
 ) -> Result<Meaning> {
-    let trace = match (object, place) {
+    let mut trace = match (object, place) {
         (Object::View(view), _) => trace_view(catalog, view)?,
         (Object::Table(table), Place::Condition(_)) => trace_condition(catalog, table, text)?,
         (_, Place::Default(_)) => trace_default(catalog, text, *base)?,
@@ -97,6 +97,9 @@ fn meaning_of(
     };
     // Binding does not look these up. A name without a schema is one of the system's.
     for (referent, name) in conclave_syntax::references(text)? {
+        if let Referent::Object(kind) = referent {
+            trace.meaning.uses.push(Use::Object(crate::system::identify(catalog, kind, &name)?));
+        }
         let is_users = match referent {
             Referent::Sequence => {
                 name.contains('.')
@@ -126,6 +129,14 @@ fn lost_text(before: &Catalog, after: &Catalog, object: &Object) -> Option<Place
         }
     };
     texts_of(object).into_iter().find(is_lost).map(|(place, _)| place)
+}
+
+/// Whether the text spells out a value of a type that has lost a field. PostgreSQL keeps such a text,
+/// so no `CASCADE` may take it along.
+fn has_lost_literal(catalog: &Catalog, object: &Object, place: Place) -> bool {
+    const DATA_EXCEPTION: &str = "22";
+    meaning_of(catalog, object, place, &texts_of(object)[&place])
+        .is_err_and(|error| error.state.as_str().starts_with(DATA_EXCEPTION))
 }
 
 /// All that has changed, and what names that, directly or through views.
@@ -176,6 +187,8 @@ impl Definer<'_, '_> {
             let views = Vec::from_iter(lost.iter().filter_map(|it| restated(before, &after, it.0)));
             if views.is_empty() {
                 for (object, place) in lost {
+                    let fate =
+                        if has_lost_literal(&after, object, place) { Fate::Refuse } else { fate };
                     self.give_up(object, place, fate).await?;
                 }
             }

@@ -3,15 +3,17 @@
 //! Texts that are to be stored get the schemas of what they name written into them, so that they
 //! mean the same under any search path.
 
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use conclave_syntax::Referent;
 use conclave_syntax::ast::*;
 use conclave_value::Result;
 
+use super::literals::mark_references;
 use crate::bind::{Trace, Use, trace_condition, trace_query};
 use crate::catalog::{Catalog, Routine, beside, is_temporary, schema_name, spell_fully};
-use crate::stop::unsupported;
+use crate::stop::fail;
 
 struct Resolver<'c>(&'c Catalog);
 
@@ -33,39 +35,84 @@ impl Resolver<'_> {
         self.0.respell(&source.text, spell_fully).map(|text| source.text = text)
     }
 
+    /// A default, which may name the table that it comes with.
     fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
-        self.text_by(source, |text| trace_query(self.0, &format!("SELECT {text}\n")))
+        const PREFIX: &str = "SELECT ";
+        self.text_by(source, true, |text| {
+            let mut trace = trace_query(self.0, &format!("{PREFIX}{text}\n"))?;
+            trace.literals.iter_mut().for_each(|it| it.position -= PREFIX.len() as u32);
+            Ok(trace)
+        })
     }
 
-    /// `trace` binds it, in case its calls cannot be told from their names.
+    /// `trace` binds it, since only that tells what its strings and its calls mean.
     fn text_by<T>(
         &self,
         source: &mut Sourced<T>,
+        may_be_made: bool,
         trace: impl Fn(&str) -> Result<Trace>,
     ) -> Result<()> {
-        let references = conclave_syntax::references(&source.text)?;
-        let is_unclear =
-            |referent, name: &str| referent == Referent::Function && self.is_unclear(name);
-        let Some((_, unclear)) = references.iter().find(|it| is_unclear(it.0, &it.1)) else {
-            return self.formula(source);
-        };
-        let meant = trace(&source.text)?.meaning;
-        let is_called = |it: &&Arc<Routine>| meant.uses.contains(&Use::Routine(it.oid));
-        let text = conclave_syntax::rewrite(&source.text, |referent, name| {
-            if !is_unclear(referent, name) {
-                return self.0.respelt(referent, name, spell_fully);
-            }
-            let mut forms = self.0.visible_routines(name).into_iter();
-            forms
-                .find(|it| is_called(it) && !self.0.is_hidden(it, name))
-                .map(|it| spell_fully(&it.name))
-        })?;
-        // Every call by one name has been given the same schema.
-        if !trace(&text).is_ok_and(|it| it.meaning.uses == meant.uses) {
-            unsupported!("storing calls of {unclear} in several schemas, without their schemas,");
+        // What is wrong with it will be found when it is bound in its place.
+        if let Ok(Trace { literals, .. }) = trace(&source.text) {
+            source.text = mark_references(self.0, &source.text, &literals, may_be_made)?;
         }
-        source.text = text;
-        Ok(())
+        let references = conclave_syntax::references(&source.text)?;
+        if references.iter().any(|(referent, name)| self.is_unclear_call(*referent, name)) {
+            self.spell_calls(&source.text, trace).map(|text| source.text = text)
+        } else {
+            self.formula(source)
+        }
+    }
+
+    /// Writes before each unclear call the schema with which the text means what it does now.
+    fn spell_calls(&self, text: &str, trace: impl Fn(&str) -> Result<Trace>) -> Result<String> {
+        /// Each try binds the whole text, without a pause.
+        const TRIES_MAX: usize = 64;
+        let meant = trace(text)?.meaning.uses;
+        let means_it = |text: &str| trace(text).is_ok_and(|it| it.meaning.uses == meant);
+        let homes = |name: &str| {
+            let mut forms = self.0.visible_routines(name);
+            forms.retain(|it| meant.contains(&Use::Routine(it.oid)) && !self.0.is_hidden(it, name));
+            let mut homes = Vec::from_iter(forms.into_iter().map(|it| spell_fully(&it.name)));
+            homes.dedup();
+            homes
+        };
+        let spelt = |home: &dyn Fn(&str, u32) -> Option<String>| {
+            conclave_syntax::rewrite_at(text, |referent, name, position| {
+                match self.is_unclear_call(referent, name) {
+                    true => home(name, position),
+                    false => self.0.respelt(referent, name, spell_fully),
+                }
+            })
+        };
+        // Most often, all the calls by one name have the same.
+        let calls = RefCell::new(Vec::new());
+        let alike = spelt(&|name, position| {
+            calls.borrow_mut().push((position, name.to_owned()));
+            homes(name).into_iter().next()
+        })?;
+        if means_it(&alike) {
+            return Ok(alike);
+        }
+        let (mut chosen, mut tries) = (BTreeMap::new(), 0);
+        for (position, name) in calls.into_inner() {
+            for home in homes(&name) {
+                tries += 1;
+                if tries > TRIES_MAX {
+                    fail!(STATEMENT_TOO_COMPLEX, "too many calls of {name} lack their schemas");
+                }
+                chosen.insert(position, home);
+                if means_it(&spelt(&|_, position| chosen.get(&position).cloned())?) {
+                    break;
+                }
+                chosen.remove(&position);
+            }
+        }
+        spelt(&|_, position| chosen.get(&position).cloned())
+    }
+
+    fn is_unclear_call(&self, referent: Referent, name: &str) -> bool {
+        referent == Referent::Function && self.is_unclear(name)
     }
 
     /// Whether only a call's arguments tell which schema this name of a function means.
@@ -98,7 +145,7 @@ impl Resolver<'_> {
             }
             CreateView { name, query, .. } => {
                 self.place(name)?;
-                self.text_by(query, |text| trace_query(self.0, text))?
+                self.text_by(query, false, |text| trace_query(self.0, text))?
             }
             CreateRoutine(create) => {
                 self.place(&mut create.name)?;
@@ -113,7 +160,7 @@ impl Resolver<'_> {
                 create.function = self.0.resolve_routine(&create.function).into_owned();
                 let trace =
                     |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
-                create.condition.iter_mut().try_for_each(|it| self.text_by(it, trace))?;
+                create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))?;
             }
             CreateType { name, definition: TypeDefinition::Domain(_, actions) } => {
                 self.place(name)?;

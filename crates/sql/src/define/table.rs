@@ -109,7 +109,8 @@ impl Definer<'_, '_> {
         frame.slots.resize(plan.slot_count.max(frame.slots.len()), Value::Null);
         self.executor.enter(&plan.uses, frame)?;
         self.executor.work.subjects.clone_from(&plan.uses.tables);
-        let outcome = self.changer().modify_many(&plan, frame, &mut RowStore::default()).await?;
+        let outcome =
+            self.changer().modify_many(&plan, frame, &mut RowStore::default(), usize::MAX).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })
     }
 

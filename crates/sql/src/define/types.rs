@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, TypeDefinition};
-use conclave_value::{Labeled, Shape, Type, UserType};
+use conclave_value::{Labeled, Shape, Type, UserType, Value};
 
 use super::Definer;
 use super::drop::{depended_on, refuse_to_drop};
 use crate::catalog::*;
+use crate::execute::Filler;
+use crate::plan::{Expression, Operation};
 use crate::stop::{Flow, error, fail, unsupported};
 
 /// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
@@ -164,24 +166,51 @@ impl Definer<'_, '_> {
         let Object::Type(old) = self.catalog().relation(composite.name())? else { return Ok(()) };
         let mut fields = old.fields().unwrap_or_default().to_vec();
         fields.retain(|(_, it)| it.base.user().is_none_or(|it| it.oid != gone.oid() + 1));
-        if let Some(table) = self.table_with_values_of(composite) {
-            let dependent = format!("a field of the values in {}", table.title());
-            return Err(refuse_to_drop(&gone.title(), &dependent, true).into());
-        }
         let new = UserType::new(old.oid(), composite.name(), Shape::Row(fields)).intern();
+        // The rows first, while their tables still say how to read them.
+        for table in Vec::from_iter(self.catalog().tables().cloned()) {
+            Box::pin(self.drop_stored_fields(&table, new, gone)).await?;
+        }
         self.executor.work.put_object(Object::Type(new)).await
     }
 
-    /// One that has a column of this type, or of one that is made from it.
-    fn table_with_values_of<'c>(&'c self, kind: &'c Object) -> Option<&'c Object> {
-        let is_it = |base: Type| base.user().is_some_and(|it| it.oid == kind.oid() + 1);
-        let mut users =
-            self.catalog().dependents(kind.name()).filter(|it| it.types().into_iter().any(is_it));
-        users.find_map(|user| match user {
-            Object::Table(_) => Some(user),
-            Object::Type(_) => self.table_with_values_of(user),
-            _ => None,
-        })
+    /// Writes the table anew if it has values of an earlier version of `composite`, at any depth.
+    async fn drop_stored_fields(
+        &mut self,
+        old: &Arc<Table>,
+        composite: Type,
+        gone: &Object,
+    ) -> Flow<()> {
+        let (mut new, mut values) = (Table::clone(old), Vec::new());
+        for (at, column) in old.live_columns() {
+            let base = with_version(column.declared.base, composite);
+            if base.is_same_version(column.declared.base) {
+                continue;
+            }
+            // Their texts may spell out a value with the field.
+            if column.default.is_some()
+                || old.generated_from(at).is_some()
+                || old.checks.iter().any(|check| check.condition.reads(at))
+                || old.indexes.iter().any(|index| index.reads(at))
+            {
+                let dependent = format!(
+                    "a field of column {}, which has a default or a constraint,",
+                    column.name
+                );
+                return Err(refuse_to_drop(&gone.title(), &dependent, true).into());
+            }
+            (new.columns[at].declared.base, new.columns[at].missing) = (base, Value::Null);
+            let operands = vec![Expression::slot(at, column.declared)];
+            values.push((at, Expression::new(Operation::DropFields, operands, base)));
+        }
+        if values.is_empty() {
+            return Ok(());
+        }
+        self.executor.await_access(old).await?;
+        self.changer().refuse_if_pending(old)?;
+        new.lay_out();
+        let filler = Filler { values, slot_count: old.width(), calls_routines: false };
+        self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler)).await
     }
 
     pub(super) fn contents_of(&self, schema: &str) -> Vec<Object> {
@@ -215,4 +244,18 @@ impl Definer<'_, '_> {
             Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default(), host: None };
         self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
     }
+}
+
+/// The type, with `new` in place of every other version of that.
+fn with_version(base: Type, new: Type) -> Type {
+    if let (Some(element), Some(_)) = (base.element(), base.user()) {
+        return with_version(element, new).array().unwrap_or(base);
+    }
+    let Some((user, fields)) = base.user().zip(base.fields()) else { return base };
+    if base == new {
+        return new;
+    }
+    let mut fields = fields.to_vec();
+    fields.iter_mut().for_each(|(_, it)| it.base = with_version(it.base, new));
+    UserType::new(user.oid, &user.name, Shape::Row(fields)).intern()
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use conclave_transaction::{
     self as transaction, Direction, Intent, KEY_LENGTH_MAX, Savepoint, Transaction, TreeId,
 };
+use conclave_value::Value;
 
 use super::{Executor, Frame, interruptible, timed_out};
 use crate::catalog::Table;
@@ -46,6 +47,31 @@ impl Executor<'_> {
             return Box::pin(self.get_still(tree, key)).await;
         }
         Ok(self.work.transaction.get_as_of(tree, key, intent, as_of).await?)
+    }
+
+    /// Whether the transaction has left the row with this key alone since that point. An outer join
+    /// may give one of nulls.
+    pub(super) async fn is_unchanged(
+        &mut self,
+        table: &Table,
+        values: &[Value],
+        since: Option<Savepoint>,
+    ) -> Flow<bool> {
+        let Some(point) = since.filter(|_| self.work.written.contains(&table.tree)) else {
+            return Ok(true);
+        };
+        let (mut row, mut key) = (vec![Value::Null; table.width()], Vec::new());
+        table.key_positions().zip(values).for_each(|(at, value)| row[at] = value.clone());
+        if values.iter().any(Value::is_null) {
+            return Ok(true);
+        }
+        table.encode_key(&row, &mut key);
+        if self.work.transaction.has_written_since(table.tree, &key, point) {
+            return Ok(false);
+        }
+        // A large change is not among the buffered writes.
+        let then = self.get(table, table.tree, &key, Intent::Read, since).await?.map(Vec::from);
+        Ok(self.get(table, table.tree, &key, Intent::Read, None).await? == then.as_deref())
     }
 
     async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {

@@ -35,6 +35,10 @@ impl Executor<'_> {
                 let name = self.value(&operands[0], frame).await?;
                 self.next_value(name.as_str().unwrap_or_default(), false).await.map(Value::Int)
             }
+            Task::IsUnchanged(table) => {
+                let key = self.values(operands, frame).await?;
+                Box::pin(self.is_unchanged(table, &key, frame.as_of)).await.map(Value::Bool)
+            }
             Task::System(function) => {
                 let arguments = self.values(operands, frame).await?;
                 function.call(self, &arguments)

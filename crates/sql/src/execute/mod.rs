@@ -18,6 +18,7 @@ mod oversight;
 mod pack;
 mod place;
 mod query;
+mod reach;
 mod sequence;
 mod store;
 mod stream;
@@ -45,7 +46,7 @@ pub(crate) use self::authority::{Authority, Principal};
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
-pub(crate) use self::query::{Cursor, TableReader};
+pub(crate) use self::query::{Cursor, Producer, Returned, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
@@ -145,7 +146,7 @@ pub(crate) struct Frame {
     matches: Vec<(Slot, Box<Matches>)>,
     /// The lazy spools that have been begun, by their addresses.
     fillings: Vec<(usize, Box<Filling>)>,
-    pub preludes: Vec<RowStore>,
+    pub preludes: Vec<Returned>,
     /// Of the statement that is running in it.
     pub nesting: usize,
     pub reads_tables: bool,
@@ -324,7 +325,7 @@ impl<'a> Executor<'a> {
         frame.preludes.clear();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
         let readers = uses.routines.len() + usize::from(frame.reads_tables);
-        frame.is_disturbed = readers > 1 && self.catalog().may_write(&uses.routines);
+        frame.is_disturbed = readers > 1 && self.may_write(&uses.routines);
         let may_see_changes = frame.is_disturbed || uses.rereads;
         frame.as_of =
             self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use conclave_profile::Wait;
-use conclave_value::SqlError;
+use conclave_value::{Context, SqlError};
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
-use crate::catalog::{Catalog, RoutineId, SchemaVersion, Table};
+use crate::catalog::Catalog;
 use crate::plan::Plan;
 use crate::stop::{Flow, Stop, error, unsupported};
 use crate::{Client, Disconnected, Formats};
@@ -18,6 +18,8 @@ pub(crate) struct Portal {
     pub id: u64,
     /// If `DECLARE` made it.
     pub name: Option<String>,
+    /// The commit runs it to its end, and keeps those rows.
+    pub is_held: bool,
     /// The number of the statement that opened it.
     pub statement: u32,
     pub plan: Arc<Plan>,
@@ -28,23 +30,33 @@ pub(crate) struct Portal {
     pub stored: Option<(RowStore, usize, Outcome)>,
     /// The error that comes after those rows.
     pub failure: Option<SqlError>,
-    /// If it goes on beside its transaction's changes, the schema that it was last known to fit.
-    pub overtaken_at: Option<SchemaVersion>,
+    /// What those rows were worked out in ahead of need, if they may depend on it.
+    pub drained_in: Option<Context>,
+    /// The schema that it was opened in.
+    pub catalog: Arc<Catalog>,
 }
 
 impl Portal {
     /// Must precede reading on. Its tables may be gone otherwise, and its stable functions may be
     /// planned for trees that were not there at its start, as of which they read.
-    pub fn require_fit(&self, catalog: &Catalog) -> Flow<()> {
-        let uses = &self.plan.uses;
-        let is_unaltered =
-            |table: &Arc<Table>| catalog.table(&table.name).is_ok_and(|it| Arc::ptr_eq(it, table));
-        let is_volatile = |&id: &RoutineId| catalog.program(id).is_ok_and(|it| it.is_volatile());
-        if self.overtaken_at.is_some_and(|version| version != catalog.version)
-            && !(uses.tables.iter().all(is_unaltered) && uses.routines.iter().all(is_volatile))
+    pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
+        let (uses, catalog) = (&self.plan.uses, executor.catalog());
+        let now = &executor.work.context;
+        if let Some(then) = &self.drained_in
+            && (then.zone != now.zone || then.interval_style != now.interval_style)
+        {
+            unsupported!("reading on in this cursor under another TimeZone or IntervalStyle");
+        }
+        if self.stored.is_some() || self.catalog.version == catalog.version {
+            return Ok(());
+        }
+        let mut stable = uses.routines.clone();
+        stable.retain(|&id| !catalog.program(id).is_ok_and(|it| it.is_volatile()));
+        if !uses.tables.iter().all(|table| catalog.has_table(table))
+            || executor.may_use_changes(&stable, &self.catalog)
         {
             unsupported!(
-                "reading on in a cursor with volatile functions, after this change of schema,"
+                "reading on in a cursor that cannot read ahead, after this change of schema,"
             );
         }
         Ok(())

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::effort::{Effort, is_long};
 use super::{Node, Query, Slot};
-use crate::catalog::{Domain, RoutineId};
+use crate::catalog::{Domain, RoutineId, Table};
 use crate::system::SystemFunction;
 
 #[derive(Clone, Serialize)]
@@ -50,6 +50,10 @@ pub(crate) enum Operation {
     Field(usize),
     /// Its operand, if that meets the constraints of the domain.
     Check(Arc<Domain>),
+    /// The same for the fields at these positions of a row, or of each in an array of rows.
+    CheckFields(Vec<(usize, Arc<Domain>)>),
+    /// Its operand, as a value of a later version of its type that has fewer fields at some depth.
+    DropFields,
     /// Whether the first operand compares so with any element of the second, or with all.
     Quantified(#[serde(serialize_with = "super::by_name")] &'static Function, bool),
     /// An error that counts only if evaluation gets here.
@@ -69,6 +73,8 @@ pub(crate) enum Task {
     },
     /// The value of a column of the identity kind, which needs no grant.
     Identity,
+    /// Whether the transaction has left a row alone since its statement began. Its operands are the key.
+    IsUnchanged(Arc<Table>),
     Builtin(Builtin),
     System(#[serde(serialize_with = "super::never_the_same")] &'static SystemFunction),
 }
@@ -279,7 +285,7 @@ impl Expression {
             Operation::Task(task) => match **task {
                 Task::Subquery(_) | Task::System(_) => false,
                 Task::Routine { is_volatile, .. } => is_volatile,
-                Task::Identity => true,
+                Task::Identity | Task::IsUnchanged(_) => true,
                 Task::Builtin(builtin) => matches!(
                     builtin,
                     Random
@@ -476,6 +482,8 @@ impl Evaluator<'_> {
             | Operation::Row(_)
             | Operation::Field(_)
             | Operation::Check(_)
+            | Operation::CheckFields(_)
+            | Operation::DropFields
             | Operation::Quantified(..) => self.compute_with_parts(expression)?,
             Operation::Fail(error) => return Err(error.clone().into()),
             Operation::Task(task) => {
@@ -494,6 +502,20 @@ impl Evaluator<'_> {
             (Operation::Row(names), _) => Value::record(names.clone(), operands)?,
             (Operation::Check(domain), [value]) => {
                 domain.check(value, self.context).map(|()| value.clone())?
+            }
+            (Operation::CheckFields(checks), [value]) => {
+                let elements = expression.base().element().and(value.items());
+                let rows = elements.unwrap_or(std::slice::from_ref(value));
+                for fields in rows.iter().filter_map(Value::items) {
+                    for (position, domain) in checks {
+                        domain
+                            .check(fields.get(*position).unwrap_or(&Value::Null), self.context)?;
+                    }
+                }
+                value.clone()
+            }
+            (Operation::DropFields, [value]) => {
+                drop_fields(value, expression.operands[0].base(), expression.base())?
             }
             (Operation::Field(position), [row]) => {
                 row.items().and_then(|fields| fields.get(*position)).cloned().unwrap_or_default()
@@ -559,4 +581,22 @@ impl Evaluator<'_> {
         }
         Ok(best)
     }
+}
+
+fn drop_fields(value: &Value, from: Type, to: Type) -> Result<Value, SqlError> {
+    let Some(items) = value.items().filter(|_| !from.is_same_version(to)) else {
+        return Ok(value.clone());
+    };
+    if let Some((from, to)) = from.element().zip(to.element()) {
+        let items = items.iter().map(|item| drop_fields(item, from, to));
+        return Value::array(items.collect::<Result<Vec<_>, _>>()?);
+    }
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for ((name, old), item) in from.fields().unwrap_or_default().iter().zip(items) {
+        if let Some((_, new)) = to.fields().unwrap_or_default().iter().find(|it| it.0 == *name) {
+            names.push(name.clone());
+            values.push(drop_fields(item, old.base, new.base)?);
+        }
+    }
+    Value::record(names.into(), values)
 }

@@ -65,7 +65,7 @@ pub(crate) struct Plan {
     basis: Basis,
     pub body: Body,
     /// The changes in a `WITH` clause.
-    pub preludes: Vec<Modify>,
+    pub preludes: Vec<Arc<Modify>>,
     /// The types of the first slots.
     pub parameters: Vec<Type>,
     /// The result's columns, if it has rows.
@@ -103,6 +103,15 @@ pub(crate) struct Uses {
     pub has_effects: bool,
     /// It calls a function that may see what a trigger does, or do what a trigger sees.
     pub has_calls: bool,
+    pub may_set_path: bool,
+    /// It has a lock that passes over the rows which its transaction has changed.
+    pub skips_changed: bool,
+    /// It asks for a setting, the role or the latest value of a sequence.
+    pub reads_session: bool,
+    /// It computes something that may depend on the time zone or the style of intervals.
+    pub reads_context: bool,
+    /// The sequences that it draws from, once for each place. One without a name may be any.
+    pub sequences: Vec<Option<String>>,
     /// It changes a table that it, or a routine that it calls, may read afterwards; or its triggers may.
     pub rereads: bool,
     /// How deeply running it can recurse, in units of a few hundred bytes of stack.
@@ -118,6 +127,11 @@ impl Uses {
         self.routines.is_empty() && !self.has_effects
     }
 
+    /// Whether it matters when it runs, even if it reads the same rows.
+    pub fn involves_session(&self) -> bool {
+        self.reads_session || self.has_effects || !self.sequences.is_empty()
+    }
+
     pub fn add(&mut self, other: Self) {
         self.needs.extend(other.needs);
         self.lent.extend(other.lent);
@@ -128,6 +142,9 @@ impl Uses {
         self.scans |= other.scans;
         self.locks_rows |= other.locks_rows;
         self.has_effects |= other.has_effects;
+        self.may_set_path |= other.may_set_path;
+        self.reads_session |= other.reads_session;
+        self.sequences.extend(other.sequences);
         self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;
     }
@@ -267,7 +284,7 @@ impl Plan {
 
     pub fn modifications(&self) -> impl Iterator<Item = &Modify> {
         let main = if let Body::Modify(modify) = &self.body { Some(&**modify) } else { None };
-        self.preludes.iter().chain(main)
+        self.preludes.iter().map(Arc::as_ref).chain(main)
     }
 
     /// Whether it may change something, apart from what its routines do.

@@ -551,6 +551,14 @@ impl Node {
         }
     }
 
+    pub fn is_limited_to_one(&self) -> bool {
+        match self {
+            Self::Limit { limit, .. } => limit.count == Limit::one().count,
+            Self::Adaptive(adaptive) => adaptive.by_rules.is_limited_to_one(),
+            _ => false,
+        }
+    }
+
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Once | Self::Scan(_) | Self::Values { .. } | Self::Series(_) => Vec::new(),

@@ -6,6 +6,7 @@ use conclave_syntax::ast::{self, ExprKind, Statement, Variable, VariableType};
 use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value};
 
 use super::control::Enclosure;
+use super::reshape::Findings;
 use super::variables::{Kind, Record, Scalar};
 use super::{Body, Dynamic, DynamicMode, Instruction, Program, Source, Target, Targets, Variables};
 use crate::Field;
@@ -22,6 +23,7 @@ pub(super) struct Compiler<'a> {
     pub routine: &'a Routine,
     pub variables: Variables,
     pub program: Program,
+    findings: &'a Findings,
     /// What the expressions of the next instruction use.
     uses: Uses,
     /// The blocks and loops around this point, the routine itself first.
@@ -34,7 +36,11 @@ pub(super) struct Compiler<'a> {
 }
 
 /// Returns also the first mistake that does not depend on the catalog.
-pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Result<()>) {
+pub(super) fn compile(
+    catalog: &Catalog,
+    source: Arc<Source>,
+    findings: &Findings,
+) -> (Program, Result<()>) {
     let routine = &*source.routine;
     let mut variables = Variables::default();
     (variables.parameter_count, variables.yield_to_columns) =
@@ -56,6 +62,8 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         path: catalog.path.clone(),
         instructions: Vec::new(),
         uses: Vec::new(),
+        records: Vec::new(),
+        involves_session: false,
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
         memory_bytes: 0,
@@ -71,6 +79,7 @@ pub(super) fn compile(catalog: &Catalog, source: Arc<Source>) -> (Program, Resul
         routine,
         variables,
         program,
+        findings,
         uses,
         enclosures,
         handlers,
@@ -98,17 +107,26 @@ impl Compiler<'_> {
         let (program, uses) = (&mut self.program, std::mem::take(&mut self.uses));
         program.slot_count = program.slot_count.max(self.variables.types().len());
         program.callees.extend(&uses.routines);
-        program.tables.extend(uses.tables.iter().map(|table| table.tree));
+        program.tables.extend(uses.tables.iter().cloned());
+        program.is_dynamic |= uses.may_set_path;
+        program.involves_session |= uses.involves_session();
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
             program.callees.extend(&plan.uses.routines);
-            program.tables.extend(plan.uses.tables.iter().map(|table| table.tree));
+            program.tables.extend(plan.uses.tables.iter().cloned());
+            program.is_dynamic |= plan.uses.may_set_path;
+            program.involves_session |= plan.uses.involves_session();
             program.writes |= plan.writes();
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
+        // By another path, it may come to call a routine that writes.
+        program.writes |= program.is_dynamic && self.routine.volatile;
         program.uses.push((!uses.is_empty()).then(|| Box::new(uses)));
+        program.records.push(std::mem::take(self.variables.reads.get_mut()));
         program.instructions.push(instruction);
+        let found = self.findings.get(&program.instructions.len());
+        self.variables.found = found.cloned().unwrap_or_default();
         program.instructions.len() - 1
     }
 

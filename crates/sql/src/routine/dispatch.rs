@@ -50,7 +50,9 @@ fn run_other<'s>(
             Ok(Outcome::counted("SELECT", executor.collect(query, frame, rows, enough).await?))
         }),
         Body::Query(_) | Body::Modify(_) => {
-            Box::pin(async { Changer::new(executor).modify_many(plan, frame, rows).await })
+            Box::pin(
+                async move { Changer::new(executor).modify_many(plan, frame, rows, enough).await },
+            )
         }
         Body::Block(source) => Box::pin(run_block(executor, source)),
         Body::Define(..) => Box::pin(async { Definer::new(executor).define(plan, frame).await }),

@@ -9,6 +9,7 @@ mod compile;
 mod control;
 mod dispatch;
 mod path;
+mod reshape;
 mod run;
 mod trigger;
 mod variables;
@@ -17,10 +18,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Condition, RaiseLevel};
-use conclave_transaction::TreeId;
 use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
 
 pub(crate) use self::dispatch::run as run_statement;
+use self::reshape::Findings;
 pub(crate) use self::run::call;
 pub(crate) use self::variables::Variables;
 use crate::Field;
@@ -52,6 +53,8 @@ pub(crate) struct Program {
     pub instructions: Vec<Instruction>,
     /// For each instruction, what its expressions use, if they use anything.
     pub uses: Vec<Option<Box<Uses>>>,
+    /// For each instruction, the slots of the records that it reads, and the shapes that it expects.
+    records: Vec<Vec<(Slot, i64)>>,
     slot_count: usize,
     /// A guess.
     memory_bytes: usize,
@@ -62,10 +65,12 @@ pub(crate) struct Program {
     /// Whether it changes something itself, and which routines it calls.
     pub writes: bool,
     pub callees: Vec<RoutineId>,
-    /// The tables that it reads or changes itself, by the trees of their rows.
-    tables: Vec<TreeId>,
-    /// It has an `EXECUTE` or fires triggers, and so may use any.
-    is_dynamic: bool,
+    /// The tables that it reads or changes itself.
+    pub tables: Vec<Arc<Table>>,
+    /// It has an `EXECUTE`, fires triggers or may set the search path, and so may use any.
+    pub is_dynamic: bool,
+    /// See [`Uses::involves_session`].
+    pub involves_session: bool,
 }
 
 /// Where a row's values go.
@@ -186,7 +191,10 @@ impl Source {
         match self.routine.returns {
             // It can be compiled only for a table.
             Some(Type::Trigger) => self.body.map(drop),
-            _ => compile::compile(&self.routine.own_view(catalog), Arc::new(self)).1,
+            _ => {
+                compile::compile(&self.routine.own_view(catalog), Arc::new(self), &Findings::new())
+                    .1
+            }
         }
     }
 }
@@ -223,7 +231,7 @@ impl Routine {
 
 impl Program {
     pub fn may_use(&self, table: &Table) -> bool {
-        self.is_dynamic || self.tables.contains(&table.tree)
+        self.is_dynamic || self.tables.iter().any(|it| it.tree == table.tree)
     }
 
     /// The catalog by which its callees find names, if that is not its caller's.
@@ -245,9 +253,14 @@ impl Program {
         Self::of_source(catalog, &Arc::new(Source::parse(routine.clone())))
     }
 
-    /// The same routine for another catalog, to go on from `position`.
-    fn recompile(&self, catalog: &Catalog, position: usize) -> Result<Arc<Self>> {
-        let program = Self::by_path_of(catalog, &self.source);
+    /// The same routine for another catalog or other records, to go on from `position`.
+    fn recompile(
+        &self,
+        catalog: &Catalog,
+        position: usize,
+        findings: &Findings,
+    ) -> Result<Arc<Self>> {
+        let program = Self::for_records(catalog, &self.source, findings);
         let mut pairs = self.borrowed_types.iter().zip(&program.borrowed_types);
         if pairs.any(|((declared_at, before), (_, after))| {
             *declared_at < position && !(before == after && before.base.is_same_version(after.base))
@@ -263,11 +276,17 @@ impl Program {
     }
 
     /// Whether `$user` may have a call find other names than were found when it was compiled.
-    pub fn depends_on_user(&self, catalog: &Catalog) -> bool {
+    pub fn depends_on_user(&self, catalog: &Catalog, administrator: &str) -> bool {
         let Source { routine, owner, .. } = &*self.source;
         match &routine.search_path {
             Some(text) => text.contains("$user"),
-            None => routine.security_definer && owner.iter().any(|it| catalog.schema(it).is_some()),
+            None if !routine.security_definer => false,
+            // The owner's schema joins the path, and the caller's leaves it.
+            None => {
+                let is_role = |name: &String| name == administrator || catalog.role(name).is_some();
+                catalog.schema(owner.as_deref().unwrap_or(administrator)).is_some()
+                    || catalog.path.iter().any(|path| path.iter().any(is_role))
+            }
         }
     }
 
@@ -281,10 +300,14 @@ impl Program {
 
     /// Once a call has begun, the transaction's path is the routine's.
     fn by_path_of(catalog: &Catalog, source: &Arc<Source>) -> Self {
+        Self::for_records(catalog, source, &Findings::new())
+    }
+
+    fn for_records(catalog: &Catalog, source: &Arc<Source>, findings: &Findings) -> Self {
         let (program, basis) = catalog.derive(|it| {
             // A trigger's program rests on its function too.
             it.overloads(&source.routine.name);
-            compile::compile(it, source.clone()).0
+            compile::compile(it, source.clone(), findings).0
         });
         Self { basis, ..program }
     }

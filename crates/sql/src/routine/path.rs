@@ -16,6 +16,8 @@ pub(super) struct CallersPath {
     lasting: Option<Arc<Configuration>>,
     /// What the routine began with.
     inner: Arc<Configuration>,
+    /// The path is the routine's own, and not only its `$user`.
+    is_pinned: bool,
 }
 
 impl CallersPath {
@@ -33,18 +35,32 @@ impl CallersPath {
         let (current, lasting) = (work.configuration.clone(), work.lasting.clone());
         let text = routine.search_path.as_deref().unwrap_or(current.search_path());
         let temporary = work.catalog.temporary_schema();
-        let inner = Arc::new(current.with_search_path(text, temporary, user.as_deref()));
+        let inner = Arc::new(current.with_search_path(
+            text,
+            temporary,
+            (user.as_deref(), routine.security_definer),
+        ));
         work.configure(inner.clone(), Some(lasting.clone().unwrap_or_else(|| current.clone())));
-        Ok(Some(Box::new(Self { current, lasting, inner })))
+        Ok(Some(Box::new(Self {
+            current,
+            lasting,
+            inner,
+            is_pinned: routine.search_path.is_some(),
+        })))
     }
 
-    /// What else the routine has set stays. So does a path that it has set for the session.
+    /// What else the routine has set stays. So does a path that it has set for the session, or any
+    /// if it has none of its own.
     pub fn restore(&self, work: &mut Work) {
         if Arc::ptr_eq(&work.configuration, &self.inner) {
             return work.configure(self.current.clone(), self.lasting.clone());
         }
         let (before, lasting) =
             (self.lasting.as_ref().unwrap_or(&self.current), work.lasting.take());
+        if !self.is_pinned && !work.configuration.has_search_path_of(&self.inner) {
+            let current = work.configuration.with_user_of(&self.current);
+            return work.configure(Arc::new(current), lasting);
+        }
         let owner = lasting.as_ref().filter(|it| !it.has_search_path_of(before));
         let current = work.configuration.with_search_path_of(owner.unwrap_or(&self.current));
         work.configure(Arc::new(current), lasting);

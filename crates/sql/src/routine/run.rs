@@ -9,6 +9,7 @@ use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value};
 use futures::future::BoxFuture;
 
 use super::path::CallersPath;
+use super::reshape::Reshaping;
 use super::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
     compile, dispatch,
@@ -33,6 +34,7 @@ struct Activation {
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Protection, Mark)>,
     caught: Vec<(Slot, SqlError)>,
+    reshaping: Reshaping,
     charge: Charge,
 }
 
@@ -223,6 +225,13 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             self.executor.tick().await?;
             let position = self.activation.position;
             self.activation.position += 1;
+            if !program.records[position].is_empty()
+                && let Some(new) =
+                    self.activation.reshaping.fit(self.executor, (&program, position), frame)?
+            {
+                program = new;
+                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+            }
             match self.execute(&program, position, frame, rows).await {
                 Ok(()) => {}
                 Err(Stop::Error(mut error)) => {
@@ -235,7 +244,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
                 && !program.is_for(self.executor.catalog())
             {
-                program = program.recompile(self.executor.catalog(), self.activation.position)?;
+                let Activation { position, reshaping, .. } = &self.activation;
+                program =
+                    program.recompile(self.executor.catalog(), *position, &reshaping.findings)?;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }

@@ -20,6 +20,10 @@ pub(crate) struct Variables {
     pub parameter_count: usize,
     /// A name that is also a column's means the column, as in a routine written in SQL.
     pub yield_to_columns: bool,
+    /// The records that the next instruction has been found to get with other fields than the text gives.
+    pub(super) found: Vec<Record>,
+    /// The records that the next instruction reads: their slots, and the shapes that it expects.
+    pub(super) reads: Mutex<Vec<(Slot, i64)>>,
 }
 
 struct Entry {
@@ -44,7 +48,8 @@ pub(super) struct Scalar {
 }
 
 /// Its fields are typed when it is compiled, by the last assignment in the text. Its first slot
-/// says which fields it really has when it runs, and every read checks that.
+/// says which fields it really has when it runs. If those are others, the routine is compiled again
+/// for them (`routine::reshape`). Every read checks that they are the ones it expects.
 #[derive(Clone)]
 pub(super) struct Record {
     pub slot: Slot,
@@ -56,7 +61,9 @@ pub(super) struct Record {
 /// Numbers the lists of fields that the records of one source have, from 1. It outlives a program,
 /// because a running routine keeps its records when it is compiled again.
 #[derive(Default)]
-pub(super) struct Shapes(Mutex<HashMap<Vec<ShapeField>, i64>>);
+pub(super) struct Shapes(Mutex<HashMap<Vec<ShapeField>, Numbered>>);
+
+type Numbered = (i64, Vec<Field>);
 
 /// A name and a type. A row's type has versions that differ in their fields, so also its address.
 type ShapeField = (String, DeclaredType, Option<usize>);
@@ -69,7 +76,13 @@ impl Shapes {
         };
         let mut numbers = self.0.lock();
         let next = numbers.len() as i64 + 1;
-        *numbers.entry(fields.iter().map(describe).collect()).or_insert(next)
+        let entry = numbers.entry(fields.iter().map(describe).collect());
+        entry.or_insert_with(|| (next, fields.to_vec())).0
+    }
+
+    pub fn fields(&self, shape: i64) -> Vec<Field> {
+        let numbers = self.0.lock();
+        numbers.values().find(|it| it.0 == shape).expect("it was given its number here").1.clone()
     }
 }
 
@@ -110,6 +123,12 @@ impl Record {
         Ok(self.guarded(record, value))
     }
 
+    fn whole(&self, record: &str) -> Result<Expression> {
+        let names = self.fields.iter().map(|field| field.name.as_str().into()).collect();
+        let values = self.scalars()?.into_iter().map(Scalar::value).collect();
+        Ok(self.guarded(record, bind::row(values, names)))
+    }
+
     /// `value`, provided that the record has the fields that it was compiled to have.
     pub fn guarded(&self, record: &str, value: Expression) -> Expression {
         let has = |shape| {
@@ -122,7 +141,7 @@ impl Record {
             error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet");
         // PostgreSQL would go on, so no handler may take this for a mistake of the routine's.
         let reshaped = SqlError::unsupported(format_args!(
-            "reading record \"{record}\" with other fields than the assignment before it in the text gives"
+            "reading record \"{record}\" with fields that make this routine use other tables or routines"
         ));
         let declared = value.declared;
         let failure = |error| Expression::failure(error, declared);
@@ -184,12 +203,22 @@ impl Variables {
         }
     }
 
+    /// The record as the next instruction reads it.
+    fn as_read<'v>(&'v self, record: &'v Record) -> &'v Record {
+        let record = self.found.iter().find(|it| it.slot == record.slot).unwrap_or(record);
+        let mut reads = self.reads.lock();
+        if !reads.contains(&(record.slot, record.shape)) {
+            reads.push((record.slot, record.shape));
+        }
+        record
+    }
+
     /// The value of a variable or of a record's field, if the name means one.
     pub fn read(&self, qualifier: Option<&str>, name: &str) -> Option<Result<Expression>> {
         if let Some(qualifier) = qualifier
             && let Some(Kind::Record(record)) = self.find(None, qualifier)
         {
-            return Some(record.field(qualifier, name));
+            return Some(self.as_read(record).field(qualifier, name));
         }
         if let Some(Kind::Scalar(row)) = qualifier.and_then(|qualifier| self.find(None, qualifier))
             && row.declared.base.fields().is_some()
@@ -198,20 +227,14 @@ impl Variables {
         }
         Some(match self.find(qualifier, name)? {
             Kind::Scalar(scalar) => Ok(scalar.value()),
-            Kind::Record(record) => record.scalars().map(|scalars| {
-                let names = record.fields.iter().map(|field| field.name.as_str().into()).collect();
-                record.guarded(
-                    name,
-                    bind::row(scalars.into_iter().map(Scalar::value).collect(), names),
-                )
-            }),
+            Kind::Record(record) => self.as_read(record).whole(name),
         })
     }
 
     /// For `record.*`.
     pub fn fields(&self, name: &str) -> Option<Vec<(Expression, String)>> {
         let record = match self.find(None, name)? {
-            Kind::Record(record) => record,
+            Kind::Record(record) => self.as_read(record),
             Kind::Scalar(row) => {
                 return Some(
                     bind::fields(&row.value())?.into_iter().map(|(a, b)| (b, a)).collect(),

@@ -12,6 +12,7 @@ use crate::configuration::{Configuration, Isolation};
 use crate::define::Definer;
 use crate::execute::LockRequest;
 use crate::execute::{Executor, Mark, Outcome, Work};
+use crate::plan::{Body, Plan};
 use crate::respond::Responder;
 use crate::statement::Statement;
 use crate::stop::{Flow, Stop, error, fail};
@@ -71,7 +72,10 @@ impl Block {
     pub fn has_duties(&self, work: &Work) -> bool {
         let has_tables =
             || work.catalog.path.is_some() && !work.tables_ending_with_commit().is_empty();
-        self.verdict.is_none() && (!work.deferred.is_empty() || has_tables())
+        self.verdict.is_none()
+            && (!work.deferred.is_empty()
+                || has_tables()
+                || work.portals.iter().any(|it| it.is_held))
     }
 
     /// Does what was deferred until the commit. If that fails, it is a rollback.
@@ -79,7 +83,7 @@ impl Block {
         executor.work.read_catalog(executor.engine).await?;
         let mut outcome = executor.act_for_session();
         if outcome.is_ok() {
-            outcome = Changer::new(executor).discharge_deferred(true).await;
+            outcome = finish_deferred(executor).await;
         }
         let tables = executor.work.tables_ending_with_commit();
         if outcome.is_ok() && !tables.is_empty() {
@@ -390,18 +394,17 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     }
     if !executor.work.portals.is_empty()
         && !plan.is_plain_query()
-        && !matches!(plan.body, crate::plan::Body::Declare { .. })
+        && !matches!(plan.body, Body::Declare { .. })
     {
         Box::pin(Responder::new(executor).drain_portals()).await?;
     }
     if let Some(fields) = run.describes.then(|| result_fields(plan)).flatten() {
         executor.work.answers.put(&Response::RowDescription(fields, Formats::default()))?;
     }
-    match run
-        .limit
-        .filter(|_| plan.fields.is_some() && !matches!(plan.body, crate::plan::Body::CopyOut(..)))
-    {
+    match run.limit.filter(|_| plan.fields.is_some() && !matches!(plan.body, Body::CopyOut(..))) {
         Some((portal, limit)) => {
+            let own = plan_of_portal(&run.prepared.statement, plan, executor)?;
+            let plan = own.as_ref().unwrap_or(plan);
             Box::pin(Responder::new(executor).open_portal(
                 portal,
                 plan,
@@ -422,4 +425,31 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
         executor.queue_for_changed_rows().await?;
     }
     Ok(())
+}
+
+/// A query that locks needs a plan of its own if other statements may come between its rows.
+fn plan_of_portal(
+    statement: &Statement,
+    plan: &Plan,
+    executor: &Executor,
+) -> Flow<Option<Arc<Plan>>> {
+    let (Body::Query(query), Some(tree)) = (&plan.body, statement.planned()) else {
+        return Ok(None);
+    };
+    if !plan.uses.locks_rows || query.node.is_single() || query.node.is_limited_to_one() {
+        return Ok(None);
+    }
+    let own = crate::bind::bind_cursor(executor.catalog(), tree, &plan.parameters)?;
+    own.pay(executor.engine)?;
+    Ok(Some(Arc::new(own)))
+}
+
+/// Triggers first, and then held cursors, as in PostgreSQL.
+async fn finish_deferred(executor: &mut Executor<'_>) -> Flow<()> {
+    loop {
+        Changer::new(executor).discharge_deferred(true).await?;
+        if !Box::pin(Responder::new(executor).keep_held_portals()).await? {
+            return Ok(());
+        }
+    }
 }

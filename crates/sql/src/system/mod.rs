@@ -29,6 +29,15 @@ use crate::stop::Flow;
 pub(crate) const PUBLIC_OID: Oid = 2200;
 const ADMINISTRATOR_OID: Oid = 10;
 
+/// The object that the text of a `regclass` or one of its relatives names, unless that is a role.
+pub(crate) fn identify(
+    catalog: &crate::catalog::Catalog,
+    kind: Type,
+    text: &str,
+) -> conclave_value::Result<Oid> {
+    lookup::Lookup { catalog, administrator: "" }.find(kind, text)
+}
+
 /// The rows of the system tables that have been read, for one catalog.
 #[derive(Default)]
 pub(crate) struct Description(Mutex<BTreeMap<&'static str, Value>>);

@@ -94,8 +94,7 @@ fn a_rewritten_key_is_verified_against_children_that_come_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "0A000")]
-fn known_issue_a_stored_composite_cannot_lose_a_field() {
+fn a_stored_composite_loses_the_field_whose_type_is_dropped() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run("CREATE TYPE way AS ENUM ('up'); CREATE TYPE price AS (amount int, way way)").await;
@@ -105,8 +104,7 @@ fn known_issue_a_stored_composite_cannot_lose_a_field() {
 }
 
 #[test]
-#[should_panic(expected = "0A000")]
-fn known_issue_prepare_takes_no_type_of_the_users() {
+fn prepare_takes_the_users_types() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run("CREATE TYPE way AS ENUM ('up')").await;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use conclave_simulator::simulate;
+use conclave_sql::Request;
 use futures::future::join;
 
+use crate::connection::extended;
 use crate::pair;
 use crate::reports::start;
 
@@ -100,8 +102,7 @@ fn a_long_query_gives_its_rows_in_the_same_order_each_time() {
 
 /// PostgreSQL's main statement pulls one row at a time from the change, and gives 1 2 3.
 #[test]
-#[should_panic(expected = "a change in WITH ran ahead of its reader")]
-fn known_issue_a_change_in_with_is_complete_before_its_rows_are_read() {
+fn a_change_in_with_goes_only_as_far_as_its_reader() {
     simulate(0..1, |world| async move {
         let (_cluster, mut client, _) = pair(&world).await;
         client.run("CREATE TABLE t (n int)").await;
@@ -115,8 +116,7 @@ fn known_issue_a_change_in_with_is_complete_before_its_rows_are_read() {
 }
 
 #[test]
-#[should_panic(expected = "a record has other fields than the text gives it")]
-fn known_issue_a_record_filled_in_two_branches_is_refused() {
+fn a_record_may_be_filled_in_two_branches() {
     simulate(0..1, |world| async move {
         let (_cluster, mut client, _) = pair(&world).await;
         let block = "DO $$ DECLARE r record; BEGIN
@@ -130,8 +130,7 @@ fn known_issue_a_record_filled_in_two_branches_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "one name is given one schema")]
-fn known_issue_a_view_calls_functions_of_one_name_in_one_schema_only() {
+fn a_view_may_call_functions_of_one_name_in_two_schemas() {
     simulate(0..1, |world| async move {
         let (_cluster, mut client, _) = pair(&world).await;
         client.run("CREATE SCHEMA other").await;
@@ -144,8 +143,7 @@ fn known_issue_a_view_calls_functions_of_one_name_in_one_schema_only() {
 }
 
 #[test]
-#[should_panic(expected = "a cursor did not outlive a change of schema")]
-fn known_issue_a_cursor_with_volatile_and_stable_functions_ends_at_a_change_of_schema() {
+fn a_cursor_with_volatile_and_stable_functions_outlives_a_change_of_schema() {
     simulate(0..1, |world| async move {
         let (_cluster, mut client, _) = pair(&world).await;
         client.run("CREATE FUNCTION one() RETURNS int STABLE LANGUAGE sql AS 'SELECT 1'").await;
@@ -154,5 +152,22 @@ fn known_issue_a_cursor_with_volatile_and_stable_functions_ends_at_a_change_of_s
         client.run("CREATE TABLE t (n int)").await;
         let row = client.query("FETCH 1 FROM c").await;
         assert!(row.is_ok(), "a cursor did not outlive a change of schema");
+    });
+}
+
+#[test]
+fn a_portal_that_locks_passes_over_the_rows_that_its_transaction_has_changed() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run("CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+        client.run("INSERT INTO t VALUES (1, 3), (2, 2), (3, 1); BEGIN").await;
+        let [parse, mut bind, ..] = extended("SELECT id FROM t ORDER BY n FOR UPDATE", &[], 0);
+        if let Request::Bind(bind) = &mut bind {
+            bind.portal = "p".into();
+        }
+        let fetch = |row_limit| Request::Execute { portal: "p".into(), row_limit };
+        assert_eq!(client.send([parse, bind, fetch(1)]).await.unwrap(), ["3"]);
+        client.run("UPDATE t SET n = 0 WHERE id > 1").await;
+        assert_eq!(client.send([fetch(0)]).await.unwrap(), ["1"]);
     });
 }

@@ -44,6 +44,9 @@ fn complete_interval_arguments(call: &mut FunctionCall, position: u32) {
     }
 }
 
+/// Those whose literals mean what the search path says.
+const NAMING_TYPES: [Type; 4] = [Type::RegClass, Type::RegType, Type::RegProc, Type::RegProcedure];
+
 impl Parser<'_> {
     pub(super) fn operand(&mut self) -> Result<ExprKind> {
         match self.peek().kind {
@@ -68,24 +71,27 @@ impl Parser<'_> {
         let referent = if self.at("::") { Referent::TypedLiteral } else { Referent::Literal };
         let literal = ExprKind::Literal(Value::Text(text.clone()), Type::Unknown);
         let is_in_cast = first >= 2 && self.tokens[first - 2].text == *"cast" && self.at("as");
-        match self.regclass_length().filter(|_| is_in_cast || self.at("::")) {
+        match self.reference_type().filter(|_| is_in_cast || self.at("::")) {
             // It is noted with its cast, which is then parsed as usual.
-            Some(length) => {
+            Some((Type::RegClass, length)) => {
                 let skipped = if is_in_cast { 0 } else { length };
                 self.next += skipped;
                 self.note(Referent::Sequence, first, &text);
                 self.next -= skipped;
             }
+            Some((kind, _)) => self.note(Referent::Object(kind), first, &text),
             None => self.note(referent, first, &text),
         }
         literal
     }
 
-    /// How many tokens there are to the end of the name, if the type after the next is `regclass`.
-    fn regclass_length(&self) -> Option<usize> {
+    /// The type after the next token, if its values name objects, and how many tokens there are to its end.
+    fn reference_type(&self) -> Option<(Type, usize)> {
         let name =
             if (self.symbol_at(1), self.symbol_at(2)) == ("pg_catalog", ".") { 3 } else { 1 };
-        (self.symbol_at(name) == "regclass" && self.symbol_at(name + 1) != "[").then_some(name + 1)
+        let kind =
+            NAMING_TYPES.into_iter().find(|it| it.internal_name() == self.symbol_at(name))?;
+        (self.symbol_at(name + 1) != "[").then_some((kind, name + 1))
     }
 
     fn parameter(&mut self) -> Result<ExprKind> {
@@ -337,6 +343,10 @@ impl Parser<'_> {
             text = format!("{text} {}", self.advance().text);
         } else if declared == TypeName::BuiltIn(Type::RegClass.into()) {
             self.note(Referent::Sequence, first, &text);
+        } else if let TypeName::BuiltIn(own) = &declared
+            && NAMING_TYPES.contains(&own.base)
+        {
+            self.note(Referent::Object(own.base), self.next - 1, &text);
         } else {
             self.note(Referent::TypedLiteral, self.next - 1, &text);
         }
@@ -411,7 +421,10 @@ impl Parser<'_> {
         if !call.star && !self.eat("( )") {
             self.parenthesized(|parser| parser.arguments(&mut call))?;
         }
-        if matches!(&*call.name, "lower" | "upper" | "initcap") || call.name.starts_with("regexp_")
+        // A user's function would hand the collation on to whatever it calls.
+        if matches!(&*call.name, "lower" | "upper" | "initcap")
+            || call.name.starts_with("regexp_")
+            || (self.ascii_collation.is_some() && !conclave_value::is_built_in(&call.name))
         {
             self.refuse_ascii_collation(start)?;
         }

@@ -380,7 +380,8 @@ impl Parser<'_> {
         }
         self.refuse(&["rows from", "xmltable ("])?;
         if self.at_function_call() {
-            let call = Box::new(self.function_call()?);
+            let (start, call) = (self.size(), Box::new(self.function_call()?));
+            self.refuse_ascii_collation(start)?;
             let with_ordinality = self.eat("with ordinality");
             return Ok(FromItem::Function { call, with_ordinality, alias: self.alias()? });
         }

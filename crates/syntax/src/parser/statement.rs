@@ -15,6 +15,9 @@ const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversio
     owned policy procedural procedure publication recursive routine rule schema sequence server statistics \
     subscription system tablespace temp temporary text transform trigger trusted type unlogged view";
 
+/// Of a prepared statement into which the types of its parameters have been written.
+const CAST_TEXT_MAX: usize = 1 << 20;
+
 impl Parser<'_> {
     pub fn statements(&mut self) -> Result<Vec<Sourced<Statement>>> {
         let mut statements = Vec::new();
@@ -367,25 +370,38 @@ impl Parser<'_> {
     fn prepare(&mut self) -> Result<Statement> {
         let name = self.name()?;
         let parameters = if self.at("(") {
-            self.parenthesized(|parser| parser.list(Self::parameter_type))?
+            self.parenthesized(|parser| parser.list(|it| it.sourced(Self::type_name)))?
         } else {
             Vec::new()
         };
         self.expect("as")?;
-        Ok(Statement::Prepare {
-            name,
-            parameters,
-            statement: Box::new(self.sourced(Self::row_statement)?),
-        })
-    }
-
-    fn parameter_type(&mut self) -> Result<conclave_value::DeclaredType> {
-        match self.type_name()? {
-            TypeName::BuiltIn(declared) => Ok(declared),
-            TypeName::Named { .. } => Err(self
-                .unsupported("a user's type in the parameters of PREPARE")
-                .with_hint("Cast the parameter in the statement.")),
+        let first = self.next;
+        let mut statement = self.sourced(Self::row_statement)?;
+        let mut types = Vec::from_iter(parameters.iter().map(|it| match it.tree {
+            TypeName::BuiltIn(declared) => declared,
+            // Unless it is used, any type will do.
+            TypeName::Named { .. } => Type::Text.into(),
+        }));
+        // A session prepares without a catalog, so a user's type becomes a cast at each use.
+        let (mut text, mut copied) = (String::new(), self.tokens[first].start as usize);
+        for token in self.tokens[first..self.next].iter().filter(|it| it.kind == Kind::Parameter) {
+            let position = token.text.parse::<usize>().unwrap_or(0).wrapping_sub(1);
+            if let Some(Sourced { tree: TypeName::Named { .. }, text: name }) =
+                parameters.get(position)
+            {
+                text += &self.source[copied..token.start as usize];
+                text += &format!("(${}::{name})", token.text);
+                (copied, types[position]) = (token.end as usize, Type::Unknown.into());
+                if text.len() > CAST_TEXT_MAX {
+                    return Err(self.unsupported("so many parameters of a user's type"));
+                }
+            }
         }
+        if !text.is_empty() {
+            text += &self.source[copied..self.tokens[self.next - 1].end as usize];
+            statement = Parser::whole(&text, |parser| parser.sourced(Parser::row_statement))?;
+        }
+        Ok(Statement::Prepare { name, parameters: types, statement: Box::new(statement) })
     }
 
     fn execute(&mut self) -> Result<Statement> {

@@ -421,6 +421,11 @@ impl Transaction {
         savepoint
     }
 
+    /// Whether it has buffered a write of the key since then, even of the value that was there.
+    pub fn has_written_since(&self, tree: TreeId, key: &[u8], savepoint: Savepoint) -> bool {
+        self.attempt.writes.has_written_since(tree, key, savepoint)
+    }
+
     pub fn has_set_savepoints(&self) -> bool {
         match &self.attempt.draft {
             Some(draft) => draft.has_savepoints(),

@@ -40,6 +40,8 @@ const UNITS: &[(&[&str], Unit)] = &[
 
 /// The units that `H:M:S` stands for, as bits by their place in [`UNITS`].
 const CLOCK_UNITS: u32 = 0b11111;
+/// Those that the fraction of a second stands for.
+const FRACTION_UNITS: u32 = 0b11;
 
 impl Interval {
     fn write_iso_8601(&self, output: &mut Vec<u8>) {
@@ -214,6 +216,9 @@ impl Sum {
         };
         let fraction = fraction.parse::<f64>().unwrap_or(0.0)
             * if quantity.starts_with('-') { -1.0 } else { 1.0 };
+        if matches!(UNITS[index].1, Unit::Microseconds(SECOND)) && fraction != 0.0 {
+            self.mark(FRACTION_UNITS)?;
+        }
         match UNITS[index].1 {
             Unit::Years(years) => {
                 self.months +=

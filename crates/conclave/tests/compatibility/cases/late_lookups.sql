@@ -38,10 +38,20 @@ create view first_form as select f(1), abs(-5); create view second_form as selec
 create table filled (a int default f(1), b int default f('a'::text) check (abs(b) > 0), c text)
 create function halt() returns trigger language plpgsql as 'begin return null; end'
 create trigger halt before insert on filled for each row when (f(new.c) = new.a) execute function halt()
-refused: create view both_forms as select f(1), f('a'::text) g
+create view both_forms as select f(1), f('a'::text) g
 set search_path = public
 select * from first_form, second_form
 insert into filled (a) values (default), (2) returning *
+
+-- A routine without a path of its own leaves the one that it has set, and $user follows the role in one with.
+RESET search_path; CREATE ROLE north; CREATE ROLE south; CREATE SCHEMA north; CREATE SCHEMA south; CREATE TABLE north.side AS SELECT 1 AS n; CREATE TABLE south.side AS SELECT 2 AS n
+GRANT USAGE ON SCHEMA north, south TO north, south; GRANT SELECT ON north.side, south.side TO north, south
+CREATE FUNCTION turn() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN SET LOCAL search_path = south, "$user"; RETURN (SELECT n FROM side); END $$
+CREATE FUNCTION become() RETURNS int LANGUAGE plpgsql SET search_path = "$user" AS $$ BEGIN SET LOCAL ROLE south; RETURN (SELECT n FROM side); END $$
+ALTER FUNCTION turn OWNER TO south; GRANT EXECUTE ON FUNCTION turn, become TO north; SET ROLE north
+BEGIN; SELECT turn(); SHOW search_path; TABLE side; SET LOCAL search_path = "$user"; TABLE side; COMMIT
+BEGIN; SELECT become(); TABLE side; COMMIT; TABLE side
+RESET ROLE
 
 -- A stable function reads as of the cursor's start, when a later index was not there. This comes last.
 create function total() returns bigint stable language sql as 'select count(*) from filled'

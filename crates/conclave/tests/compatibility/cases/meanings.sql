@@ -123,8 +123,8 @@ select tgname from pg_trigger where tgrelid = 'bookings'::regclass
 -- A composite type loses only the field whose type goes.
 create type rounding as enum ('up', 'down'); create type price as (amount numeric(12,2), rounding rounding)
 create table trades (price price); insert into trades values ('(12.50,up)')
-refused: drop type rounding cascade
-drop table trades; drop type rounding cascade
+drop type rounding cascade; table trades
+drop table trades
 select '(12.50)'::price
 
 -- Rows that wait for a trigger keep their table.

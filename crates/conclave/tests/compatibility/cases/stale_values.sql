@@ -24,9 +24,9 @@ create function counted() returns setof bigint language plpgsql as $$ declare n 
 end $$
 select counted()
 
--- A record whose fields are not those of the last assignment in the text is refused, and no handler hides that.
-refused: do $$ declare r record; begin if true then select rate into r from rates; else select 0 as rate into r; end if; raise notice '%', r.rate; exception when others then null; end $$
-refused: do $$ declare r record; begin if true then select rate into r from rates; else select bank into r from rates; end if; raise notice '%', r.rate; exception when others then null; end $$
-refused: do $$ declare r record; begin for i in 1..2 loop if i = 2 then raise notice '%', r.rate; end if; select rate into r from rates; end loop; exception when others then null; end $$
+-- A record may have other fields than those of the last assignment in the text.
+do $$ declare r record; begin if true then select rate into r from rates; else select 0 as rate into r; end if; raise notice '%', r.rate; exception when others then null; end $$
+do $$ declare r record; begin if true then select rate into r from rates; else select bank into r from rates; end if; raise notice '%', r.rate; exception when others then null; end $$
+do $$ declare r record; begin for i in 1..2 loop if i = 2 then raise notice '%', r.rate; end if; select rate into r from rates; end loop; exception when others then null; end $$
 do $$ declare r record; begin raise notice '%', r.rate; end $$
 do $$ declare r record; begin select 1 a into r; raise notice '%', r.rate + 1; end $$

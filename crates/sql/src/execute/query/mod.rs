@@ -11,6 +11,7 @@ mod parallel;
 mod partition;
 mod ready;
 mod recursion;
+mod returned;
 mod rows;
 mod scan;
 mod sort;
@@ -21,6 +22,7 @@ mod unnest;
 mod window;
 
 pub(super) use self::hash_join::Matches;
+pub(crate) use self::returned::{Producer, Returned};
 pub(crate) use self::rows::Cursor;
 pub(crate) use self::scan::TableReader;
 pub(super) use self::spooled::Filling;

@@ -17,6 +17,7 @@ use super::hash_join::{HashState, next_match, next_of_hash};
 use super::join::{LoopState, next_of_loop};
 use super::parallel::Gather;
 use super::recursion::{RecursionState, next_of_recursion};
+use super::returned::read_returned;
 use super::scan::{ScanState, next_of_scan};
 use super::sort::{Sorted, next_sorted};
 use super::spooled::{SpoolState, next_spooled};
@@ -150,10 +151,9 @@ fn next_of_other<'s>(
         Node::Routine { call, slots } => {
             Box::pin(next_of_routine(executor, call, slots, cursor, frame))
         }
-        Node::Prelude { position, slots } => Box::pin(async move {
-            let row = frame.preludes[*position].get(cursor.step()).map(<[Value]>::to_vec);
-            Ok(row.map(|row| frame.restore(slots.clone(), &row)).is_some())
-        }),
+        Node::Prelude { position, slots } => {
+            Box::pin(read_returned(executor, (*position, slots), cursor.step(), frame))
+        }
         Node::Spooled { source, slots } => {
             Box::pin(next_spooled(executor, (source, slots), cursor, frame))
         }

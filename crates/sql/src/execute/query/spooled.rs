@@ -4,23 +4,25 @@ use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_value::{Value, row};
+use conclave_value::{SqlError, Value, row};
 
 use super::Cursor;
 use super::rows::state;
 use crate::execute::{Executor, Frame};
 use crate::plan::{Query, Slot, Spooled};
 use crate::spill::{self, Lease, Pool, Reader, Record, Spool};
-use crate::stop::Flow;
+use crate::stop::{Flow, Stop};
 
 const SEGMENT_BYTES: usize = 256 << 10;
 
 /// How far one reader has got.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SpoolState {
     /// Gives the rows from `position` on, as far as it goes.
     reader: Reader,
     position: usize,
+    /// What its query met after the last of those rows. A reader that stops before never learns of it.
+    failure: Option<SqlError>,
 }
 
 /// A lazy query, with the rows that it has given so far.
@@ -147,16 +149,26 @@ async fn next_payload(
     Ok(true)
 }
 
-async fn run_whole(executor: &mut Executor<'_>, query: &Query, frame: &mut Frame) -> Flow<Reader> {
+async fn run_whole(
+    executor: &mut Executor<'_>,
+    query: &Query,
+    frame: &mut Frame,
+) -> Flow<SpoolState> {
     let (pool, mut cursor, mut payload) = (executor.pool(), Cursor::Fresh, Vec::new());
     let mut rows = Spool::default();
-    while next_payload(executor, query, &mut cursor, frame, &mut payload).await? {
+    let failure = loop {
+        match next_payload(executor, query, &mut cursor, frame, &mut payload).await {
+            Ok(true) => {}
+            Ok(false) => break None,
+            Err(Stop::Error(error)) => break Some(error),
+            Err(stop) => return Err(stop),
+        }
         rows.push(Record { key: &[], payload: &payload }, &pool)?;
         if pool.wants_back(rows.memory_bytes()) {
             Box::pin(spill::spill(std::slice::from_mut(&mut rows), &pool)).await?;
         }
-    }
-    Ok(rows.into_reader())
+    };
+    Ok(SpoolState { reader: rows.into_reader(), position: 0, failure })
 }
 
 async fn open(
@@ -175,8 +187,7 @@ async fn open(
     }
     // If the worker that runs it is dropped, another starts afresh: nobody has seen a row by then.
     let cell = frame.shared().spools.lock().entry(address).or_default().clone();
-    let rows = cell.get_or_try_init(|| run_whole(executor, &source.rows.query, frame)).await?;
-    Ok(SpoolState { reader: rows.clone(), position: 0 })
+    cell.get_or_try_init(|| run_whole(executor, &source.rows.query, frame)).await.cloned()
 }
 
 pub(super) async fn next_spooled(
@@ -190,7 +201,7 @@ pub(super) async fn next_spooled(
         state.give(slots, frame);
         return Ok(true);
     } else if !source.is_lazy {
-        return Ok(false);
+        return state.failure.clone().map_or(Ok(false), |error| Err(error.into()));
     }
     // No query reads its own spool, so nobody misses it meanwhile. An error ends the statement.
     let address = Arc::as_ptr(source).addr();

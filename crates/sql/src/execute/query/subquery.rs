@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 use tokio::sync::OnceCell;
 
 use super::Cursor;
+use super::spooled::SpoolState;
 use crate::Engine;
 use crate::execute::{Executor, Frame};
 use crate::memory::{Charge, size_of_values};
 use crate::plan::{Expression, Node, Subquery, SubqueryKind};
-use crate::spill::{KeyTable, Reader, Record, hash, take_value};
+use crate::spill::{KeyTable, Record, hash, take_value};
 use crate::stop::{Flow, fail};
 
 /// A subquery's result.
@@ -28,7 +29,7 @@ pub(crate) enum Memo {
 pub(crate) struct Shared {
     memos: Mutex<HashMap<usize, Arc<OnceCell<Memo>>>>,
     /// Each is at its start, and is copied for each use.
-    pub(super) spools: Mutex<HashMap<usize, Arc<OnceCell<Reader>>>>,
+    pub(super) spools: Mutex<HashMap<usize, Arc<OnceCell<SpoolState>>>>,
     /// They may have subqueries of their own, whose addresses must not be reused.
     pub(super) plans: Mutex<HashMap<usize, Arc<Node>>>,
 }

@@ -1,0 +1,69 @@
+//! What the routines of a statement may do, judged before any of them has run.
+
+use std::sync::Arc;
+
+use super::Executor;
+use crate::catalog::{Catalog, RoutineId, Table};
+use crate::plan::{Body, Plan};
+use crate::routine::Program;
+
+impl Executor<'_> {
+    /// Whether any of these routines, or any that they call, may change something.
+    pub fn may_write(&self, routines: &[RoutineId]) -> bool {
+        self.may_reach(self.catalog(), routines, &|program, _| program.writes)
+    }
+
+    /// Whether a call of one of the routines may see how far a change of the table has come.
+    pub fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
+        self.may_reach(self.catalog(), routines, &|program, catalog| {
+            program.is_volatile()
+                && (program.may_use(table)
+                    || self.may_reach(catalog, &program.callees, &|next, _| next.may_use(table)))
+        })
+    }
+
+    /// Whether a cursor may work its rows out before they are asked for.
+    pub fn may_read_ahead(&self, plan: &Plan) -> bool {
+        matches!(&plan.body, Body::Query(query) if query.is_steady())
+            && !plan.uses.reads_session
+            && !self.may_reach(self.catalog(), &plan.uses.routines, &|it, _| it.involves_session)
+    }
+
+    /// Whether one of the routines may use a table that was not the same in an `earlier` catalog.
+    pub fn may_use_changes(&self, routines: &[RoutineId], earlier: &Catalog) -> bool {
+        self.may_reach(self.catalog(), routines, &|program, _| {
+            program.is_dynamic || !program.tables.iter().all(|table| earlier.has_table(table))
+        })
+    }
+
+    /// `is_sought` is also given the catalog, with the search path, under which the program runs.
+    fn may_reach(
+        &self,
+        start: &Catalog,
+        routines: &[RoutineId],
+        is_sought: &dyn Fn(&Program, &Catalog) -> bool,
+    ) -> bool {
+        let administrator = &self.engine.settings().administrator;
+        let mut reached = Vec::from_iter(routines.iter().map(|&id| (id, None::<Arc<Catalog>>)));
+        let mut next = 0;
+        while let Some((id, view)) = reached.get(next).cloned() {
+            next += 1;
+            let catalog = view.as_deref().unwrap_or(start);
+            let Ok(program) = catalog.program(id) else { return true };
+            let view = program.view_for_callees(catalog).map(Arc::new).or(view);
+            let catalog = view.as_deref().unwrap_or(start);
+            if program.depends_on_user(catalog, administrator) || is_sought(&program, catalog) {
+                return true;
+            }
+            for &callee in &program.callees {
+                let is_same = |(id, view): &(_, Option<Arc<Catalog>>)| {
+                    *id == callee && view.as_deref().unwrap_or(start).path == catalog.path
+                };
+                if !reached.iter().any(is_same) {
+                    reached.push((callee, view.clone()));
+                }
+            }
+        }
+        false
+    }
+}
