@@ -40,7 +40,8 @@ SEEDS ?= 0..20000
 simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
-		--exact every_promise_is_kept batches::batches_have_a_serial_order --test-threads 1 --nocapture
+		--exact every_promise_is_kept batches::batches_have_a_serial_order \
+		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture
 
 # `make test` always draws the same cases. This draws others, for the property tests and the
 # comparisons with PostgreSQL, in about a minute for each. `make sweep DRAWS=17` repeats one.

@@ -8,10 +8,10 @@ up to 250 ms old, and a checkpoint had cut the log beyond it, although the reque
 
 **Fix.** The hub tells every member where it is cutting, before it does (`Placement::announce_cuts`), and an origin keeps the greatest position.
 
-**Left.** A request that is already in flight at the cut, and whose hub dies before it answers, still gets 08007, and so do the other
-requests that its origin has with that hub. Closing that means that a checkpoint waits for the origins, which a full log would turn into a deadlock.
-`known_issue_a_request_in_flight_at_a_checkpoint_is_unknown_if_the_hub_dies` shows it.
+That left a request that was already in flight at the cut. But a cut only lets its stretch of the ring be overwritten, and until then the blocks still name their life and place.
+So the search now passes the cut, and a retirement too (`Recovery::notes_of`). If some of it has been overwritten, only the requests that are as old as that are unknown, not all of their origin's.
 
 **Test.** `ledger::a_hub_that_dies_just_after_a_checkpoint_leaves_no_outcome_unknown`. The test that found it is unchanged.
+`dead_origins::a_request_in_flight_at_a_checkpoint_has_a_known_outcome_if_the_hub_dies` was an expected failure before. `a_search_for_notes_says_how_much_of_the_log_was_overwritten` laps the ring.
 
 **Cost.** One small message to each member for each checkpoint.

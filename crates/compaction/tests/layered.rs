@@ -33,6 +33,15 @@ async fn start_slow(
     settings: Settings,
     delay: Duration,
 ) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
+    start_in(world, settings, delay, 1024).await
+}
+
+async fn start_in(
+    world: &World,
+    settings: Settings,
+    delay: Duration,
+    cache_pages: u64,
+) -> (Cluster<Layers>, Vec<Layers>, TreeId) {
     let open = move |runtime: Runtime, database: Database| {
         let by_first_byte = || -> Prefixer { Arc::new(|_| 1) };
         let prefixers: Prefixers = Arc::new(move |_| {
@@ -47,7 +56,8 @@ async fn start_slow(
             Compactor::start(&Router::small(&database), prefixers, gate, settings.clone());
         async { Layers { database, compactor } }
     };
-    let cluster = testing::start(world, 3, conclave_transaction::Settings::small(), open).await;
+    let small = conclave_transaction::Settings::small();
+    let cluster = testing::start_with_cache(world, (3, cache_pages), small, open).await;
     let mut nodes = Vec::new();
     for number in 1..=3 {
         nodes.push(cluster.next_life(number).await.layers);
@@ -533,4 +543,41 @@ fn a_load_that_a_flush_meets_is_whole_or_fails() {
         assert!(!database.scan_still(&mut cursor).await.unwrap().is_empty(), "its rows are lost");
     })
     .assert_reached(&["tree: a trim came after a later copy"]);
+}
+
+/// Long keys make each run's row in the manifest fill most of a leaf.
+#[test]
+fn a_manifest_may_be_larger_than_the_cache() {
+    simulate(0..2, |world| async move {
+        let (cluster, nodes, tree) = start_in(&world, Settings::off(), Duration::ZERO, 128).await;
+        let key = |number: u32| [&[7; 900][..], &number.to_be_bytes()].concat();
+        let Layers { database, compactor } = &nodes[0];
+        let runs =
+            || database.known_manifests().get(&tree).map_or(0, |it| it.levels.runs().count());
+        let mut count = 0;
+        while runs() < 200 {
+            let mut transaction = database.begin();
+            committed!(transaction, { transaction.put(tree, &key(count), b"row")? }).unwrap();
+            compactor.flush(tree).await.unwrap();
+            count += 1;
+        }
+        cluster.node(3).kill();
+        cluster.members([1, 2]).await;
+        cluster.node(3).revive();
+        cluster.whole().await;
+        let newcomer = cluster.next_life(3).await.layers.database;
+        let mut transaction = newcomer.begin();
+        transaction.expect_writes();
+        let found = committed!(transaction, {
+            transaction.get(tree, &key(0), Intent::Read).await?.map(<[u8]>::to_vec)
+        });
+        assert_eq!(found, Ok(Some(b"row".to_vec())));
+
+        let mut transaction = database.begin();
+        committed!(transaction, { transaction.drop_tree(tree)? }).unwrap();
+        while !database.remove_dead_manifests().await.unwrap().is_empty() {
+            world.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(newcomer.read_manifests().await.unwrap().is_empty());
+    });
 }

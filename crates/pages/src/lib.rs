@@ -88,5 +88,6 @@ pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay};
 pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
 pub use peers::roster::NODE_MAX;
+pub use recovery::dead_log::Notes;
 pub use settings::Settings;
 pub use statistics::Statistics;

@@ -60,6 +60,11 @@ impl Deadline {
         }
     }
 
+    /// How much of it has passed, which is nothing once it has been lifted.
+    pub fn spent(&self, now: Instant) -> Duration {
+        Duration::from_nanos(now.as_nanos().saturating_sub(self.began.load(Ordering::Relaxed)))
+    }
+
     pub fn lift(&self) {
         self.began.store(u64::MAX, Ordering::Relaxed);
     }

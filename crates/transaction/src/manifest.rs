@@ -19,8 +19,12 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::memory::Share;
 use crate::rows::end_of_prefix;
 use crate::{Cursor, Database, Direction, Error, Intent, KeyRange, Patch, Result, Transaction};
+
+/// Each may have a leaf of pieces, and the smallest cache must hold them all.
+const ROWS_REMOVED_AT_ONCE: usize = 16;
 
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
@@ -339,7 +343,7 @@ impl Database {
             // Listed second: each of those trees was registered before its manifest was read.
             let trees = BTreeSet::from_iter(self.0.forest.trees().await?.iter().map(|it| it.id));
             for (tree, _) in manifests.extract_if(.., |tree, _| !trees.contains(tree)) {
-                transact!(self, |transaction| transaction.remove_manifest(tree).await);
+                while !transact!(self, |it| it.remove_some_of_manifest(tree).await) {}
                 self.0.manifests.forget(|other| other == tree);
             }
         }
@@ -350,31 +354,49 @@ impl Database {
 
 impl Transaction {
     pub(crate) async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
-        let (key, known) = (header_key(tree), self.database.0.manifests.known_or_empty(tree));
-        let header =
-            self.get(TreeId::MANIFESTS, &key, Intent::Read).await?.map(decode).transpose()?;
-        if header.map_or(Header::default(), |(header, _)| header) == known.header {
+        let known = self.database.0.manifests.known_or_empty(tree);
+        let header = self.manifest_header(tree).await?;
+        if header == known.header {
             return Ok(known);
         }
-        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
-        let (mut header, mut runs) = (Header::default(), Vec::new());
-        loop {
-            let rows = self.scan(&mut cursor, usize::MAX).await?;
-            if rows.is_empty() {
-                break;
-            }
-            for (its_key, value) in rows.iter() {
-                match its_key == key {
-                    true => header = decode(value)?.0,
-                    false => runs.push(decode(value)?.0),
-                }
-            }
-        }
-        // Rows of two revisions together might not make levels at all.
+        let runs = self.listed_runs(tree, header).await?;
         self.confirm().await?;
         let known = self.database.0.manifests.known_or_empty(tree);
         let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
         Ok(if known.header == header { known.clone() } else { newer() })
+    }
+
+    async fn manifest_header(&mut self, tree: TreeId) -> Result<Header> {
+        let header = self.get(TreeId::MANIFESTS, &header_key(tree), Intent::Read).await?;
+        Ok(header.map(decode).transpose()?.map_or(Header::default(), |(header, _)| header))
+    }
+
+    /// The runs that are listed under `header`, which has just been read.
+    ///
+    /// Validating their rows would need all their leaves in the cache at once. It is needless too: every
+    /// edit raises the revision, so they belong together if the header is the same after them.
+    async fn listed_runs(&self, tree: TreeId, header: Header) -> Result<Vec<Listed>> {
+        let (key, mut runs) = (header_key(tree), Vec::new());
+        // Any rows without a header are being removed.
+        if header == Header::default() {
+            return Ok(runs);
+        }
+        let mut reader = self.database.begin_aged(self.age);
+        reader.memory = Share::OF_SYSTEM;
+        // Or a long scan would ask to be run again on a snapshot.
+        reader.expect_writes();
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
+        loop {
+            let rows = reader.scan(&mut cursor, usize::MAX).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for (_, value) in rows.iter().filter(|(its_key, _)| *its_key != key) {
+                runs.push(decode(value)?.0);
+            }
+        }
+        reader.rewind();
+        if reader.manifest_header(tree).await? == header { Ok(runs) } else { Err(Error::Conflict) }
     }
 
     /// It steps from header to header, and reads the runs only of those that have changed.
@@ -438,12 +460,15 @@ impl Transaction {
         self.put(TreeId::MANIFESTS, &header_key(*tree), &codec::encode(header))
     }
 
-    async fn remove_manifest(&mut self, tree: TreeId) -> Result<()> {
-        let manifest = self.manifest(tree).await?;
-        let removed = manifest.levels.runs().map(|(rank, run)| (rank, run.meta().id)).collect();
-        let edit = Edit { removed, ..Edit::default() };
-        self.write_edit(&Notice { tree, header: manifest.header, edit }).await?;
-        self.delete(TreeId::MANIFESTS, &header_key(tree))
+    /// The header goes first, and with it the whole manifest. Returns whether nothing was left.
+    async fn remove_some_of_manifest(&mut self, tree: TreeId) -> Result<bool> {
+        let key = header_key(tree);
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Write);
+        let rows = self.scan(&mut cursor, ROWS_REMOVED_AT_ONCE).await?;
+        for (key, _) in rows.iter() {
+            self.delete(TreeId::MANIFESTS, key)?;
+        }
+        Ok(rows.is_empty())
     }
 }
 

@@ -23,6 +23,19 @@ where
     T: Clone + Send + 'static,
     Opening: Future<Output = T> + Send,
 {
+    start_with_cache(world, (nodes, 1024), settings, open).await
+}
+
+pub async fn start_with_cache<T, Opening>(
+    world: &World,
+    (nodes, cache_pages): (u16, u64),
+    settings: Settings,
+    open: impl Fn(Runtime, Database) -> Opening + Clone + Send + Sync + 'static,
+) -> Cluster<T>
+where
+    T: Clone + Send + 'static,
+    Opening: Future<Output = T> + Send,
+{
     let open = move |pages: Pages| {
         let (settings, open) = (settings.clone(), open.clone());
         async move {
@@ -33,7 +46,7 @@ where
             Result::<T>::Ok(open(runtime, database).await)
         }
     };
-    let (shape, setup) = (Shape::new(nodes, 3), Setup::varied(world, 1024));
+    let (shape, setup) = (Shape::new(nodes, 3), Setup::varied(world, cache_pages));
     conclave_pages::testing::start_with(world, shape, setup, conclave_tree::apply, open).await
 }
 

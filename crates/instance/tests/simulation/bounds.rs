@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
-use conclave_simulator::{DeviceFailure, Probe, World, simulate};
+use conclave_simulator::{DeviceFailure, DeviceSpeed, Probe, World, simulate};
 use futures::future::join_all;
 
 use crate::connection::Connection;
-use crate::drains::{ask, code, connect, increment, start};
+use crate::drains::{Clients, ask, code, connect, increment, start, start_with};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 
 /// The promise is 10 s. The rest is for machines that are slower than these.
@@ -144,4 +144,34 @@ fn a_load_ends_whenever_its_instance_is_evicted() {
         assert!(matches!(code(&reply), None | Some("57P03" | "08007")), "{reply:?}");
         assert_eq!(world.probe_count("sql: gave up a request after an eviction"), 0);
     });
+}
+
+/// No single wait of the hub's is long, but together they outlast the origin's patience.
+#[test]
+fn a_hub_that_is_slow_but_alive_leaves_no_outcome_unknown() {
+    simulate(0..4, |world| async move {
+        let cluster = start_with(&world, 2, |it| {
+            it.pages.cache_bytes = conclave_pages::Settings::cache_bytes_for(128)
+        })
+        .await;
+        let mut first = connect(&cluster, 1).await.unwrap();
+        ask(&mut first, "CREATE TABLE chain (id int PRIMARY KEY, next int, filler text)").await;
+        for from in (0..3000).step_by(100) {
+            let rows = format!("generate_series({from}, {from} + 99) i");
+            let link = "i, (i + 37) % 3000, repeat('x', 900)";
+            ask(&mut first, &format!("INSERT INTO chain SELECT {link} FROM {rows}")).await;
+        }
+        let _clients = Clients::start(&cluster);
+        world.sleep(3 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let mut origin = connect(&cluster, 3 - hub).await.unwrap();
+        let follow = |id: String, _| format!("(SELECT next FROM chain WHERE id = {id})");
+        let last = (0..24).fold("0".to_owned(), follow);
+        let update = format!("UPDATE counts SET filler = {last} WHERE id = 1");
+        let speed = DeviceSpeed { service: MILLISECOND, latency: SECOND / 2..SECOND * 3 / 5 };
+        (1..=4).for_each(|id| cluster.drive(id).set_speed(speed.clone()));
+        let reply = world.within(BOUND, ask(&mut origin, &update)).await;
+        assert!(matches!(code(&reply), None | Some("57P03")), "{reply:?}");
+    })
+    .assert_reached(&["sql: a hub gave up a request in time"]);
 }

@@ -160,13 +160,23 @@ impl Client {
     }
 
     async fn exchange(&mut self, form: Form, statements: &[Statement]) -> Outcome {
-        let Some(Reply { results, error }) = self.await_reply(form, statements).await else {
+        let is_whole = self.connection.as_ref().is_some_and(|(_, it)| !it.in_transaction);
+        let Some(Reply { results, error, has_rows }) = self.await_reply(form, statements).await
+        else {
             self.connection = None;
             return Outcome::Unknown;
         };
         self.results.extend(results);
         let Some((code, message)) = error else { return Outcome::Committed };
         tracing::debug!(code, message, "a client is refused");
+        let needs_a_fault = match code.as_str() {
+            "08007" | "57P03" | DRAINED => true,
+            // Once rows have left, it cannot be run again unseen.
+            "40001" => is_whole && !has_rows,
+            _ => false,
+        };
+        let is_unearned = needs_a_fault && self.run.is_calm.get();
+        assert!(!is_unearned, "no fault earned {code} ({message}) for {statements:?}");
         let is_expected = match code.as_str() {
             "08007" => return Outcome::Unknown,
             "40001" | "40P01" | "57P03" => true,

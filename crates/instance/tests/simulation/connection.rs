@@ -48,6 +48,8 @@ impl From<String> for Statement {
 /// All that the server said before it was ready again.
 #[derive(Debug, Default)]
 pub struct Reply {
+    /// Those of a statement that went on to fail count too.
+    pub has_rows: bool,
     /// The rows of each statement that completed.
     pub results: Vec<Vec<Row>>,
     /// The SQLSTATE and the message.
@@ -180,7 +182,10 @@ impl Connection {
         let (mut reply, mut rows) = (Reply::default(), Vec::new());
         loop {
             match self.receive().await? {
-                (b'D', body) => rows.push(row_of(body)),
+                (b'D', body) => {
+                    reply.has_rows = true;
+                    rows.push(row_of(body));
+                }
                 (b'C', _) => reply.results.push(std::mem::take(&mut rows)),
                 // The server hangs up after this one.
                 (b'E', body) if error_of(&body).0 == DRAINED => {

@@ -1,10 +1,14 @@
 //! An operator who adds, replaces and removes disks, whatever else is going on.
 
 use conclave_instance::admin::{Error, Session};
+use conclave_instance::config::Layout;
+use conclave_simulator::simulate;
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
 
-use crate::run::{Run, SECOND};
+use crate::faults::Faults;
+use crate::run::{Run, SECOND, scenario_with};
+use crate::shape::Shape;
 
 /// The cluster never ends up with fewer disks than it began with, so its data goes on fitting.
 pub async fn operate(run: Run) {
@@ -46,4 +50,35 @@ async fn carry_out(run: &Run, request: Reshape) {
     while async { attach().await?.rebalancing().await }.await != Ok(None) {
         run.runtime.sleep(SECOND).await;
     }
+}
+
+/// Seed 617563 of 4faee0d took 106 s for two changes, at a rate that allowed no less than 62.
+#[test]
+fn a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan() {
+    simulate([0, 2], |world| async move {
+        let mut shape = Shape::draw(&world);
+        (shape.layout.instances, shape.layout.disks, shape.backs_up) = (3, 3, false);
+        shape.layout.disk_hosts = Layout::default().disk_hosts;
+        let watch = async |faults: &Faults| {
+            let (run, world) = (faults.run(), &faults.run().world);
+            let attach = Session::attach(&run.runtime, &run.cluster.deployment, None);
+            let mut session = attach.await.unwrap();
+            let (mut last, mut planned, mut moved_at) = (None, None, world.elapsed());
+            run.is_reshaping.set(true);
+            let _operating = run.runtime.spawn_owned(operate(run.clone()));
+            while run.is_reshaping.get() {
+                world.sleep(SECOND / 4).await;
+                let now =
+                    session.rebalancing().await.unwrap().map(|it| (it.moved_bytes, it.total_bytes));
+                if now.is_none() || now != last {
+                    (last, moved_at) = (now, world.elapsed());
+                }
+                planned = now.map(|(_, total)| planned.unwrap_or(total));
+                assert!(world.elapsed() - moved_at < 5 * SECOND, "it stands still at {now:?}");
+                assert!(now.map(|it| it.0) <= planned.map(|it| 2 * it), "{now:?} of {planned:?}");
+            }
+        };
+        scenario_with(world, shape, watch).await;
+    })
+    .assert_reached(&["storage: step move ended"]);
 }

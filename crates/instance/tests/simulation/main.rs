@@ -13,6 +13,7 @@ mod backup_damage;
 mod backups;
 mod batches;
 mod bounds;
+mod calm;
 mod clearing;
 mod client;
 mod connection;

@@ -129,6 +129,8 @@ pub struct Run {
     pub shape: Arc<Shape>,
     /// Whether disks are yet to be added or removed.
     pub is_reshaping: Watched<bool>,
+    /// Whether no fault has come, and none will while this lasts.
+    pub is_calm: Watched<bool>,
     pace: Watched<Pace>,
     troubles: Arc<Mutex<Vec<Trouble>>>,
 }
@@ -145,7 +147,8 @@ impl Run {
         let (world, runtime) = (cluster.world.clone(), cluster.world.runtime());
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
         let is_reshaping = Watched::new(world.seed() % 3 == 1);
-        Self { world, runtime, cluster, shape, is_reshaping, pace, troubles: Arc::default() }
+        let (is_calm, troubles) = (Watched::new(false), Arc::default());
+        Self { world, runtime, cluster, shape, is_reshaping, is_calm, pace, troubles }
     }
 
     pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {

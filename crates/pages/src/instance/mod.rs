@@ -35,6 +35,7 @@ use crate::page::{Apply, Mode, PageCopy, PageId};
 use crate::peers::message::Post;
 use crate::peers::roster::Roster;
 use crate::recovery::Recovery;
+use crate::recovery::dead_log::Notes;
 use crate::settings::Settings;
 use crate::standby::Standby;
 use crate::statistics::Statistics;
@@ -361,9 +362,9 @@ impl Pages {
         self.0.standby.hurry_standby();
     }
 
-    /// The notes in the records of `dead`'s sealed log that end after `since`, or `None` if some of
-    /// those records have been discarded. Waits until `dead` has been evicted.
-    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Vec<Vec<u8>>>, Error> {
+    /// The notes in the records of `dead`'s sealed log that end after `since`, as far as they have
+    /// not been overwritten, or `None` if that log is forgotten. Waits until `dead` has been evicted.
+    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Notes>, Error> {
         self.0.recovery.notes_of(dead, since).await
     }
 

@@ -1,6 +1,9 @@
 //! Reading one dead member's log in order, for the outcomes of the work that it was sent.
+//!
+//! A cut or a retirement only lets a stretch of a log be overwritten. Until it is, its blocks still
+//! name their life and their place, so the search passes both.
 
-use conclave_redo::{LogSpan, Lsn};
+use conclave_redo::{Life, LogSpan, Lsn};
 use conclave_types::Member;
 use futures::{StreamExt, stream};
 
@@ -8,42 +11,49 @@ use crate::cache::entry::{self, Entry};
 use crate::error::Error;
 use crate::recovery::Recovery;
 
+/// What a search of a dead member's log has found.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Notes {
+    pub found: Vec<Vec<u8>>,
+    /// No record that begins here or later was missed.
+    pub whole_from: Lsn,
+}
+
 impl Recovery {
-    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Vec<Vec<u8>>>, Error> {
+    pub async fn notes_of(&self, dead: Member, since: Lsn) -> Result<Option<Notes>, Error> {
         let mut view = self.context.membership.view();
         while view.contains(dead) {
             view = self.context.membership.view_after(view.epoch).await?;
         }
-        let logs = self.redo.sealed_logs().await?;
-        let Some(log) = logs.iter().find(|log| log.member == dead && log.start <= since) else {
-            return Ok(None);
-        };
-        let mut notes = Vec::new();
-        let mut keep = |entry: Entry| {
-            if let Entry::Note(note) = entry {
-                notes.push(note.to_vec());
-            }
-        };
-        match self.read_dead_log(log, since, &mut keep).await {
-            Err(conclave_redo::Error::Cut) => Ok(None),
-            outcome => Ok(outcome.map(|()| Some(notes))?),
-        }
+        let lives = self.redo.lives().await?;
+        let mut sealed = lives.iter().filter(|it| it.member.node == dead.node && it.end.is_some());
+        let life = sealed.find(|it| it.member == dead);
+        let Some(&Life { start, end: Some(end), kept_from, .. }) = life else { return Ok(None) };
+        let lap_ago = Lsn(end.0.saturating_sub(self.context.settings.redo.capacity_bytes));
+        let earliest = kept_from.unwrap_or(end).min(lap_ago).max(start);
+        // Only of a node's last log is it sure that the directory knows where it began.
+        let is_beginning = earliest == start && sealed.next().is_none();
+        let whole_from = if is_beginning { since } else { since.max(earliest) };
+        let span = LogSpan { member: dead, start: since.max(earliest).min(end), end };
+        Ok(Some(self.read_notes(span, whole_from).await?))
     }
 
-    /// Shows `look`, in order, the entries of the records that end after `since`.
-    async fn read_dead_log(
-        &self,
-        log: &LogSpan,
-        since: Lsn,
-        look: &mut (impl FnMut(Entry) + Send),
-    ) -> Result<(), conclave_redo::Error> {
-        let span = LogSpan { start: since.min(log.end), ..*log };
+    async fn read_notes(&self, span: LogSpan, whole_from: Lsn) -> Result<Notes, Error> {
+        let mut notes = Notes { found: Vec::new(), whole_from };
         let chunks: Vec<_> = span.chunks(self.context.settings.scan_chunk_bytes).collect();
-        let reads = stream::iter(chunks).map(|chunk| self.redo.read(chunk));
-        let mut reads = reads.buffered(self.scan_workers());
-        while let Some(records) = reads.next().await {
-            records?.iter().flat_map(|(_, record)| entry::entries(record)).for_each(&mut *look);
+        let read = |chunk| async move { (chunk, self.redo.read(chunk).await) };
+        let mut reads = stream::iter(chunks).map(read).buffered(self.scan_workers());
+        while let Some((chunk, records)) = reads.next().await {
+            if matches!(records, Err(conclave_redo::Error::Cut)) {
+                notes.whole_from = chunk.end();
+                continue;
+            }
+            for entry in records?.iter().flat_map(|(_, record)| entry::entries(record)) {
+                if let Entry::Note(note) = entry {
+                    notes.found.push(note.to_vec());
+                }
+            }
         }
-        Ok(())
+        Ok(notes)
     }
 }

@@ -9,7 +9,7 @@
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every partition suspect.
 
-mod dead_log;
+pub(crate) mod dead_log;
 mod inbox;
 mod reconfigure;
 mod scan;

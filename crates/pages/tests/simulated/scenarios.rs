@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape, watch_memory};
-use conclave_pages::{Error, Mode, PageId, Version, record_size};
+use conclave_pages::{Error, Lsn, Mode, Notes, PageId, Pages, Version, record_size};
 use conclave_simulator::{LinkQuality, World, simulate};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -235,7 +235,7 @@ fn an_evicted_instance_fails_its_waiters_and_is_freed() {
 }
 
 #[test]
-fn a_dead_members_notes_can_be_read_until_its_log_is_retired() {
+fn a_dead_members_notes_can_be_read_though_its_log_is_retired() {
     simulate(0..4, |world| async move {
         let rig = quiet(&world, Setup::small(100)).await;
         let dead = rig.life(3).membership.me();
@@ -253,9 +253,38 @@ fn a_dead_members_notes_can_be_read_until_its_log_is_retired() {
             .await;
         rig.cluster.node(3).kill();
         let notes = || rig.on(1, |pages, _| async move { pages.notes_of(dead, since).await });
-        assert_eq!(notes().await, Ok(Some(vec![b"b".to_vec(), b"c".to_vec()])));
+        let all = Ok(Some(Notes { found: vec![b"b".to_vec(), b"c".to_vec()], whole_from: since }));
+        assert_eq!(notes().await, all);
         rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
-        assert_eq!(notes().await, Ok(None));
+        assert_eq!(notes().await, all);
+    });
+}
+
+#[test]
+fn a_search_for_notes_says_how_much_of_the_log_was_overwritten() {
+    simulate(0..4, |world| async move {
+        let mut setup = Setup::small(100);
+        setup.pages.redo.capacity_bytes = 256 << 10;
+        let rig = quiet(&world, setup).await;
+        let dead = rig.life(3).membership.me();
+        let write = |pages: Pages, _| async move {
+            let mut written = Vec::new();
+            for number in 0..200u8 {
+                let mut record = pages.record(pages.reserve(record_size(1, 1)).await.unwrap());
+                record.note(&[number]);
+                written.push((pages.durable_position(), vec![number]));
+                pages.durable(record.commit([])).await.unwrap();
+            }
+            written
+        };
+        let written = rig.on(3, write).await;
+        rig.cluster.node(3).kill();
+        let search = |pages: Pages, _| async move { pages.notes_of(dead, Lsn::default()).await };
+        let Notes { found, whole_from } = rig.on(1, search).await.unwrap().unwrap();
+        assert!((1..200).contains(&found.len()), "{} were found", found.len());
+        for (after, note) in written {
+            assert!(after < whole_from || found.contains(&note), "{note:?} passes for absent");
+        }
     });
 }
 

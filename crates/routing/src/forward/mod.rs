@@ -2,8 +2,8 @@
 //!
 //! The hub writes the request's id and its reply into the commit's own redo record. If the hub
 //! is evicted before it answers, the origin looks in its sealed log: the id is there exactly if
-//! the transaction committed. Only if that part of the log is gone, or no verdict comes in time, is
-//! the outcome unknown.
+//! the transaction committed. Only if that part of the log has been overwritten, or no verdict comes
+//! in time, is the outcome unknown.
 
 mod blame;
 pub(crate) mod inbox;
@@ -56,6 +56,7 @@ pub struct Forwarded {
     pub origin: Member,
     pub id: RequestId,
     pub request: Bytes,
+    pub arrived_at: Instant,
     /// For [`conclave_transaction::Transaction::time_with`].
     pub stopwatch: Stopwatch,
 }
@@ -232,7 +233,8 @@ impl Forwarder {
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
-                    forwarder.enqueue(Forwarded { origin: from, id, request, stopwatch });
+                    let (origin, arrived_at) = (from, forwarder.runtime.now());
+                    forwarder.enqueue(Forwarded { origin, id, request, arrived_at, stopwatch });
                 }
             }
         });
@@ -313,7 +315,7 @@ impl Forwarder {
             return self.runtime.probe("forward: the dead hub's log could not tell");
         };
         let mut committed = HashSet::default();
-        for note in notes {
+        for note in notes.found {
             let ((origin, number), reply): ((Member, u64), _) =
                 codec::decode_prefix(&note).expect("every note is an id and a reply");
             if origin != self.membership.me()
@@ -328,6 +330,10 @@ impl Forwarder {
             }
         }
         for entry in orphans.into_values() {
+            if entry.logged_after < notes.whole_from {
+                self.runtime.probe("forward: the dead hub's log could not tell");
+                continue;
+            }
             self.runtime.probe("forward: the dead hub's log showed no effect");
             let _ = entry.outcome.send(Err(if entry.is_fatal {
                 Error::Fatal

@@ -47,9 +47,8 @@ fn nothing_of_a_dead_instance_commits_after_its_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the hub's log could not tell")]
-fn known_issue_a_request_in_flight_at_a_checkpoint_is_unknown_if_the_hub_dies() {
-    simulate(0..1, |world| async move {
+fn a_request_in_flight_at_a_checkpoint_has_a_known_outcome_if_the_hub_dies() {
+    simulate(0..6, |world| async move {
         let open = async |_, database| Router::small(&database);
         let cluster = testing::start(&world, 2, Settings::small(), open).await;
         cluster.whole().await;
@@ -64,6 +63,6 @@ fn known_issue_a_request_in_flight_at_a_checkpoint_is_unknown_if_the_hub_dies() 
         let mut transaction = origin.database().begin();
         let sending = origin.forward(&mut transaction, hub.database().me(), &[]);
         let (outcome, ()) = futures::future::join(sending, cut_and_die).await;
-        assert_ne!(outcome, Err(Error::Unknown), "the hub's log could not tell");
+        assert_eq!(outcome, Err(Error::Conflict));
     });
 }

@@ -1,12 +1,14 @@
 //! The hub's side: running what an origin has sent, and choosing the reply.
 
 use std::borrow::Cow;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_profile::Stopwatch;
 use conclave_routing::{Forwarded, RequestId};
-use conclave_transaction::AccessSet;
+use conclave_runtime::Instant;
+use conclave_transaction::{AccessSet, Error};
 use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
@@ -61,6 +63,18 @@ async fn serve_batch(engine: Engine, Forwarded { id, request, .. }: &Forwarded) 
     engine.runtime().spawn_owned(id.answer_for(serving)).await.ok().flatten()
 }
 
+/// Nothing is awaited once a commit has been applied, so giving a run up is giving up all of it.
+async fn until<T>(
+    engine: &Engine,
+    deadline: Instant,
+    run: impl Future<Output = Result<T, Stop>>,
+) -> Result<T, Stop> {
+    engine.runtime().timeout_at(deadline, run).await.unwrap_or_else(|_| {
+        engine.runtime().probe("sql: a hub gave up a request in time");
+        Err(Error::Unavailable.into())
+    })
+}
+
 /// Runs what another instance has forwarded. Returns the reply, unless it committed.
 pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Option<Vec<u8>> {
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
@@ -78,6 +92,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     };
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
     name.inspect(|_| engine.runtime().hurry());
+    let deadline = forwarded.arrived_at + Duration::from_millis(request.time_left.into());
     let Some(mut script) = receive(&engine, request, forwarded.id, name) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
@@ -88,9 +103,9 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     {
         script.predict(0, &mut access_set);
     }
-    let began = engine.runtime().now();
-    let outcome = script.run(&engine, None, &access_set).await;
-    let was_blocked = || engine.runtime().now() - began >= BLOCKED_AFTER;
+    let outcome = until(&engine, deadline, pin!(script.run(&engine, None, &access_set))).await;
+    let was_blocked =
+        || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
     let reply = match outcome {
         Ok((Ending::Committed, _)) => return None,
         // Rows are limited as they are made, but an error may be of any length.

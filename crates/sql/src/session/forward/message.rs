@@ -38,6 +38,8 @@ pub(super) struct Stay {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request<'a> {
     pub stay: Option<Stay>,
+    /// The hub gives up after so many milliseconds, while its word can still reach the client.
+    pub time_left: u16,
     pub version: SchemaVersion,
     pub now: i64,
     /// Absent for UTC.

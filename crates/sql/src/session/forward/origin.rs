@@ -1,6 +1,7 @@
 //! The origin's side: sending the steps, and putting the hub's answers among its own.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_transaction::{AccessSet, Error};
@@ -25,7 +26,19 @@ const HUBS_MAX: usize = 3;
 /// blame, but one that the kernel kills cannot.
 const HUBS_OF_ROLE_MAX: usize = 2;
 
+/// For a commit that the hub applies at the last moment to become durable, and to be told of.
+const TIME_TO_REPLY: Duration = Duration::from_millis(500);
+
 impl Identity {
+    /// In milliseconds. Once this instance stops waiting, only "unknown" is left to say.
+    fn time_left_for_hub(&self, engine: &Engine) -> Flow<u16> {
+        let spent = self.deadline.spent(engine.runtime().now());
+        let left = engine.settings().request_limit.saturating_sub(spent);
+        let left = left.min(engine.database().settings().blocked_limit + TIME_TO_REPLY / 2);
+        let left = left.checked_sub(TIME_TO_REPLY).ok_or(Error::Unavailable)?;
+        Ok(left.as_millis().try_into().unwrap_or(u16::MAX))
+    }
+
     /// The hub has said that the request is still queued, and so has had no effect. That is the moment
     /// to heed a cancellation, such as a drain's: later its outcome would be unknown again.
     pub(super) fn go_on_queueing(&self, engine: &Engine) -> Flow<()> {
@@ -56,7 +69,7 @@ impl Script {
         }
         loop {
             let stay = self.stay(engine, hub, deadlines);
-            let request = self.request(stay, with_texts);
+            let request = self.request(stay, identity.time_left_for_hub(engine)?, with_texts);
             if request.len() > REQUEST_BYTES_MAX {
                 return Ok(None);
             }
@@ -164,7 +177,7 @@ impl Script {
         Some(Stay { number, known, patience })
     }
 
-    fn request(&self, stay: Option<Stay>, with_texts: bool) -> Vec<u8> {
+    fn request(&self, stay: Option<Stay>, time_left: u16, with_texts: bool) -> Vec<u8> {
         let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
             let Step::Run(run) = step else { return None };
             let statement = &run.prepared.statement;
@@ -181,6 +194,7 @@ impl Script {
         let (work, configuration) = (&self.work, self.work.initial_configuration());
         let request = Request {
             stay,
+            time_left,
             version: work.catalog.version,
             findings: work.transaction.findings(),
             now: work.context.now,
