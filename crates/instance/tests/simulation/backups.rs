@@ -18,7 +18,7 @@ use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version};
 use conclave_runtime::{Bug, Watched};
-use conclave_simulator::{Probe, Simulation, World, catch_bug, simulate};
+use conclave_simulator::{Probe, Simulation, World, catch_bug_by, simulate};
 use conclave_storage::Priority;
 use conclave_types::{BLOCK_SIZE, Member};
 use futures::FutureExt;
@@ -392,17 +392,15 @@ fn backups_share_runs_and_finish_while_those_come_and_go() {
 
 #[test]
 fn ending_the_logs_at_different_times_is_caught() {
-    let failure = catch_bug(Bug::BackupEndsRaggedly, 0..400, scenario);
     let symptoms = ["of no instant", "before it began", "is missing", "no serial order"];
-    assert!(symptoms.iter().any(|it| failure.contains(it)), "{failure}");
+    catch_bug_by(Bug::BackupEndsRaggedly, &symptoms, 0..400, scenario);
 }
 
 #[test]
 fn following_the_logs_from_too_late_is_caught() {
-    let failure = catch_bug(Bug::BackupStartsLate, 0..400, scenario);
     // Reading the backup back reports a page of which it has neither copy nor redo as corrupt.
     let symptoms = ["of no instant", "before it began", "is missing", "cannot open", "CorruptPage"];
-    assert!(symptoms.iter().any(|it| failure.contains(it)), "{failure}");
+    catch_bug_by(Bug::BackupStartsLate, &symptoms, 0..400, scenario);
 }
 
 #[test]

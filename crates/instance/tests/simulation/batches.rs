@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug, simulate};
+use conclave_simulator::{World, catch_bug_by, simulate};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -422,8 +422,12 @@ fn batches_have_a_serial_order() {
 
 #[test]
 fn reusing_a_load_by_its_tables_alone_is_caught() {
-    let failure = catch_bug(Bug::ReuseLoadByTables, 0..100, batches_are_struck);
-    assert!(failure.contains("differs from the serial run"), "{failure}");
+    catch_bug_by(
+        Bug::ReuseLoadByTables,
+        &["differs from the serial run"],
+        0..100,
+        batches_are_struck,
+    );
 }
 
 /// Each patch is a few kilobytes, and there is room for fifty extents.

@@ -7,7 +7,7 @@ use conclave_instance::Settings;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::Bug;
-use conclave_simulator::{Process, World, catch_bug, simulate};
+use conclave_simulator::{Process, World, catch_bug_by, simulate};
 
 use crate::faults::Faults;
 use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
@@ -33,8 +33,7 @@ fn a_hub_may_die_and_its_partners_after_it() {
 
 #[test]
 fn trusting_a_standby_copy_past_a_cut_is_caught() {
-    let failure = catch_bug(Bug::TrustOldStandbyCopies, 0..400, hubs_are_struck);
-    assert!(failure.contains("stale"), "{failure}");
+    catch_bug_by(Bug::TrustOldStandbyCopies, &["stale"], 0..400, hubs_are_struck);
 }
 
 /// Each guesses the hub from the view that it has when it is done listening.

@@ -69,8 +69,7 @@ fn seeds_that_once_failed_pass() {
 
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.
 fn assert_caught(bug: Bug, symptoms: &[&str]) {
-    let failure = catch_bug(bug, 0..400, scenario);
-    assert!(symptoms.iter().any(|symptom| failure.contains(symptom)), "{bug:?} caused: {failure}");
+    catch_bug_by(bug, symptoms, 0..400, scenario);
 }
 
 #[test]

@@ -7,7 +7,7 @@
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug, simulate};
+use conclave_simulator::{World, catch_bug, catch_bug_by, simulate};
 use futures::future::join_all;
 
 use crate::client::{Client, Form, Outcome};
@@ -198,8 +198,7 @@ fn a_draft_that_ignores_changes_is_caught() {
 
 #[test]
 fn a_hold_that_admits_readers_is_caught() {
-    let failure = catch_bug(Bug::HoldsAdmitReaders, 0..100, the_office_is_struck);
-    assert!(failure.contains("no serial order"), "{failure}");
+    catch_bug_by(Bug::HoldsAdmitReaders, &["no serial order"], 0..100, the_office_is_struck);
 }
 
 /// L9.
