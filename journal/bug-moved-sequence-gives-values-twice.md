@@ -21,5 +21,4 @@ the transaction's own draws had called for ahead of need for another's draw, so 
 **Cost.** A migration that skips ahead from `nextval` or `last_value` gets 40001 if others draw before it commits. A statement that
 draws on a snapshot, before the transaction's first write, makes one more read.
 
-**Open.** A transaction that is lost drops its pending `setval`, so what it drew after that is given again
-(`known_issue_a_transaction_that_is_lost_takes_its_pending_setval_with_it`).
+A transaction that was lost still dropped its pending `setval`. That was [mended later](bug-lost-setval-gives-values-twice.md).

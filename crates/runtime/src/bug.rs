@@ -109,6 +109,12 @@ bugs! {
     AdvisoryLocksAreLocal,
     /// A session goes on after an eviction has cost it an advisory lock.
     SessionsOutliveTheirLocks,
+    /// A session keeps the advisory locks that only a run which was thrown away has taken.
+    LostRunsKeepTheirLocks,
+    /// A later run takes the values that an earlier one drew, whatever it has read since.
+    RerunsKeepOldDraws,
+    /// Answers leave that show values from a `setval` which only its transaction knows of.
+    PendingSetvalsAreShown,
     /// Writing a row that has the text `panic`, `abort` or `overflow` stops the process. The other instances must survive it.
     PanicOnRequest,
     /// `random()` gives a value of another type than it is bound with. No table may take it.

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, Oid, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
-use crate::execute::{Rests, Stocks, Tenancies};
+use crate::execute::{LastingBars, Rests, Stocks, Tenancies};
 use crate::memory::Budget;
 use crate::plan::Samples;
 use crate::session::{BatchTurns, HostedSessions, sweep_temporary_schemas};
@@ -54,7 +54,7 @@ pub struct Settings {
     pub last_round: Duration,
     /// How long a writer waits for a table that is being loaded or indexed.
     pub hold_wait_limit: Duration,
-    /// How long a session waits for a table or an advisory lock before it looks for a deadlock.
+    /// How long a cycle of waits must last to be a deadlock.
     pub deadlock_timeout: Duration,
     /// How long a client may be silent while its transaction keeps writers out of a table.
     pub holder_silence_limit: Duration,
@@ -125,6 +125,7 @@ struct Shared {
     statements: StatementCache,
     stocks: Stocks,
     rests: Rests,
+    lasting_bars: LastingBars,
     tenancies: Arc<Tenancies>,
     hosted_sessions: HostedSessions,
     batch_turns: BatchTurns,
@@ -160,6 +161,7 @@ impl Engine {
                 statements,
                 stocks,
                 rests: Rests::default(),
+                lasting_bars: LastingBars::default(),
                 tenancies: Arc::default(),
                 hosted_sessions,
                 batch_turns,
@@ -296,6 +298,10 @@ impl Engine {
 
     pub(crate) fn tenancies(&self) -> &Arc<Tenancies> {
         &self.0.tenancies
+    }
+
+    pub(crate) fn lasting_bars(&self) -> &LastingBars {
+        &self.0.lasting_bars
     }
 
     pub(crate) fn rests(&self) -> &Rests {

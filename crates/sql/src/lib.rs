@@ -59,13 +59,15 @@
 //!     - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
 //!       and all that led up to them is the same (`execute::order`).
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
-//!     - *`setval`* takes effect with the commit or the confirmed rollback. In a small transaction that stays
-//!       open it does so at once, and every later run must call it just so (`execute::place`).
+//!     - *`setval`* takes effect with the commit or the confirmed rollback. But no answer leaves earlier
+//!       that may show a value which rests on it: then it is carried out first, as it is in any small transaction
+//!       that stays open, and every later run must call it just so (`execute::place`).
 //!     - *Advisory locks:* when answers leave, the session has just those that the run claims
 //!       (`execute::advisory`).
 //!     - *Holds and places in row queues* only make others wait, and end with the transaction.
 //!     - *New trees and kept loads* are private until the commit, and used again only for the same.
-//!     - *Signals* are sent once, after the reads that chose their target have been confirmed.
+//!     - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
+//!       must choose the same (`execute::signal`).
 //!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!       an overseen hold does not sleep again either, unless it has read the clock (`execute::oversight`).
 

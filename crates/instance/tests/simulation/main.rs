@@ -38,6 +38,7 @@ mod schema;
 mod shape;
 mod shelves;
 mod status;
+mod tickets;
 mod upkeep;
 
 use conclave_runtime::Bug;

@@ -1,7 +1,7 @@
 //! Finds cycles among the sessions that wait for rows, tables and advisory locks, on all instances.
 //!
 //! The members answer at different moments, so one survey may show a cycle that never was. It counts only
-//! once the next shows the very same waits. Each waiter looks for itself, and gives way only if it has the
+//! once the next ones show the very same waits. Each waiter looks for itself, and gives way only if it has the
 //! greatest pid of those in the cycle that can: one that waits for a row does not look.
 
 use std::collections::btree_map::Entry;
@@ -42,10 +42,12 @@ type Graph = BTreeMap<Pid, Waiter>;
 #[derive(Default)]
 pub(super) struct LastSurvey(tokio::sync::Mutex<Option<(Instant, Arc<Graph>)>>);
 
-/// One that the session which has found it must break.
+/// One that the session which has found it is in.
 #[derive(PartialEq)]
 pub(crate) struct Cycle {
     waits: Vec<(Pid, u64)>,
+    /// It is for this session to break it.
+    pub is_mine: bool,
     /// The session waits only for its turn, so it can go first instead of failing.
     pub is_of_turns: bool,
 }
@@ -90,10 +92,13 @@ fn waits_for_turn(waiter: &Waiter) -> bool {
     waiter.blockage == Blockage::Advisory { is_for_turn: true }
 }
 
-fn cycle_in(graph: &Graph, me: Pid) -> Option<Cycle> {
+fn cycle_in(graph: &Graph, me: Pid, is_mine: bool) -> Option<Cycle> {
     let is_of_turns = waits_for_turn(graph.get(&me)?);
     let leaves_it_to_me = |other: &&Waiter| {
-        is_of_turns || other.blockage == Blockage::Row || (!waits_for_turn(other) && other.pid < me)
+        !is_mine
+            || is_of_turns
+            || other.blockage == Blockage::Row
+            || (!waits_for_turn(other) && other.pid < me)
     };
     let (mut reached_from, mut next) = (BTreeMap::new(), VecDeque::from([me]));
     while let Some(pid) = next.pop_front() {
@@ -101,7 +106,7 @@ fn cycle_in(graph: &Graph, me: Pid) -> Option<Cycle> {
             if *rival == me {
                 let path = std::iter::successors(Some(pid), |pid| reached_from.get(pid).copied());
                 let waits = path.map(|pid| (pid, graph[&pid].number)).collect();
-                return Some(Cycle { waits, is_of_turns });
+                return Some(Cycle { waits, is_mine, is_of_turns });
             }
             if graph.get(rival).filter(leaves_it_to_me).is_some()
                 && let Entry::Vacant(new) = reached_from.entry(*rival)
@@ -125,5 +130,5 @@ pub(crate) async fn find_cycle(engine: &Engine, me: Pid) -> Option<Cycle> {
         }
     };
     drop(last);
-    cycle_in(&graph, me)
+    cycle_in(&graph, me, true).or_else(|| cycle_in(&graph, me, false))
 }

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A statement that asks about each session in turn makes do with one survey for this long.
 const FRESHNESS: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Signal {
     Cancel,
     Terminate,
@@ -32,10 +32,10 @@ pub(crate) enum Signal {
 enum Question {
     Report,
     Waits,
-    /// The sender is a role, or else an administrator.
+    /// The sender is a role, or else an administrator. With no signal, it only asks whether it could send one.
     Signal {
         pid: Pid,
-        signal: Signal,
+        signal: Option<Signal>,
         sender: Option<Oid>,
     },
     /// Who waits for the holds with this token.
@@ -87,8 +87,9 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
         (Some(role), _) if target.state.lock().role != Some(*role) => {
             return Answer::Denied;
         }
-        (_, Signal::Cancel) => target.canceller.cancel(),
-        (_, Signal::Terminate) => target.canceller.terminate(),
+        (_, None) => {}
+        (_, Some(Signal::Cancel)) => target.canceller.cancel(),
+        (_, Some(Signal::Terminate)) => target.canceller.terminate(),
     }
     Answer::Signalled
 }
@@ -170,6 +171,9 @@ pub(crate) async fn rest_of(engine: &Engine, role: Oid) -> Duration {
 /// All sessions of the cluster.
 pub(crate) async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     let (now, statement) = (executor.engine.runtime().now(), executor.work.statement);
+    if let Some(reports) = executor.work.tape.signals.survey_of(statement) {
+        executor.survey = Some((statement, now, reports));
+    }
     if let Some((made_for, at, reports)) = &executor.survey
         && *made_for == statement
         && now.duration_since(*at) < FRESHNESS
@@ -200,7 +204,7 @@ pub(crate) async fn blocking_pids(executor: &mut Executor<'_>, pid: Pid) -> Flow
 pub(crate) async fn send_signal(
     executor: &mut Executor<'_>,
     pid: Pid,
-    signal: Signal,
+    signal: Option<Signal>,
 ) -> Flow<bool> {
     let sender = match executor.rights() {
         Rights::None => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to signal a session"),

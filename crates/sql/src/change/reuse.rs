@@ -76,6 +76,7 @@ impl<'a> Recipe<'a> {
         let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
         work.tape.loads.push(Load {
             statement: work.statement,
+            table: self.statement.0.table.oid,
             recipe,
             built,
             count,

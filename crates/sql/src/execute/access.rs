@@ -7,6 +7,7 @@ use conclave_transaction::{
 };
 use conclave_value::Value;
 
+use super::waiting::CHECK_INTERVAL;
 use super::{Executor, Frame, interruptible, timed_out};
 use crate::catalog::Table;
 use crate::configuration::Configuration;
@@ -125,11 +126,19 @@ impl Executor<'_> {
             return queued.map_err(|_| Stop::Queued)?.map_err(|_| Stop::Dismissed);
         }
         let (identity, deadline) = (self.identity()?, self.lock_deadline());
-        let wait = join(&mut self.work.transaction, row);
-        let wait = identity.deadline.suspended(self.engine.runtime(), wait);
-        match interruptible(self.engine, identity, deadline, wait).await {
-            Some(queued) => Ok(queued?),
-            None => Err(self.lock_timeout()),
+        let runtime = self.engine.runtime();
+        // The row's holder may be waiting for an advisory lock that this run does not need.
+        let mut check = (!identity.locks.is_empty()).then(|| runtime.now() + CHECK_INTERVAL);
+        loop {
+            let wait = identity.deadline.suspended(runtime, join(&mut self.work.transaction, row));
+            let until = deadline.into_iter().chain(check).min();
+            if let Some(queued) = interruptible(self.engine, identity, until, wait).await {
+                return Ok(queued?);
+            }
+            if check.take().is_none_or(|at| runtime.now() < at) {
+                return Err(self.lock_timeout());
+            }
+            Box::pin(self.release_unclaimed_locks(true)).await?;
         }
     }
 

@@ -318,6 +318,11 @@ impl AdvisoryLocks {
             return None;
         }
         own.told = claims.as_ref().unwrap_or(&own.at_start).clone();
+        let is_kept = |it: &Grant| it.engine.runtime().planted(Bug::LostRunsKeepTheirLocks);
+        if own.grants.values().any(is_kept) {
+            let lost = Vec::from_iter(own.grants.keys().filter(|it| !own.told.contains(it)));
+            lost.into_iter().for_each(|lock| own.told.add(lock.clone(), false));
+        }
         own.release_unless(|lock, told| told.contains(lock))
     }
 
@@ -364,7 +369,7 @@ impl Executor<'_> {
     }
 
     /// Keeps nobody waiting for what only a lost run has taken. If this run itself `has_waited_long`, neither
-    /// for what it has given up, although a later one that does not would then have to fail.
+    /// for what it has given up. Its answers leave for that, although a later run that differs then has to fail.
     pub(super) async fn release_unclaimed_locks(&mut self, has_waited_long: bool) -> Flow<()> {
         let locks = &self.identity()?.locks;
         if locks.is_empty()
@@ -374,18 +379,15 @@ impl Executor<'_> {
             return Ok(());
         }
         let claims = self.claims()?.clone();
-        let released = {
-            let own = &mut *locks.0.lock();
-            if has_waited_long && !self.work.answers.is_replaying() {
-                let given_up = own.grants.keys().filter(|lock| !claims.contains(lock));
-                for lock in given_up {
-                    own.told.of_session.remove_mut(lock);
-                    own.told.of_transaction.remove_mut(lock);
-                }
-            }
-            own.release_unless(|lock, told| told.contains(lock) || claims.contains(lock))
-        };
+        let released = locks
+            .0
+            .lock()
+            .release_unless(|lock, told| told.contains(lock) || claims.contains(lock));
         OptionFuture::from(released).await;
+        let has_given_up = locks.0.lock().grants.keys().any(|lock| !claims.contains(lock));
+        if has_given_up && has_waited_long && self.is_in_step && !self.work.answers.is_replaying() {
+            Box::pin(self.pass_on()).await?;
+        }
         Ok(())
     }
 
@@ -439,6 +441,11 @@ impl Executor<'_> {
     }
 
     async fn take_lock(&mut self, request: LockRequest, lock: &Lock) -> Flow<bool> {
+        // In PostgreSQL it would have its rows by now. Waiting for them with the lock could be a deadlock.
+        let is_shown = self.work.is_interactive || self.work.answers.given().is_some();
+        if is_shown && request.verb == Verb::Lock {
+            self.queue_for_changed_rows().await?;
+        }
         // The key may rest on reads, and no page is kept from others meanwhile.
         self.work.transaction.confirm().await?;
         let (engine, identity) = (self.engine, self.identity()?);
@@ -470,7 +477,7 @@ impl Executor<'_> {
         let (engine, identity) = (self.engine, self.identity()?);
         let _blocked = identity.deadline.behind_another();
         let _shown = identity.activity.wait(Blockage::Advisory { is_for_turn: false });
-        let mut wait = self.begin_waiting();
+        let mut wait = self.begin_waiting(None);
         let mut moved_at = wait.started;
         loop {
             identity.activity.note_rivals(&obstacle.rivals, obstacle.is_for_turn);

@@ -8,12 +8,11 @@ use conclave_value::{Result, Value};
 
 use super::tape::Source;
 use super::{Executor, Frame, Principal, RowStore, query};
-use crate::Severity;
 use crate::activity::{self, Pid, Signal};
 use crate::catalog::parse_name;
 use crate::configuration::{Configuration, Isolation};
 use crate::plan::{Builtin, Expression, Task};
-use crate::stop::{Flow, error, fail};
+use crate::stop::{Flow, fail};
 
 impl Executor<'_> {
     pub(super) async fn perform(
@@ -137,26 +136,6 @@ impl Executor<'_> {
             self.work.tape.naps.note_sleep(span);
         }
         Ok(Value::text(""))
-    }
-
-    /// No rollback undoes a signal, so a second run of the transaction does not repeat it.
-    async fn signal(&mut self, pid: Pid, signal: Signal) -> Flow<Value> {
-        self.identity()?;
-        let source = Source::Signal(pid, signal);
-        let is_found = match self.work.tape.draws.repeat(source) {
-            Some(was_found) => was_found != 0,
-            None => {
-                // The choice of the session may rest on reads.
-                self.work.transaction.confirm().await?;
-                let is_found = activity::send_signal(self, pid, signal).await?;
-                self.work.tape.draws.record(source, is_found.into()) != 0
-            }
-        };
-        if !is_found {
-            let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
-            self.notice(Severity::Warning, warning)?;
-        }
-        Ok(Value::Bool(is_found))
     }
 
     /// `SET`, or `RESET` if there is no value.

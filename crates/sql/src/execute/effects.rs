@@ -3,7 +3,7 @@
 use super::advisory::Claims;
 use super::hold::Locked;
 use super::order::Order;
-use super::place::Places;
+use super::place::{Pending, Places};
 use super::stream::FinishedPortals;
 use super::tape::Positions;
 use super::{Drawn, Executor, Work};
@@ -27,6 +27,7 @@ pub(crate) struct BeforeStep {
     statement: u32,
     positions: Positions,
     drawn: Drawn,
+    pending: Pending,
     locks: Option<Claims>,
 }
 
@@ -36,6 +37,7 @@ impl Work {
             statement: self.statement + 1,
             positions: self.tape.draws.positions(),
             drawn: self.drawn.clone(),
+            pending: self.effects.places.pending.clone(),
             locks: self.effects.locks.clone(),
         }
     }
@@ -44,7 +46,8 @@ impl Work {
     pub fn forget_step(&mut self, before: BeforeStep) {
         self.tape.forget_since(&before.positions, before.statement, |_| true);
         (self.drawn, self.effects.locks) = (before.drawn, before.locks);
-        self.effects.order.writes = None;
+        (self.effects.places.pending, self.effects.order.writes) = (before.pending, None);
+        self.tape.signals.forget_from(before.statement);
     }
 }
 
@@ -52,18 +55,19 @@ impl Executor<'_> {
     /// Must follow the last of the new steps. Fails unless the run has all that earlier ones have done
     /// for good, and believes in nothing else.
     pub fn require_effects(&self) -> Flow<()> {
-        if self.work.tape.draws.owes_a_setting() {
+        if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
             return Err(Stop::Diverged);
         }
         self.require_locks()
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
-        !self.work.drawn.own.is_empty() || self.work.has_guards()
+        !self.work.drawn.own.is_empty() || self.work.has_pending_setval() || self.work.has_guards()
     }
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
+        self.work.adopt_moves();
         if !self.work.is_draft() && !self.work.check_guards(None).await? {
             return Err(Stop::Conflict);
         }

@@ -61,6 +61,7 @@ impl Drop for Holds {
 /// A table that a `LOCK` of this run has held.
 pub(super) struct Locked {
     pub statement: u32,
+    oid: u32,
     tree: TreeId,
     pub is_undone: bool,
 }
@@ -73,14 +74,17 @@ pub(super) struct TableLocks {
 }
 
 impl Work {
-    /// Ends the holds that only statements which are now rolled back have asked for. What has been built from
-    /// a table rests on its hold, so a transaction that has built anything keeps them all.
+    /// Ends the holds that only statements which are now rolled back have asked for. What has been loaded into
+    /// a table rests on its hold, so that is kept, as is that of a table which has been emptied or written anew.
     pub async fn give_up_tables(&mut self, engine: &Engine) -> Flow<()> {
         let locked = &self.effects.locked;
-        let is_kept = |tree| locked.iter().any(|it| it.tree == tree && !it.is_undone);
-        let has_built = !self.tape.loads.is_empty() || !self.fresh.is_empty();
-        let undone = locked.iter().filter(|it| !is_kept(it.tree));
-        let (Some(holds), true) = (&self.tape.holds, self.is_replayable && !has_built) else {
+        let is_kept = |one: &Locked| {
+            locked.iter().any(|it| it.tree == one.tree && !it.is_undone)
+                || self.tape.loads.iter().any(|load| load.table == one.oid)
+                || !self.catalog.tables().any(|it| it.tree == one.tree && !self.is_fresh(it.tree))
+        };
+        let undone = locked.iter().filter(|it| it.is_undone && !is_kept(it));
+        let (Some(holds), true) = (&self.tape.holds, self.is_replayable) else {
             return Ok(());
         };
         let (trees, statements): (Vec<_>, Vec<_>) =
@@ -238,7 +242,7 @@ impl Executor<'_> {
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        let mut wait = self.begin_waiting();
+        let mut wait = self.begin_waiting(Some(hold.tree));
         let mut catalog = engine.current_catalog().await?;
         while catalog.hold_on(hold.tree) == Some(hold) {
             if !engine.database().is_member(hold.member).await? {
@@ -287,8 +291,9 @@ impl Executor<'_> {
         }
         self.hold(tables).await?;
         let trees = Vec::from_iter(tables.iter().map(|it| it.tree));
-        let locked = trees.iter().map(|&tree| Locked { statement, tree, is_undone: false });
-        self.work.effects.locked.extend(locked);
+        let locked =
+            |it: &Arc<Table>| Locked { statement, oid: it.oid, tree: it.tree, is_undone: false };
+        self.work.effects.locked.extend(tables.iter().map(locked));
         self.note_locked(&trees).await
     }
 

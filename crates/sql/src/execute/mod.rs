@@ -7,6 +7,7 @@ mod access;
 mod advisory;
 mod analysis;
 mod authority;
+mod bars;
 mod builtin;
 mod deferred;
 mod draft;
@@ -20,6 +21,7 @@ mod place;
 mod query;
 mod reach;
 mod sequence;
+mod signal;
 mod store;
 mod stream;
 mod tape;
@@ -43,6 +45,7 @@ pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::authority::{Authority, Principal};
+pub(crate) use self::bars::LastingBars;
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
@@ -132,6 +135,8 @@ pub(crate) struct Executor<'a> {
     deadline: Option<Instant>,
     /// Present while steps are run again whose timeouts are long past: that of the new ones.
     pub replay_patience: Option<Patience>,
+    /// Otherwise the answers that are held may include that of the commit, which must not leave before it.
+    pub is_in_step: bool,
     checked_at: Option<Instant>,
 }
 
@@ -250,6 +255,7 @@ impl<'a> Executor<'a> {
             effort_since_weighing: 0,
             deadline: None,
             replay_patience: None,
+            is_in_step: false,
             checked_at: None,
         }
     }

@@ -9,6 +9,7 @@
 
 use std::sync::Arc;
 
+use conclave_runtime::Bug;
 use conclave_transaction::{Error, Intent, TreeId};
 use conclave_types::codec;
 use conclave_value::{Value, timestamp_of};
@@ -179,7 +180,7 @@ impl Executor<'_> {
             }
         };
         let (version, tape) = (self.work.effects.order.version, &mut self.work.tape);
-        if is_stale {
+        if is_stale && !self.engine.runtime().planted(Bug::RerunsKeepOldDraws) {
             self.engine.runtime().probe("sql: drew values anew that were too old");
             tape.forget_since(&drawing.start, statement, Source::is_ordered);
             tape.redraws_from = Some(statement);
@@ -243,7 +244,7 @@ impl Executor<'_> {
         }
     }
 
-    /// The latest value of a row that is written outside the clients' transactions.
+    /// The latest value of a row that is written outside the clients' transactions. It is a conflict if the tree is gone.
     pub(super) async fn read_apart(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<Vec<u8>>> {
         let mut transaction = self.engine.database().begin();
         loop {
@@ -252,9 +253,19 @@ impl Executor<'_> {
                 transaction.confirm().await.map(|()| row)
             };
             match attempt.await {
+                Err(Error::Conflict) if self.is_dropped(tree).await? => return Err(Stop::Conflict),
                 Err(Error::Conflict) => transaction.restart().await?,
                 row => return Ok(row?),
             }
         }
+    }
+
+    async fn is_dropped(&mut self, tree: TreeId) -> Flow<bool> {
+        if tree == TreeId::ROOT {
+            return Ok(false);
+        }
+        let catalog = self.engine.current_catalog().await?;
+        let of_tables = catalog.tables().flat_map(|table| table.trees());
+        Ok(catalog.sequences().map(|it| it.tree).chain(of_tables).all(|own| own != tree))
     }
 }

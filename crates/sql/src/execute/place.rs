@@ -1,32 +1,39 @@
 //! Looking at where a sequence stands, and putting it somewhere else.
 //!
-//! A sequence that a transaction has created, restarted or set is its *own*: it counts in the run's
-//! memory, so a lost run leaves nothing behind, and its place is stored by the commit. No rollback undoes a
-//! `setval`, so one that is confirmed stores that place in a transaction of its own.
+//! A sequence that a transaction has created or restarted is its *own*: it counts in the run's memory, so a
+//! lost run leaves nothing behind, and its place is stored by the commit.
 //!
-//! The exception is a `setval` in a small transaction that stays open. Others must see it before its
-//! client does, so it is carried out at once, and every later run has to call it again just so.
+//! A `setval` of any other is *pending* at first ([`Move`]): it too is only in memory, and is stored by the commit,
+//! or apart after a confirmed rollback. But **no answer leaves before the commit while values rest on a pending
+//! `setval`**, since the transaction may yet be lost. It is *carried out* first: that is a change of schema, so that
+//! every instance drops its stock, and the transaction runs again and draws like any other. Every later run has to
+//! call it again just so. A small transaction that stays open does not wait for a draw, as a run costs it little.
+//! One that cannot run again reserves the values in the sequence's row instead.
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
 //! values that it skips, so others must not have drawn those either.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
+use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
-use super::sequence::{ROW_KEY, await_ranges_ahead, decode_last, give_back, within_limits};
+use super::sequence::{
+    ROW_KEY, await_ranges_ahead, commit_last, decode_last, give_back, within_limits,
+};
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
-use crate::catalog::{Object, Sequence, SequenceId};
+use crate::catalog::{Catalog, Object, Sequence, SequenceId};
 use crate::stop::{Flow, Stop, fail, not_serializable, unsupported};
 
 /// Where a sequence stands.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Place {
     id: SequenceId,
     pub last: i64,
@@ -40,6 +47,25 @@ pub(crate) struct Places {
     /// The latest look at each, unless that was a draw for a row.
     looks: Vec<Look>,
     guards: Vec<Guard>,
+    pub(super) pending: Pending,
+}
+
+/// By the sequences' trees. One that has been drawn from since is also among the run's own.
+pub(super) type Pending = BTreeMap<TreeId, Move>;
+
+/// A new place for a sequence that others can see, which they do not see yet.
+#[derive(Clone)]
+pub(super) struct Move {
+    sequence: Arc<Sequence>,
+    /// Where they had brought it.
+    from: Place,
+    to: Place,
+    /// It goes on from a value that the run has seen, so the values in between may be meant to be the client's.
+    reserves: bool,
+    /// Its client may know of it, so that no later run could do otherwise.
+    is_answered: bool,
+    /// Where its call ends on the tape.
+    position: Position,
 }
 
 struct Look {
@@ -55,8 +81,41 @@ struct Look {
 enum Guard {
     /// The sequence still stands where it was seen.
     Still(Look),
-    /// Nobody has got as far as the value that a move has made the next, or the first that it reserves.
-    Before { sequence: Arc<Sequence>, next: i128, is_answered: bool },
+    /// Nobody has got as far as the first value that the move takes to be unused.
+    Before(Move),
+}
+
+enum Stored {
+    Done,
+    /// The sequence has left the tree that was meant.
+    Replaced,
+    Overtaken,
+}
+
+impl Move {
+    fn goes_back(&self) -> bool {
+        self.from.has_given(&self.sequence, self.to.next(&self.sequence))
+    }
+
+    /// The first value that it takes to be unused. Those that it goes back over were asked for again.
+    fn limit(&self) -> i128 {
+        if self.reserves || self.goes_back() { self.from } else { self.to }.next(&self.sequence)
+    }
+
+    /// The same, unless the sequence is to stand before that.
+    fn limit_for(&self, place: Place) -> Option<i128> {
+        (!self.from.has_given(&self.sequence, place.next(&self.sequence))).then(|| self.limit())
+    }
+
+    /// Whether values are the client's by it, now that the sequence stands at `place`.
+    fn is_relied_on(&self, place: Place) -> bool {
+        place != self.to || (self.reserves && place.has_given(&self.sequence, self.limit()))
+    }
+
+    fn overtaken(&self) -> Stop {
+        let passed = "Others have meanwhile drawn from a sequence that it has moved.";
+        if self.is_answered { Stop::Lost(not_serializable(passed)) } else { Stop::Conflict }
+    }
 }
 
 impl Place {
@@ -117,7 +176,36 @@ impl Work {
 
     /// Whether it has called `setval` for a sequence that others can see, and they do not see that yet.
     pub fn has_pending_setval(&self) -> bool {
-        self.drawn.own.keys().any(|&tree| !self.is_fresh(tree))
+        !self.effects.places.pending.is_empty()
+    }
+
+    /// Where the sequence stands for this run, if not where it does for others.
+    fn own_place(&self, tree: TreeId) -> Option<Place> {
+        let pending = || self.effects.places.pending.get(&tree).map(|it| it.to);
+        self.drawn.own.get(&tree).copied().or_else(pending)
+    }
+
+    /// The pending moves, each with where its sequence now stands.
+    fn moves(&self) -> impl Iterator<Item = (&Move, Place)> {
+        let pending = self.effects.places.pending.iter();
+        pending.map(|(tree, it)| (it, self.drawn.own.get(tree).copied().unwrap_or(it.to)))
+    }
+
+    /// For a transaction that is lost: `currval` must not show what others will be given.
+    pub fn forget_unreserved_values(&mut self) {
+        let pending =
+            self.effects.places.pending.values().filter(|it| it.reserves).map(|it| &it.to);
+        for id in Vec::from_iter(self.drawn.own.values().chain(pending).map(|place| place.id)) {
+            self.drawn.forget(id);
+        }
+    }
+
+    /// Hands the pending moves to the commit.
+    pub(super) fn adopt_moves(&mut self) {
+        for (tree, moved) in take(&mut self.effects.places.pending) {
+            let place = *self.drawn.own.entry(tree).or_insert(moved.to);
+            self.effects.places.guards.extend(moved.limit_for(place).map(|_| Guard::Before(moved)));
+        }
     }
 }
 
@@ -125,12 +213,69 @@ impl Executor<'_> {
     /// What `last_value` and `is_called` show: the last value that any instance has taken.
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         self.work.note_sequence_in_draft(sequence.tree);
-        if let Some(&own) = self.work.drawn.own.get(&sequence.tree) {
+        self.go_on_from_setval(sequence.tree).await?;
+        if let Some(own) = self.work.own_place(sequence.tree) {
             return Ok(own);
         }
-        let (last, track) = self.look_at(sequence).await?;
-        self.work.note_look(sequence, last, track);
-        Ok(Place::stored(sequence, last))
+        loop {
+            let latest = self.follow(sequence).await?;
+            match self.look_at(&latest).await {
+                Err(Stop::Conflict) if self.follow(sequence).await?.tree != latest.tree => {}
+                look => {
+                    let (last, track) = look?;
+                    self.work.note_look(&latest, last, track);
+                    return Ok(Place::stored(&latest, last));
+                }
+            }
+        }
+    }
+
+    /// A report does not fail because another has set a sequence, which is outside its snapshot. But a place
+    /// must not be taken for that of rows which have been emptied out with it.
+    async fn follow(&mut self, sequence: &Arc<Sequence>) -> Flow<Arc<Sequence>> {
+        if !self.work.configuration.is_read_only || self.work.catalog.is_private {
+            return Ok(sequence.clone());
+        }
+        let current = self.engine.current_catalog().await?;
+        let rows_in = |catalog: &Catalog| {
+            sequence.owner.as_ref().and_then(|(table, _)| Some(catalog.table(table).ok()?.tree))
+        };
+        let latest = current.sequence_by_id(sequence.id);
+        Ok(latest
+            .filter(|_| rows_in(&current) == rows_in(self.catalog()))
+            .unwrap_or(sequence)
+            .clone())
+    }
+
+    /// Draws from a sequence that is the run's own, or that has a pending `setval`.
+    pub(super) async fn draw_in_memory(&mut self, sequence: &Sequence) -> Flow<i64> {
+        self.go_on_from_setval(sequence.tree).await?;
+        let work = &mut *self.work;
+        let pending = work.effects.places.pending.get(&sequence.tree);
+        if work.is_interactive && pending.is_some_and(Move::goes_back) {
+            // Its values may be in an instance's stock, and only another run could outlive the end of that.
+            unsupported!(
+                "nextval() after a setval() back, in a transaction that cannot be run again,"
+            );
+        }
+        let mut place = work.own_place(sequence.tree).expect("it counts in memory");
+        let value = place.draw(sequence)?;
+        work.drawn.own.insert(sequence.tree, place);
+        Ok(value)
+    }
+
+    pub(super) fn counts_in_memory(&self, sequence: &Sequence) -> bool {
+        self.work.own_place(sequence.tree).is_some()
+    }
+
+    async fn go_on_from_setval(&mut self, tree: TreeId) -> Flow<()> {
+        match self.work.effects.places.pending.get(&tree) {
+            Some(moved) if self.carries_out_setvals() => {
+                let moved = moved.clone();
+                Box::pin(self.carry_out(&moved)).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A replay sees what its client was shown, whatever has been drawn since.
@@ -162,14 +307,10 @@ impl Executor<'_> {
                 "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
             );
         }
-        let draws = &mut self.work.tape.draws;
-        if !draws.repeat_exactly(Source::Setting(*id), &[value, is_called.into()]) {
-            if draws.owes_a_setting() {
-                return Err(Stop::Diverged);
-            }
-            self.identity()?;
-            self.rely_on_looks(&sequence).await?;
-            self.set_place(&sequence, Place { id: *id, last: value, is_called }).await?;
+        let place = Place { id: *id, last: value, is_called };
+        match self.work.is_fresh(sequence.tree) {
+            true => self.set_own(&sequence, place).await?,
+            false => self.set_shared(&sequence, place).await?,
         }
         if is_called {
             self.work.drawn.note(*id, value);
@@ -177,62 +318,167 @@ impl Executor<'_> {
         Ok(value)
     }
 
-    async fn set_place(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+    async fn set_own(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
+        self.rely_on_looks(sequence).await?;
         self.work.note_sequence_in_draft(sequence.tree);
-        let work = &*self.work;
-        if work.is_draft() && work.is_fresh(sequence.tree) {
+        if self.work.is_draft() {
             // A table that was filled from it and has yet to catch up must notice.
             return self.replace_tree(sequence, place).await.map(drop);
         }
-        // The run after one that is carried out could not repeat another that is still pending.
-        let is_small = work.is_replayable
-            && !work.is_draft()
-            && !work.catalog.is_private
-            && !work.has_pending_setval();
-        if !work.drawn.own.contains_key(&sequence.tree) {
-            if work.is_interactive && is_small && !work.answers.is_replaying() {
-                return self.set_at_once(sequence, place).await;
-            }
-            let has_seen = work.drawn.value_of(sequence.id).is_some()
-                || work.effects.places.looks.iter().any(|it| it.sequence.id == sequence.id);
-            self.guard_move(sequence, place, has_seen).await?;
-        }
-        self.work.expect_writes();
         self.work.drawn.own.insert(sequence.tree, place);
         Ok(())
     }
 
-    /// Sees to it that a move onwards, which others see only at the commit, has not become one back by then.
-    async fn guard_move(&mut self, sequence: &Sequence, to: Place, reserves: bool) -> Flow<()> {
-        let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
-        // A range that the run's own draws have called for must not pass for another's.
-        await_ranges_ahead(self.engine, sequence).await;
-        let from = Place::stored(sequence, self.look_at(sequence).await?.0);
-        if !from.has_given(sequence, to.next(sequence)) {
-            let next = if reserves { from } else { to }.next(sequence);
-            let guard = Guard::Before { sequence: Arc::new(sequence.clone()), next, is_answered };
-            self.work.effects.places.guards.push(guard);
+    /// It leaves the same on the tape whether or not it has been carried out, so that kept loads fit either way.
+    async fn set_shared(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
+        let (source, reserves) = (Source::Setting(place.id), self.has_seen(place.id));
+        let is_owed = self.work.tape.draws.owes(source);
+        if is_owed {
+            self.work.effects.places.looks.retain(|it| it.sequence.id != place.id);
+        } else {
+            self.identity()?;
         }
+        // This may give back the stock, and only then can it be told which way the move goes.
+        self.rely_on_looks(sequence).await?;
+        let mut moved = self.plan_move(sequence, place, reserves).await?;
+        self.record_move(&mut moved)?;
+        if is_owed {
+            return Ok(());
+        }
+        self.work.note_sequence_in_draft(sequence.tree);
+        let (is_carried_out, work) = (self.carries_out_setvals(), &mut *self.work);
+        let is_replaying = work.answers.is_replaying();
+        let is_small = !is_replaying && !work.is_draft() && !work.catalog.is_private;
+        if is_carried_out && (is_small || moved.is_relied_on(moved.to)) {
+            return self.carry_out(&Move { is_answered: is_replaying, ..moved }).await;
+        }
+        work.expect_writes();
+        work.drawn.own.remove(&sequence.tree);
+        work.effects.places.pending.insert(sequence.tree, moved);
         Ok(())
     }
 
-    /// It is a change of schema, so that every instance drops its stock, and this run ends with it.
-    async fn set_at_once(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        let tree = self.work.tape.draws.tree_of(sequence);
-        if self.work.tape.draws.is_full(Source::Sequence(tree)) {
+    /// Puts the call on the tape, or finds it there.
+    fn record_move(&mut self, moved: &mut Move) -> Flow<()> {
+        let Work { tape, statement, .. } = &mut *self.work;
+        let (source, goes_back) = (Source::Setting(moved.to.id), moved.goes_back());
+        let arguments = [moved.to.last, moved.to.is_called.into()];
+        if tape.draws.repeat_exactly(source, &arguments) {
+            // What others have drawn since an earlier run came after the call, and was not asked for again.
+            if tape.draws.repeat(source) == Some(false.into()) && goes_back {
+                moved.to = moved.from;
+            }
+        } else if tape.draws.owes(source) {
+            return Err(Stop::Diverged);
+        } else {
+            let values = arguments.into_iter().chain([goes_back.into()]);
+            values.for_each(|value| _ = tape.record_anew(source, *statement, value));
+        }
+        moved.position = tape.draws.position(source);
+        Ok(())
+    }
+
+    /// Whether the client may know where the sequence has stood.
+    fn has_seen(&self, id: SequenceId) -> bool {
+        let session = self.origin.as_ref().filter(|_| self.work.is_interactive);
+        let mut drawn = session.iter().map(|it| &it.identity.drawn).chain([&self.work.drawn]);
+        drawn.any(|drawn| drawn.value_of(id).is_some())
+            || self.work.effects.places.looks.iter().any(|it| it.sequence.id == id)
+    }
+
+    /// Whether a pending `setval` is carried out as soon as the run goes on from it.
+    fn carries_out_setvals(&self) -> bool {
+        let work = &*self.work;
+        work.is_replayable
+            && (work.is_interactive || work.tape.answers_early)
+            && !self.engine.runtime().planted(Bug::PendingSetvalsAreShown)
+    }
+
+    async fn plan_move(&mut self, sequence: &Sequence, to: Place, reserves: bool) -> Flow<Move> {
+        let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
+        // A range that the run's own draws have called for must not pass for another's.
+        await_ranges_ahead(self.engine, sequence).await;
+        let latest = Place::stored(sequence, self.look_at(sequence).await?.0);
+        let from =
+            self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
+        let sequence = Arc::new(sequence.clone());
+        Ok(Move { sequence, from, to, reserves, is_answered, position: Position::default() })
+    }
+
+    /// Ends the run.
+    async fn carry_out(&mut self, moved: &Move) -> Flow<()> {
+        let (sequence, draws) = (&moved.sequence, &self.work.tape.draws);
+        let tree = draws.tree_of(sequence);
+        if [Source::Sequence(tree), Source::Setting(sequence.id)]
+            .iter()
+            .any(|&it| draws.is_full(it))
+        {
             unsupported!("setval() after so many values were drawn in the same transaction");
         }
         // Whether it is called at all may rest on reads, and on rows that the client takes to be locked.
         self.queue_for_changed_rows().await?;
         self.work.transaction.confirm().await?;
-        if !self.store_apart(sequence.tree, place, None).await? {
-            return Err(Stop::Conflict);
+        match self.store_apart(sequence.tree, moved.to, moved.limit_for(moved.to)).await? {
+            Stored::Done => {}
+            Stored::Replaced => return Err(Stop::Conflict),
+            Stored::Overtaken => return Err(moved.overtaken()),
         }
+        self.engine.runtime().probe("sql: carried out a setval before its transaction ended");
         let Work { tape, statement, .. } = self.work;
         tape.forget_since(&tape.draws.positions(), *statement, |it| it.is_of(tree));
-        tape.draws.note_setting(sequence, [place.last, place.is_called.into()]);
+        tape.draws.note_carried_out(sequence, moved.position);
         tape.redraws_from = None;
         Err(Stop::Again)
+    }
+
+    /// Must precede any answers that leave without a commit.
+    pub async fn secure_values(&mut self) -> Flow<()> {
+        let relied_on = self.work.moves().filter(|(it, place)| it.is_relied_on(*place));
+        let relied_on = Vec::from_iter(relied_on.map(|(it, place)| (it.clone(), place)));
+        if relied_on.is_empty() || self.engine.runtime().planted(Bug::PendingSetvalsAreShown) {
+            return Ok(());
+        }
+        if self.work.is_replayable {
+            let Work { tape, effects, .. } = &mut *self.work;
+            let is_pending = |tree: &TreeId| effects.places.pending.contains_key(tree);
+            tape.loads.retain(|load| !load.drawn.own.keys().any(is_pending));
+            tape.answers_early = true;
+            return Err(Stop::Again);
+        }
+        self.work.transaction.confirm().await?;
+        for (moved, place) in relied_on {
+            self.reserve(&moved, place).await?;
+            let reserved = Move { from: place, to: place, ..moved };
+            self.work.effects.places.pending.insert(reserved.sequence.tree, reserved);
+        }
+        Ok(())
+    }
+
+    /// Takes the values up to `place` from the sequence's row, as one range.
+    async fn reserve(&mut self, moved: &Move, place: Place) -> Flow<()> {
+        let (engine, sequence) = (self.engine, &moved.sequence);
+        if moved.goes_back() {
+            let detail = "It has drawn values after a setval() back, and cannot be run again.";
+            return Err(Stop::Lost(not_serializable(detail)));
+        }
+        let last = i64::try_from(place.next(sequence) - i128::from(sequence.increment));
+        let mut transaction = engine.database().begin();
+        loop {
+            let attempt = async {
+                let catalog = engine.read_catalog(&mut transaction).await?;
+                if catalog.sequence_by_id(place.id).is_none_or(|it| it.tree != sequence.tree)
+                    || has_given(&mut transaction, sequence, moved.limit()).await?
+                {
+                    return Ok(false);
+                }
+                commit_last(&mut transaction, sequence, last.unwrap_or(place.last)).await?;
+                Ok(true)
+            };
+            match attempt.await {
+                Err(Stop::Conflict) => transaction.restart().await?,
+                reserved => return reserved?.then_some(()).ok_or_else(|| moved.overtaken()),
+            }
+        }
     }
 
     /// The place that `placed` is about to get may have been worked out from what the run has seen, as when
@@ -268,11 +514,11 @@ impl Executor<'_> {
         let steps = |it: &Sequence| (it.increment, it.minimum, it.maximum, it.cycle);
         let turns = old.increment.signum() != new.increment.signum()
             || (new.cycle && steps(old) != steps(&new));
-        if !turns || self.work.drawn.own.contains_key(&old.tree) {
+        if !turns || self.counts_in_memory(old) {
             return self.work.put_object(Object::Sequence(Arc::new(new))).await;
         }
         let place = self.place_of(old).await?;
-        let Places { looks, guards } = &mut self.work.effects.places;
+        let Places { looks, guards, .. } = &mut self.work.effects.places;
         guards.extend(looks.pop().map(Guard::Still));
         self.replace_tree(&new, place).await.map(drop)
     }
@@ -281,8 +527,10 @@ impl Executor<'_> {
         let place = Place { id: sequence.id, last: first, is_called: false };
         if first != sequence.start {
             self.rely_on_looks(sequence).await?;
-            if !self.work.drawn.own.contains_key(&sequence.tree) {
-                self.guard_move(sequence, place, false).await?;
+            if !self.counts_in_memory(sequence) {
+                let moved = self.plan_move(sequence, place, false).await?;
+                let guard = moved.limit_for(place).map(|_| Guard::Before(moved));
+                self.work.effects.places.guards.extend(guard);
             }
         }
         self.replace_tree(sequence, place).await.map(drop)
@@ -338,25 +586,21 @@ impl Executor<'_> {
 
     /// Carries out the `setval`s of a run that is rolled back, once it has been confirmed.
     pub(super) async fn store_places_apart(&mut self) -> Flow<()> {
-        for (tree, place) in take(&mut self.work.drawn.own) {
-            let limit = self.work.effects.places.guards.iter().find_map(|guard| match guard {
-                Guard::Before { sequence, next, .. } if sequence.tree == tree => {
-                    let is_further = place.has_given(sequence, *next);
-                    Some(if is_further { place.next(sequence) } else { *next })
-                }
-                _ => None,
-            });
+        for (moved, place) in Vec::from_iter(self.work.moves().map(|(it, at)| (it.clone(), at))) {
             // If another has set it meanwhile, or drawn past it, that came later and stands.
-            if !self.work.is_fresh(tree) {
-                self.store_apart(tree, place, limit).await?;
-            }
+            let limit = moved.limit_for(place).map(|_| place.next(&moved.sequence));
+            self.store_apart(moved.sequence.tree, place, limit).await?;
         }
         Ok(())
     }
 
-    /// Stores a place in a transaction of its own. Returns false if the sequence has left that tree, or
-    /// has given the value `limit`.
-    async fn store_apart(&mut self, tree: TreeId, place: Place, limit: Option<i128>) -> Flow<bool> {
+    /// Stores a place in a transaction of its own, unless the sequence has given the value `limit`.
+    async fn store_apart(
+        &mut self,
+        tree: TreeId,
+        place: Place,
+        limit: Option<i128>,
+    ) -> Flow<Stored> {
         let (engine, configuration) = (self.engine, self.work.configuration.clone());
         let mut work =
             Work::new(engine.database().begin(), engine.latest_catalog(), configuration, 0);
@@ -364,16 +608,16 @@ impl Executor<'_> {
             let attempt = async {
                 work.read_catalog(engine).await?;
                 let current = work.catalog.sequence_by_id(place.id).filter(|it| it.tree == tree);
-                let Some(sequence) = current.cloned() else { return Ok(false) };
+                let Some(sequence) = current.cloned() else { return Ok(Stored::Replaced) };
                 if let Some(limit) = limit
                     && has_given(&mut work.transaction, &sequence, limit).await?
                 {
-                    return Ok(false);
+                    return Ok(Stored::Overtaken);
                 }
                 work.drawn.own.insert(tree, place);
                 let origin = self.origin.as_mut().map(Origin::reborrow);
                 Executor::new(engine, &mut work, origin, self.caller).store_places().await?;
-                Ok(work.transaction.commit().await.map(|()| true)?)
+                Ok(work.transaction.commit().await.map(|()| Stored::Done)?)
             };
             match attempt.await {
                 Err(Stop::Conflict) => work.restart(engine).await?,
@@ -402,15 +646,10 @@ impl Work {
                     self.tape.forget_from(look.track, look.statement);
                     return Ok(false);
                 }
-                Guard::Before { sequence, next, is_answered }
-                    if has_given(transaction, sequence, *next).await? =>
+                Guard::Before(moved)
+                    if has_given(transaction, &moved.sequence, moved.limit()).await? =>
                 {
-                    let passed = "Others have meanwhile drawn from a sequence that it has moved.";
-                    return if *is_answered {
-                        Err(Stop::Lost(not_serializable(passed)))
-                    } else {
-                        Ok(false)
-                    };
+                    return if moved.is_answered { Err(moved.overtaken()) } else { Ok(false) };
                 }
                 _ => {}
             }

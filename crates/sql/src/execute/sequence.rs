@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_runtime::{Instant, Watched};
+use conclave_runtime::{Bug, Instant, Watched};
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Error, Intent, Transaction, TreeId};
 use conclave_types::{HashMap, HashSet};
@@ -80,8 +80,12 @@ pub(crate) struct Drawn {
 
 impl Drawn {
     pub(super) fn note(&mut self, id: SequenceId, value: i64) {
-        self.values.retain(|(own, _)| *own != id);
+        self.forget(id);
         self.values.push((id, value));
+    }
+
+    pub(super) fn forget(&mut self, id: SequenceId) {
+        self.values.retain(|(own, _)| *own != id);
     }
 
     pub(super) fn value_of(&self, id: SequenceId) -> Option<i64> {
@@ -126,9 +130,9 @@ impl Executor<'_> {
         )?;
         self.refuse_if_read_only("nextval()")?;
         self.work.note_sequence_in_draft(sequence.tree);
-        let value = match self.work.drawn.own.get_mut(&sequence.tree) {
-            Some(own) => own.draw(&sequence)?,
-            None => self.draw_shared(&sequence).await?,
+        let value = match self.counts_in_memory(&sequence) {
+            true => self.draw_in_memory(&sequence).await?,
+            false => self.draw_shared(&sequence).await?,
         };
         self.work.drawn.note(sequence.id, value);
         self.work.drawn.latest = Some(sequence.id);
@@ -139,7 +143,9 @@ impl Executor<'_> {
         self.begin_draw().await?;
         let source = Source::Sequence(self.work.tape.draws.tree_of(sequence));
         let track = (source, self.work.tape.draws.position(source));
-        let may_repeat = self.work.is_pinned() || self.is_rest_as_new(sequence).await?;
+        let may_repeat = self.work.is_pinned()
+            || self.engine.runtime().planted(Bug::RerunsKeepOldDraws)
+            || self.is_rest_as_new(sequence).await?;
         let value =
             match may_repeat.then(|| self.work.repeat_draw(source, Some(sequence))).flatten() {
                 Some(value) => value,
@@ -170,11 +176,12 @@ impl Executor<'_> {
 
     /// Whether nobody has drawn since the values that a lost run has left. Taking them then leaves no gap.
     async fn is_rest_as_new(&mut self, sequence: &Sequence) -> Flow<bool> {
-        let (draws, source) = (&self.work.tape.draws, Source::Sequence(sequence.tree));
+        let draws = &self.work.tape.draws;
+        let source = Source::Sequence(draws.tree_of(sequence));
         let is_last =
             |end: &i64| self.engine.stocks().with(sequence, |it| it.last_given == Some(*end));
         let end = draws.end_of_rest(source, sequence.increment).filter(is_last);
-        let Some(end) = end.filter(|_| draws.tree_of(sequence) == sequence.tree) else {
+        let Some(end) = end.filter(|_| !draws.owes_a_setting()) else {
             return Ok(false);
         };
         // Another instance that draws within the same statement makes it busy, and then there is no order.
@@ -335,7 +342,11 @@ async fn take_range(
     Ok(Some((first, length as i64)))
 }
 
-async fn commit_last(transaction: &mut Transaction, sequence: &Sequence, last: i64) -> Flow<()> {
+pub(super) async fn commit_last(
+    transaction: &mut Transaction,
+    sequence: &Sequence,
+    last: i64,
+) -> Flow<()> {
     transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;
     Ok(transaction.commit().await.map_err(|error| match error {
         // At worst some values are skipped. The caller's transaction has had no effect.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Drawn;
 use super::hold::{Holds, TableLocks};
-use crate::activity::{Pid, Signal};
+use super::signal::Signals;
 use crate::answers::Hash;
 use crate::catalog::{SchemaVersion, Sequence, SequenceId};
 use crate::spill::Spool;
@@ -34,6 +34,9 @@ pub(crate) struct Tape {
     pub(super) table_locks: TableLocks,
     pub(crate) failures: Failures,
     pub naps: super::Naps,
+    pub(crate) signals: Signals,
+    /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
+    pub(super) answers_early: bool,
 }
 
 /// The statements whose errors the client has seen. In bulk they might blame another row, so they are
@@ -65,10 +68,8 @@ pub(crate) enum Source {
     Sequence(TreeId),
     /// Whether a sequence had a last value, and which.
     Place(TreeId),
-    /// The arguments of a `setval` that has been carried out.
+    /// The arguments of a `setval`, and whether it went back when it was first called.
     Setting(SequenceId),
-    /// Whether the session was found.
-    Signal(Pid, Signal),
     /// Whether an advisory lock was taken.
     Lock(super::LockRequest, [Option<i64>; 2]),
 }
@@ -106,6 +107,8 @@ pub(crate) struct Basis {
 struct Track {
     source: Source,
     series: Vec<Series>,
+    /// The values up to here have had an effect outside, so every later run must take them.
+    carried_out: Position,
     #[serde(skip)]
     position: Position,
 }
@@ -150,6 +153,8 @@ pub(crate) enum Built {
 #[derive(Clone)]
 pub(crate) struct Load {
     pub statement: u32,
+    /// Its oid.
+    pub table: u32,
     pub recipe: Hash,
     pub built: Built,
     pub count: u64,
@@ -162,6 +167,7 @@ impl Tape {
     pub fn rewind(&mut self) {
         self.naps.rewind();
         self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
+        self.signals.rewind();
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -169,6 +175,7 @@ impl Tape {
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
             && self.holds.is_none()
+            && self.signals.is_empty()
             && self.draws.bases.len() <= 1024
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
@@ -184,7 +191,8 @@ impl Tape {
 
     pub fn memory_bytes(&self) -> usize {
         let draws = self.draws.tracks.iter().map(|track| size_of_val(&track.series[..]));
-        self.copied_bytes() + draws.sum::<usize>() + size_of_val(&self.draws.bases[..])
+        let rest = size_of_val(&self.draws.bases[..]) + self.signals.memory_bytes();
+        self.copied_bytes() + draws.sum::<usize>() + rest
     }
 
     /// Records a value in place of all that earlier runs drew from here on.
@@ -218,13 +226,6 @@ impl Tape {
                 self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
             }
         }
-    }
-
-    /// Once a run's answers may leave, a signal that only lost runs have sent stands for no later one.
-    pub fn forget_lost_signals(&mut self) {
-        let signals =
-            self.draws.tracks.iter_mut().filter(|it| matches!(it.source, Source::Signal(..)));
-        signals.for_each(|track| _ = track.cut_at(track.position));
     }
 
     pub fn forget_copies(&mut self) {
@@ -271,6 +272,7 @@ impl Track {
             self.series.truncate(at + usize::from(taken > 0));
             self.series.get_mut(at).into_iter().for_each(|last| last.count = taken);
             self.position = self.position.min(position);
+            self.carried_out = self.carried_out.min(position);
         }
         had_more
     }
@@ -328,20 +330,22 @@ impl Draws {
         }
     }
 
-    /// Takes note of a `setval` that has been carried out.
-    pub fn note_setting(&mut self, sequence: &Sequence, arguments: [i64; 2]) {
+    /// Takes note that the sequence's `setval`s up to `position` have been carried out.
+    pub fn note_carried_out(&mut self, sequence: &Sequence, position: Position) {
         if !self.set.iter().any(|(id, _)| *id == sequence.id) {
             self.set.push((sequence.id, sequence.tree));
         }
-        arguments.into_iter().for_each(|it| _ = self.record(Source::Setting(sequence.id), it));
+        self.track(Source::Setting(sequence.id)).expect("it was called").carried_out = position;
     }
 
     /// Whether an earlier run has carried out a `setval` that this one has yet to come to.
     pub fn owes_a_setting(&self) -> bool {
-        let is_owed = |it: &Track| {
-            matches!(it.source, Source::Setting(_)) && it.has_values_after(it.position)
-        };
-        !self.set.is_empty() && self.tracks.iter().any(is_owed)
+        !self.set.is_empty() && self.tracks.iter().any(|it| it.position < it.carried_out)
+    }
+
+    /// The same for one sequence.
+    pub fn owes(&self, source: Source) -> bool {
+        self.tracks.iter().any(|it| it.source == source && it.position < it.carried_out)
     }
 
     /// The tree by which the sequence's tracks are known.
@@ -367,7 +371,12 @@ impl Draws {
 
     pub fn record(&mut self, source: Source, value: i64) -> i64 {
         if self.track(source).is_none() {
-            self.tracks.push(Track { source, series: Vec::new(), position: (0, 0) });
+            self.tracks.push(Track {
+                source,
+                series: Vec::new(),
+                carried_out: (0, 0),
+                position: (0, 0),
+            });
         }
         if !self.is_full(source) {
             self.track(source).expect("it is there").push(value);

@@ -1,33 +1,41 @@
 //! Waiting for an advisory lock or a held table: the limits, the client, and deadlocks.
+//!
+//! A waiter may have things that it would not have in PostgreSQL at this point: locks and rows of a lost run,
+//! locks that it has unlocked, and rows of a table whose `LOCK` did not wait for it. It gives those up at its
+//! first checks. A cycle is a deadlock only if it lasts longer than that.
 
 use std::time::Duration;
 
 use conclave_runtime::Instant;
+use conclave_transaction::TreeId;
 
 use super::Executor;
 use crate::activity::{Cycle, find_cycle};
 use crate::stop::{Flow, Stop, error};
 
 /// Longer than a waiter's polls, so that a wait which two checks have seen was real in between.
-const CHECK_INTERVAL: Duration = Duration::from_millis(300);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(300);
 
 pub(super) struct Waiting {
     pub started: Instant,
     deadline: Option<Instant>,
     next_check: Instant,
-    suspected: Option<Cycle>,
+    /// With when it was first seen.
+    suspected: Option<(Cycle, Instant)>,
+    table: Option<TreeId>,
     /// It waits only for its turn, and those before it wait for this session.
     pub may_overtake: bool,
 }
 
 impl Executor<'_> {
-    pub(super) fn begin_waiting(&self) -> Waiting {
+    pub(super) fn begin_waiting(&self, table: Option<TreeId>) -> Waiting {
         let started = self.engine.runtime().now();
         Waiting {
             started,
             deadline: self.lock_deadline(),
-            next_check: started + self.engine.settings().deadlock_timeout,
+            next_check: started + CHECK_INTERVAL,
             suspected: None,
+            table,
             may_overtake: false,
         }
     }
@@ -46,18 +54,26 @@ impl Executor<'_> {
         let is_due = now >= wait.next_check;
         self.release_unclaimed_locks(is_due).await?;
         if is_due {
-            let cycle = find_cycle(engine, self.identity()?.pid()).await;
-            match &cycle {
-                Some(cycle) if wait.suspected.as_ref() != Some(cycle) => {}
-                Some(cycle) if cycle.is_of_turns => wait.may_overtake = true,
-                Some(_) => {
-                    engine.runtime().probe("sql: found a deadlock");
-                    return Err(Stop::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected")));
-                }
-                None => {}
-            }
-            (wait.suspected, wait.next_check) = (cycle, engine.runtime().now() + CHECK_INTERVAL);
+            self.check_for_deadlock(wait).await?;
+            wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
         }
         self.sleep(pause).await
+    }
+
+    async fn check_for_deadlock(&mut self, wait: &mut Waiting) -> Flow<()> {
+        let (engine, suspected) = (self.engine, wait.suspected.take());
+        let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else { return Ok(()) };
+        self.work.transaction.yield_places(wait.table);
+        let now = engine.runtime().now();
+        let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);
+        if cycle.is_mine && since.is_some_and(|at| now - at >= engine.settings().deadlock_timeout) {
+            if !cycle.is_of_turns {
+                engine.runtime().probe("sql: found a deadlock");
+                return Err(Stop::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected")));
+            }
+            wait.may_overtake = true;
+        }
+        wait.suspected = Some((cycle, since.unwrap_or(now)));
+        Ok(())
     }
 }

@@ -305,12 +305,9 @@ impl Work {
         {
             Box::pin(self.transaction.use_snapshot()).await?;
         }
-        let version = read_version(&mut self.transaction).await?;
-        self.effects.order.version = version;
-        if version != self.catalog.version {
-            let (known, transaction) = (&self.catalog, &mut self.transaction);
-            self.catalog =
-                Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
+        self.read_version(engine).await?;
+        if self.catalog.has_holds() {
+            Box::pin(self.move_past_bars(engine)).await?;
         }
         if let Some(draft) = &mut self.draft {
             let noting = Arc::new(self.catalog.noting_lookups());
@@ -318,6 +315,28 @@ impl Work {
         }
         self.follow_path();
         self.is_catalog_read = true;
+        Ok(())
+    }
+
+    #[inline]
+    async fn read_version(&mut self, engine: &Engine) -> Flow<()> {
+        let version = read_version(&mut self.transaction).await?;
+        self.effects.order.version = version;
+        if version != self.catalog.version {
+            let (known, transaction) = (&self.catalog, &mut self.transaction);
+            self.catalog =
+                Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
+        }
+        Ok(())
+    }
+
+    async fn move_past_bars(&mut self, engine: &Engine) -> Flow<()> {
+        let since = engine.runtime().now();
+        while self.begins_barred(engine) && self.outwait_bars(engine, since).await? {
+            self.transaction.rewind();
+            self.transaction.use_snapshot().await?;
+            self.read_version(engine).await?;
+        }
         Ok(())
     }
 

@@ -422,6 +422,8 @@ impl Session {
         self.identity.audit(&work.catalog, has_committed, client);
         self.identity.drawn.absorb(take(&mut work.drawn));
         self.identity.keep_cursors(work, has_committed);
+        // Its holds may linger, but nobody waits for this session then.
+        self.identity.activity.note_hold(None);
         if let Some(released) = self.identity.locks.end_transaction() {
             released.await;
         }

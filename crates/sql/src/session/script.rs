@@ -501,15 +501,14 @@ impl Script {
         executor.work.answers.require_caught_up()?;
         executor.require_effects()?;
         let ending = self.block.ending(self.closes);
-        match ending {
-            Ending::Committed if executor.has_effects_to_commit() => {
-                Box::pin(executor.commit_effects()).await?
-            }
-            Ending::RolledBack | Ending::Failed if executor.work.has_pending_setval() => {
+        if ending == Ending::Committed && executor.has_effects_to_commit() {
+            Box::pin(executor.commit_effects()).await?;
+        } else if executor.work.has_pending_setval() {
+            Box::pin(executor.secure_values()).await?;
+            if ending != Ending::Stays {
                 // It is confirmed there, and must not be run again afterwards.
                 return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
             }
-            _ => {}
         }
         let work = &executor.work;
         if ending == Ending::Committed && work.is_draft() && work.transaction.has_writes() {
@@ -549,7 +548,6 @@ impl Script {
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
         }
-        self.work.tape.forget_lost_signals();
         if ending == Ending::Stays && self.work.tape.has_holds() {
             Box::pin(self.work.give_up_tables(engine)).await?;
         }
@@ -573,6 +571,7 @@ impl Script {
     /// that were held, and a block stays failed unless those steps would have ended it.
     pub fn ending_when_lost(&mut self) -> Ending {
         self.work.answers.abandon();
+        self.work.forget_unreserved_values();
         self.work.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
@@ -616,10 +615,12 @@ async fn take_step(
 ) -> Flow<()> {
     let (statement, mark) = (executor.work.statement, executor.work.answers.mark());
     let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
+    executor.is_in_step = true;
     let outcome = match block.perform(step, executor).await {
         Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
         outcome => outcome,
     };
+    executor.is_in_step = false;
     let outcome = match outcome {
         Err(Stop::Interrupted(error)) if let Some(undo) = undo => {
             // From now on the step is just its error, unless some of its rows have left.

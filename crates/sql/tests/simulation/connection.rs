@@ -21,6 +21,7 @@ pub struct Connection {
 #[derive(Default)]
 pub struct Inbox {
     rows: Vec<String>,
+    pub rows_before_error: Vec<String>,
     error: Option<String>,
     /// Of the last error.
     pub detail: String,
@@ -132,7 +133,9 @@ impl Connection {
         let mut requests = requests.into_iter().collect();
         self.session.run(self.engine.as_ref(), &mut requests, inbox).await.unwrap();
         let rows = std::mem::take(&mut inbox.rows);
-        inbox.error.take().map_or(Ok(rows), Err)
+        let Some(error) = inbox.error.take() else { return Ok(rows) };
+        inbox.rows_before_error = rows;
+        Err(error)
     }
 
     pub async fn query(&mut self, text: &str) -> Outcome {

@@ -100,3 +100,18 @@ fn blocks_that_are_reserved_under_a_lock_do_not_overlap() {
         assert_eq!(a.run(near).await, "20");
     });
 }
+
+#[test]
+fn a_lock_that_is_given_up_before_a_long_wait_is_reported_as_such() {
+    for wait in ["SELECT pg_advisory_lock(2)", "INSERT INTO t VALUES (1)"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run("CREATE TABLE t (n int); SELECT pg_advisory_lock(1); SET lock_timeout = 3000")
+                .await;
+            b.run("BEGIN; LOCK t; SELECT pg_advisory_lock(2)").await;
+            assert_eq!(a.refusal(&format!("SELECT pg_advisory_unlock(1); {wait}")).await, "55P03");
+            assert_eq!(a.inbox.rows_before_error, ["t"]);
+            assert_eq!(b.run("SELECT pg_try_advisory_lock(1)").await, "t");
+        });
+    }
+}

@@ -25,6 +25,8 @@ mod schema;
 mod sequence_places;
 mod sequences;
 mod sessions;
+mod shown_values;
+mod signals;
 mod spools;
 mod stored_types;
 mod transactions;

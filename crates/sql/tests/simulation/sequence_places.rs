@@ -14,13 +14,13 @@ fn values_that_a_pending_setval_skips_go_to_nobody_else() {
         a.run(RESERVE).await;
         assert_eq!(
             b.run("SELECT pg_advisory_lock(1), nextval('s'), pg_advisory_unlock(1)").await,
-            "|2|t"
+            "|101|t"
         );
-        assert_eq!(a.refusal("COMMIT").await, "40001");
+        a.run("COMMIT").await;
 
         a.run(RESERVE).await;
         a.run("COMMIT").await;
-        assert_eq!(b.run("SELECT nextval('s')").await, "103");
+        assert_eq!(b.run("SELECT nextval('s')").await, "202");
     });
 }
 
@@ -125,19 +125,5 @@ fn a_range_that_is_taken_ahead_is_not_the_draw_of_another() {
             a.run(&format!("{draws}; SELECT setval('s{count}', 100000)")).await;
             a.run("COMMIT").await;
         }
-    });
-}
-
-#[test]
-#[should_panic(expected = "given twice")]
-fn known_issue_a_transaction_that_is_lost_takes_its_pending_setval_with_it() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run("CREATE SEQUENCE s; SET statement_timeout = 3000").await;
-        a.run("BEGIN; CREATE TABLE t (); SELECT setval('s', 2)").await;
-        let shown = a.run("SELECT nextval('s')").await;
-        assert_eq!(a.refusal("SELECT pg_sleep(9)").await, "57014");
-        let later = b.run("SELECT nextval('s') FROM generate_series(1, 3)").await;
-        assert!(!later.contains(&shown), "given twice");
     });
 }

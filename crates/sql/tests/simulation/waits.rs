@@ -175,19 +175,26 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
 }
 
 #[test]
-#[should_panic(expected = "55P03")]
-fn known_issue_a_transaction_that_has_made_a_table_keeps_a_lock_that_it_rolls_back() {
+fn a_transaction_that_has_made_a_table_gives_up_a_lock_that_it_rolls_back() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(TABLES).await;
         a.run("BEGIN; CREATE TABLE new (); SAVEPOINT s; LOCK t; ROLLBACK TO s").await;
         b.run("SET lock_timeout = 1000; INSERT INTO t VALUES (1)").await;
+        a.supply((1..=5000).map(|it| it.to_string()), true);
+        a.run("COPY u FROM STDIN").await;
+        a.run("SAVEPOINT s; LOCK t, u; ROLLBACK TO s").await;
+        b.run("INSERT INTO t VALUES (2)").await;
+        a.run("COMMIT").await;
+        assert_eq!(
+            b.run("SELECT count(*) FROM t; SELECT count(*) FROM u; SELECT FROM new").await,
+            "2 5000"
+        );
     });
 }
 
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_the_commit_of_a_lock_can_fail_a_read_only_transaction() {
+fn the_commit_of_a_lock_fails_no_read_only_transaction() {
     simulate(0..1, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
         let mut c = connect(&cluster, 2).await;
@@ -210,15 +217,65 @@ fn known_issue_the_commit_of_a_lock_can_fail_a_read_only_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "40P01")]
-fn known_issue_a_lock_that_overtakes_the_holder_of_a_row_is_a_deadlock() {
+fn a_lock_that_overtakes_the_holder_of_a_row_is_no_deadlock() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         const TAKE: &str = "SELECT FROM rows WHERE id = 1 FOR UPDATE";
         a.run(TABLES).await;
         a.run(&format!("BEGIN; {TAKE}")).await;
-        let lock = format!("BEGIN; LOCK rows; {TAKE}");
+        let lock = async {
+            b.run(&format!("BEGIN; LOCK rows; {TAKE}")).await;
+            b.run("COMMIT").await
+        };
         let change = later(&world, 1000, &mut a, "DELETE FROM rows; COMMIT");
-        join(change, b.query(&lock)).await.0.unwrap();
+        join(change, lock).await.0.unwrap();
+    });
+}
+
+#[test]
+fn a_lock_that_is_unlocked_before_a_wait_is_in_no_deadlock() {
+    for other in ["SELECT pg_advisory_xact_lock(2)", "SELECT FROM rows WHERE id = 1 FOR UPDATE"] {
+        simulate(0..6, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{TABLES}; SELECT pg_advisory_lock(1)")).await;
+            b.run(&format!("BEGIN; {other}")).await;
+            let unlock = format!("BEGIN; SELECT pg_advisory_unlock(1); {other}");
+            let lock = b.run("SELECT pg_advisory_lock(1); COMMIT");
+            join(lock, later(&world, 2000, &mut a, &unlock)).await.1.unwrap();
+        });
+    }
+}
+
+/// In PostgreSQL none of them would have a deadlock.
+#[test]
+fn clients_that_keep_to_one_order_of_rows_and_locks_meet_no_deadlock() {
+    const TAKE: [&str; 2] = ["UPDATE counts SET n = n + 1 WHERE", "SELECT FROM counts WHERE"];
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE counts AS SELECT generate_series(1, 2) AS id, 0 AS n").await;
+        a.run("ALTER TABLE counts ADD PRIMARY KEY (id)").await;
+        let row = |id| match *world.choose(&TAKE) {
+            take if take == TAKE[0] => format!("{take} id = {id}"),
+            take => format!("{take} id = {id} FOR UPDATE"),
+        };
+        let work = async |node| {
+            let mut client = connect(&cluster, node).await;
+            for _ in 0..25 {
+                let lock = |key| format!("SELECT pg_advisory_xact_lock({key})");
+                let brief = "SELECT pg_advisory_lock(3), pg_advisory_unlock(3)".to_owned();
+                let steps = [brief, row(1), lock(1), row(2), lock(2)];
+                let mut text = "BEGIN".to_owned();
+                for step in steps.iter().filter(|_| world.chance(0.7)) {
+                    text += if world.chance(0.5) { ";" } else { "\n" };
+                    text += step;
+                }
+                for message in text.lines().chain(["COMMIT"]) {
+                    let state = client.query(message).await.err().unwrap_or_default();
+                    assert_ne!(state, "40P01", "{text}");
+                }
+            }
+        };
+        join_all([1, 2, 1, 2].map(work)).await;
     });
 }

@@ -21,6 +21,11 @@ pub(crate) fn hash_of(tree: TreeId, key: &[u8]) -> RowHash {
         | FxBuildHasher.hash_one((tree, key)) >> SLOT_BITS
 }
 
+/// It may be in another tree of the same slot.
+pub(crate) fn may_be_in(row: RowHash, tree: TreeId) -> bool {
+    (row ^ hash_of(tree, &[])).leading_zeros() >= SLOT_BITS
+}
+
 /// Until when each slot's trees count as locked.
 pub(super) struct LockedTrees([AtomicU64; 1 << SLOT_BITS]);
 

@@ -28,7 +28,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use self::locked::LockedTrees;
-pub(crate) use self::locked::hash_of;
+pub(crate) use self::locked::{hash_of, may_be_in};
 use self::table::{Owner, Table, Verdict, Verdicts};
 pub(crate) use self::table::{Purpose, RowHash};
 use crate::{Error, Result, Settings};
@@ -55,6 +55,8 @@ enum Message {
     /// From a holder whose client is getting on.
     Active(Owner),
     Leave(Owner),
+    /// From a holder that is in a deadlock: it keeps only these rows.
+    Yield(Owner, Vec<RowHash>),
     /// From a holder that a failure has blocked.
     Dismiss(Owner),
     Verdict {
@@ -176,6 +178,9 @@ impl Queues {
             Message::Overtake(row, owner) => self.table.lock().overtake(row, owner),
             Message::Active(owner) => self.table.lock().note_activity(owner, now),
             Message::Leave(owner) => self.table.lock().leave(owner, now, &mut verdicts),
+            Message::Yield(owner, kept) => {
+                self.table.lock().keep_only(owner, &kept, now, &mut verdicts)
+            }
             Message::Dismiss(owner) => self.table.lock().dismiss(owner, &mut verdicts),
             Message::Verdict { number, verdict } => {
                 let wait = self.waiting.lock().remove(&number);
@@ -306,6 +311,11 @@ impl Places {
             self.told_at = now;
             self.masters.iter().for_each(|&it| self.queues.send(it, Message::Active(self.owner)));
         }
+    }
+
+    pub fn keep_only(&mut self, master: Member, kept: Vec<RowHash>) {
+        self.held.retain(|row| kept.contains(row));
+        self.queues.send(master, Message::Yield(self.owner, kept));
     }
 
     pub fn dismiss_waiters(&self, master: Member) {

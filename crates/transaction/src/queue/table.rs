@@ -209,6 +209,22 @@ impl Table {
         }
     }
 
+    /// Passes on the other rows of `owner` that are waited for.
+    pub fn keep_only(
+        &mut self,
+        owner: Owner,
+        kept: &[RowHash],
+        now: Instant,
+        verdicts: &mut Verdicts,
+    ) {
+        for row in self.parties.get(&owner).map(|party| party.held.clone()).unwrap_or_default() {
+            if !kept.contains(&row) && !self.rows[&row].waiters.is_empty() {
+                self.party(owner).held.retain(|held| *held != row);
+                self.pass_on(row, now, verdicts);
+            }
+        }
+    }
+
     /// Sends away all who wait for the rows that `owner` holds.
     pub fn dismiss(&mut self, owner: Owner, verdicts: &mut Verdicts) {
         for row in self.parties.get(&owner).map(|party| party.held.clone()).unwrap_or_default() {
@@ -405,6 +421,7 @@ mod tests {
                     0 => drop(leave(&mut table, number)),
                     1 if row == 0 => table.dismiss(Owner(MEMBER, number), &mut Verdicts::new()),
                     1 if row == 1 => drop(table.expire(Instant::from_nanos(2), NOW, &mut Verdicts::new())),
+                    1 if row == 2 => table.keep_only(Owner(MEMBER, number), &[0], NOW, &mut Verdicts::new()),
                     1 => table.urge_commits(),
                     2 => drop(table.join(Owner(MEMBER, number), row, (MEMBER, number), Purpose::Commit, NOW)),
                     _ => drop(join(&mut table, number, row)),

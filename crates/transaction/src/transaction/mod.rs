@@ -91,6 +91,8 @@ pub(crate) struct Attempt {
     deferred: SmallVec<[RowHash; 2]>,
     /// Those of them for which only the commit queues.
     deferred_to_commit: SmallVec<[RowHash; 2]>,
+    /// The rows that it has queued for. The transaction may also have those of earlier attempts.
+    queued: SmallVec<[RowHash; 2]>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
     piece_counts: PieceCounts,

@@ -6,7 +6,7 @@ use conclave_types::Member;
 
 use super::Transaction;
 use crate::database::Shared;
-use crate::queue::{PLACES_MAX, Places, Purpose, RowHash, hash_of};
+use crate::queue::{PLACES_MAX, Places, Purpose, RowHash, hash_of, may_be_in};
 use crate::{Error, Result};
 
 /// While a contended row is held, its holder's next statement should not wait behind those of others.
@@ -135,9 +135,21 @@ impl Transaction {
 
     async fn join(&mut self, row: RowHash, purpose: Purpose) -> Result<bool> {
         self.number();
+        let queued = &mut self.attempt.queued;
+        queued.extend((queued.len() < PLACES_MAX && !queued.contains(&row)).then_some(row));
         let places = self.places.as_mut().expect("it has a number");
         let _waiting = self.stopwatch.wait(Wait::RowQueue);
         places.join(self.database.0.queue_master(), row, purpose).await
+    }
+
+    /// For a transaction that waits for something else, in a cycle: gives up the rows that only earlier attempts
+    /// have queued for, and those of a `tree` that it cannot change anyway.
+    pub fn yield_places(&mut self, tree: Option<TreeId>) {
+        let is_kept = |&row: &RowHash| tree.is_none_or(|tree| !may_be_in(row, tree));
+        if let Some(places) = &mut self.places {
+            let kept = self.attempt.queued.iter().copied().filter(is_kept).collect();
+            places.keep_only(self.database.0.queue_master(), kept);
+        }
     }
 
     /// Says whose it is, for [`Database::row_waits`](crate::Database::row_waits).

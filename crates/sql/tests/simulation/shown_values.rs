@@ -1,0 +1,193 @@
+//! A value of a sequence that a client has been shown goes to nobody else, whatever becomes of its transaction.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+use futures::future::join;
+
+use crate::connection::Connection;
+use crate::{assert_sound, connect, pair, start};
+
+const DRAW: &str = "SELECT nextval('s') FROM generate_series(1, 5)";
+/// After each of these a `setval` is not carried out at once.
+const LARGE: [&str; 3] =
+    ["CREATE TABLE new ()", "LOCK t", "INSERT INTO t SELECT generate_series(1, 3000)"];
+const SETUP: &str = "CREATE SEQUENCE s; CREATE TABLE t (n int)";
+
+fn assert_distinct(lists: &[&str]) {
+    let mut given = BTreeSet::new();
+    for value in lists.iter().flat_map(|list| list.split(' ')) {
+        assert!(given.insert(value), "{value} was given twice: {lists:?}");
+    }
+}
+
+#[test]
+fn a_transaction_that_is_lost_keeps_the_values_that_it_drew_after_a_setval() {
+    for (large, end) in LARGE.into_iter().flat_map(|it| [0, 1, 2].map(|end| (it, end))) {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {large}; SELECT setval('s', 2)")).await;
+            let (shown, meanwhile) = (a.run(DRAW).await, b.run(DRAW).await);
+            assert_eq!(shown, "3 4 5 6 7");
+            let more = a.run(DRAW).await;
+            match end {
+                0 => _ = a.refusal("SET statement_timeout = 100; SELECT pg_sleep(9)").await,
+                1 => drop(a),
+                _ => cluster.node(1).kill(),
+            }
+            world.sleep(Duration::from_secs(8)).await;
+            assert_distinct(&[&shown, &meanwhile, &more, &b.run(DRAW).await]);
+        });
+    }
+}
+
+#[test]
+fn a_setval_to_the_last_value_given_ends_the_stock_beyond_it() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("INSERT INTO t SELECT nextval('s') FROM generate_series(1, 300)").await;
+        a.run("BEGIN; CREATE TABLE new (); SELECT setval('s', max(n)) FROM t").await;
+        let shown = a.run(DRAW).await;
+        a.refusal("SET statement_timeout = 100; SELECT pg_sleep(9)").await;
+        a.run("ROLLBACK").await;
+        assert_distinct(&[&shown, &a.run(DRAW).await]);
+    });
+}
+
+#[test]
+fn a_block_that_was_shown_stays_reserved() {
+    for large in LARGE {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {large}")).await;
+            assert_eq!(a.run("SELECT setval('s', nextval('s') + 99)").await, "100");
+            a.run("ROLLBACK; SELECT nextval('s')").await;
+            a.run(&format!("BEGIN; {large}; SELECT setval('s', 200)")).await;
+            drop(a);
+            assert_eq!(b.run("SELECT nextval('s')").await, "201");
+        });
+    }
+}
+
+#[test]
+fn a_block_within_the_stock_stays_reserved() {
+    for large in LARGE {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE 100")).await;
+            a.run(&format!("BEGIN; {large}")).await;
+            let end = a.run("SELECT setval('s', nextval('s') + 9)").await.parse::<i64>().unwrap();
+            drop(a);
+            assert_eq!(b.run("SELECT nextval('s')").await, (end + 1).to_string());
+        });
+    }
+}
+
+#[test]
+fn a_whole_transaction_that_fails_shows_no_value_that_others_get() {
+    let long = "SELECT nextval('s') FROM generate_series(1, 2000); SELECT pg_sleep(9)";
+    let short = "SELECT nextval('s') FROM generate_series(1, 5); SELECT pg_sleep(2); SELECT 1 / 0";
+    let kept = format!("BEGIN; SAVEPOINT p; {short}; COMMIT");
+    for text in [long.to_owned(), short.to_owned(), kept] {
+        simulate(0..1, move |world| {
+            let text = format!("DO 'BEGIN PERFORM setval(''s'', 2); END'; {text}");
+            async move {
+                let (_cluster, mut a, mut b) = pair(&world).await;
+                a.run(&format!("{SETUP}; SET statement_timeout = 5000")).await;
+                let meanwhile = async {
+                    world.sleep(Duration::from_secs(1)).await;
+                    b.run("SELECT nextval('s') FROM generate_series(1, 3)").await
+                };
+                let meanwhile = join(a.refusal(&text), meanwhile).await.1;
+                let shown = a.inbox.rows_before_error.join(" ");
+                assert_distinct(&[shown.trim(), &meanwhile, &b.run(DRAW).await]);
+            }
+        });
+    }
+}
+
+#[test]
+fn currval_shows_nothing_that_was_lost_with_its_setval() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; SET statement_timeout = 500")).await;
+        a.refusal("SELECT setval('s', 2), nextval('s'), pg_sleep(9)").await;
+        let shown = a.query("SELECT currval('s')").await.unwrap_or_default();
+        assert_distinct(&[&shown.join(" "), &b.run(DRAW).await]);
+    });
+}
+
+async fn copy(client: &mut Connection, table: &str) {
+    client.supply((1..=5000).map(|it| it.to_string()), true);
+    client.run(&format!("COPY {table} (n) FROM STDIN")).await;
+}
+
+#[test]
+fn loads_survive_the_setvals_between_them() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE TABLE t (id serial, n int); CREATE TABLE u (id serial, n int)").await;
+        a.run("CREATE TABLE v (id serial, n int)").await;
+        a.run("BEGIN; CREATE TABLE new (); SELECT setval('v_id_seq', 50)").await;
+        a.run("SELECT setval('u_id_seq', 7, false)").await;
+        copy(&mut a, "t").await;
+        a.run("SELECT setval('t_id_seq', 9000)").await;
+        copy(&mut a, "u").await;
+        assert_eq!(a.run("SELECT last_value FROM v_id_seq").await, "50");
+        a.run("INSERT INTO t (n) VALUES (0); INSERT INTO v (n) VALUES (0)").await;
+        a.run("COMMIT").await;
+        let ids = "SELECT min(id), max(id) FROM";
+        assert_eq!(a.run(&format!("{ids} t; {ids} u; {ids} v")).await, "1|9001 7|5006 51|51");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_transaction_that_cannot_run_again_reserves_what_it_shows() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const SLOW: &str = "SELECT repeat('x', 1000), CASE n WHEN 30 THEN pg_sleep(9) END
+            FROM generate_series(1, 30) n";
+        a.run(&format!("{SETUP}; CREATE SEQUENCE r; SELECT setval('r', 9)")).await;
+        a.run("BEGIN; CREATE TABLE new (); SAVEPOINT p; SET LOCAL statement_timeout = 500").await;
+        assert_eq!(a.refusal(SLOW).await, "57014");
+        a.run("ROLLBACK TO p; SELECT setval('s', 2), setval('r', 1)").await;
+        assert_eq!(a.refusal("SELECT nextval('r')").await, "0A000");
+        let shown = a.run(&format!("ROLLBACK TO p; {DRAW}; {DRAW}")).await;
+        assert_distinct(&[&shown, &b.run(DRAW).await]);
+        assert_eq!(a.refusal(DRAW).await, "40001");
+    });
+}
+
+#[test]
+fn a_report_looks_at_a_sequence_that_has_been_set_since_its_snapshot() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        for (begin, value) in [("BEGIN READ ONLY", 50), ("BEGIN; CREATE TABLE new ()", 70)] {
+            a.run(&format!("{begin}; SELECT count(*) FROM t")).await;
+            b.run(&format!("SELECT setval('s', {value})")).await;
+            assert_eq!(a.run("SELECT last_value FROM s; COMMIT").await, value.to_string());
+        }
+    });
+}
+
+#[test]
+fn a_report_does_not_take_a_restarted_sequence_for_that_of_its_rows() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE TABLE t (id serial, n int); INSERT INTO t (n) VALUES (0), (0)").await;
+        assert_eq!(a.run("BEGIN READ ONLY; SELECT max(id) FROM t").await, "2");
+        b.run("TRUNCATE t RESTART IDENTITY").await;
+        world.sleep(Duration::from_secs(1)).await;
+        match a.query("SELECT last_value >= 2 FROM t_id_seq").await {
+            Ok(rows) => assert_eq!(rows, ["t"]),
+            Err(state) => assert_eq!(state, "40001"),
+        }
+    });
+}
