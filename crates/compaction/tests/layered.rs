@@ -521,7 +521,7 @@ fn a_late_trim_of_a_retrieval_leaves_the_tombstones_over_a_patch() {
 
 /// A flush comes as soon as the fresh tree has a manifest, before its leaf defers to the runs.
 #[test]
-fn a_load_that_a_flush_meets_is_whole_or_fails() {
+fn a_load_that_a_flush_meets_is_whole() {
     simulate(0..16, |world| async move {
         let (_cluster, nodes, _) = start(&world, Settings::off()).await;
         let (database, mut load) = (&nodes[0].database, nodes[0].database.bulk_load());
@@ -538,11 +538,10 @@ fn a_load_that_a_flush_meets_is_whole_or_fails() {
             }
         };
         let loaded = tokio::select! { biased; loaded = load.finish() => loaded, () = flush => unreachable!() };
-        let Ok(tree) = loaded else { return };
-        let mut cursor = Cursor::prefix(tree.id(), &[], Direction::Forward, Intent::Read);
+        let mut cursor = Cursor::prefix(loaded.unwrap().id(), &[], Direction::Forward, Intent::Read);
         assert!(!database.scan_still(&mut cursor).await.unwrap().is_empty(), "its rows are lost");
     })
-    .assert_reached(&["tree: a trim came after a later copy"]);
+    .assert_reached(&["tree: a flush had copied an empty tree"]);
 }
 
 /// Long keys make each run's row in the manifest fill most of a leaf.

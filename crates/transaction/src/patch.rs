@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Key, TreeId};
+use conclave_tree::{Generation, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, codec, key_after};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -257,18 +257,11 @@ impl Database {
 
     /// Makes the runs the rows of a fresh and empty tree. Nobody else reads it.
     pub(crate) async fn list_first_runs(&self, tree: TreeId, patch: &Patch) -> Result<()> {
-        let first = Generation::NONE.next();
         if !self.publish_first(tree, patch).await? {
             return Err(Error::Unavailable);
         }
-        let (step, is_trimmed) =
-            self.0.forest.trim((tree, &[]), first, |_| |_: Key, _: &[u8]| false).await?;
-        // A flush has copied the leaf meanwhile, and may never trim it. The runs would stay unseen.
-        if !is_trimmed {
-            return Err(Error::Unavailable);
-        }
-        assert!(step.next.is_none(), "an empty tree has one leaf");
-        self.unless_blocked(self.0.pages.durable(step.logged_at)).await?;
+        let logged_at = self.0.forest.mark_as_filled(tree, Generation::NONE.next()).await?;
+        self.unless_blocked(self.0.pages.durable(logged_at)).await?;
         self.read_manifest(tree).await.map(drop)
     }
 }

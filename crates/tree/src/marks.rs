@@ -101,6 +101,22 @@ impl Forest {
         self.commit(&mut [Want::new(tree, key, Side::At, Mode::Exclusive)], trim).await
     }
 
+    /// Has a tree that was never written defer to the runs of `first`, which must have been published.
+    /// Unlike a trim it removes nothing, so it cannot come too late.
+    pub async fn mark_as_filled(&self, tree: TreeId, first: Generation) -> Result<Lsn> {
+        let mark = |latched: Latched, supplies: &mut Supplies| {
+            let (leaf, mut changes) = (latched.leaf(0), Changes::default());
+            assert!(leaf.high().is_none() && leaf.entries().next().is_none(), "it has entries");
+            if leaf.marks().copied > first {
+                self.0.runtime.probe("tree: a flush had copied an empty tree");
+            }
+            let marks = leaf.marks().merged(Marks { copied: first, trimmed: first });
+            changes.add(leaf.page(), |output| change::mark(marks, output));
+            latched.rewrite(&changes, supplies, |_| ())
+        };
+        self.commit(&mut [Want::new(tree, &[], Side::At, Mode::Exclusive)], mark).await
+    }
+
     /// Offers the leaf that holds `key` to its neighbours if it is here and small, refilling or not.
     pub fn offer_if_small(&self, tree: TreeId, key: &[u8]) {
         let offer = |leaf: &Leaf| {
