@@ -3,7 +3,7 @@
 //! Rows that are updated where they lie cost no space, so such trees stay B-trees. So do those that
 //! delete much of what they add: in a queue, tombstones would pile up just where everybody reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_runs::Pace;
 use conclave_transaction::{Growth, TreeId};
@@ -33,6 +33,8 @@ pub(crate) struct Budget {
     recent_bytes: f64,
     /// How much less than `Settings::promoted_bytes` the cache has room for.
     promoted_cut: u64,
+    /// The trees with runs whose leaves this hub has searched for tombstones that nobody had counted.
+    searched: BTreeSet<TreeId>,
 }
 
 impl Budget {
@@ -49,6 +51,7 @@ impl Budget {
     }
 
     pub fn take_all(&mut self) -> Vec<(TreeId, Growth)> {
+        self.searched.clear();
         std::mem::take(&mut self.trees).into_iter().collect()
     }
 
@@ -97,6 +100,11 @@ impl Budget {
         let (&tree, growth) = trees.max_by_key(|(_, growth)| growth.tombstones)?;
         growth.added = growth.added.saturating_sub(std::mem::take(&mut growth.tombstones));
         Some(tree)
+    }
+
+    /// One of the trees that have runs, each only once. The counts do not outlive a cold start.
+    pub fn take_unsearched(&mut self, mut trees: impl Iterator<Item = TreeId>) -> Option<TreeId> {
+        trees.find(|&tree| self.searched.insert(tree))
     }
 
     /// The tree that is to be flushed next among those that `may` be, whose count then begins again.

@@ -138,8 +138,10 @@ impl Compactor {
         Agenda { budget, usage, .. }: &mut Agenda,
         may: impl Fn(TreeId) -> bool,
     ) -> Option<(TreeId, Take)> {
+        let with_runs = || self.database().known_manifests().into_keys().filter(|&it| may(it));
         if self.room.get().is_full
-            && let Some(tree) = budget.take_deleting(&may)
+            && let Some(tree) =
+                budget.take_deleting(&may).or_else(|| budget.take_unsearched(with_runs()))
         {
             return Some((tree, Take::Tombstones));
         }

@@ -20,7 +20,9 @@ impl Compactor {
                     self.settings.retry_pause
                 }
             };
-            self.runtime().sleep(pause).await;
+            let least = pause.min(self.settings.retry_pause);
+            self.runtime().sleep(least).await;
+            _ = self.runtime().timeout(pause - least, self.database().await_dropped_trees()).await;
         }
     }
 

@@ -99,6 +99,14 @@ bugs! {
     ReplyToReadsEarly,
     /// An origin finds no commit in a dead hub's log, and so runs its transactions again.
     OverlookDeadHubsCommits,
+    /// A proof of membership is used again although pages have arrived since.
+    ProofOutlivesArrivals,
+    /// Answers are not held back while a snapshot is being opened.
+    AnswersLeaveDuringOpening,
+    /// A snapshot's reader believes the first round of answers about before-images.
+    BeforeImagesAskedOnce,
+    /// A long value is stored without its first piece. Reading it must give an error that says so.
+    LongValueLacksAPiece,
 
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.
@@ -145,6 +153,12 @@ bugs! {
     PatchDropsTombstones,
     /// A retrieval trims tombstones that are newer than a patch that has followed it.
     RetrievalTrimsAnyTombstone,
+    /// A hub judges a batch by the manifests that it happens to have.
+    ImportIgnoresPatches,
+    /// What a draft is excused from noting goes for its workers too.
+    ExcuseCoversWorkers,
+    /// A load is kept for a later run although its statement returns rows.
+    KeptLoadForgetsReturning,
 
     // Flushes and compactions.
     /// A flush trims its leaves before its run is published.

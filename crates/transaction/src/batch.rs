@@ -8,6 +8,7 @@
 //! The member that imports a batch may have run nothing for a long time. So it first checks the reads of
 //! the root tree, which say that the other trees still exist, and then heeds all patches (`patch`, rule 3).
 
+use conclave_runtime::Bug;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::codec;
 use futures::StreamExt;
@@ -120,7 +121,9 @@ impl Transaction {
         (self.attempt.assumptions, self.attempt.unconfirmed) = (of_root, true);
         self.will_write = true;
         self.settle_assumptions().await?;
-        self.heed_all_patches().await?;
+        if !self.database.0.runtime.planted(Bug::ImportIgnoresPatches) {
+            self.heed_all_patches().await?;
+        }
         self.attempt.assumptions = others;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
             self.attempt.writes.set(tree, key, value, None);

@@ -113,7 +113,7 @@ impl Database {
         self.await_release(&commit.validated).await?;
         self.0.counters.commits.increment();
         if commit.dropped_a_tree {
-            self.0.fresh.reclaim_soon();
+            self.0.fresh.note_drop();
         }
         Ok(())
     }
@@ -156,7 +156,10 @@ impl Transaction {
 
     async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
         let (database, shared) = (&self.database, &self.database.0);
-        let arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
+        let mut arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
+        if shared.runtime.planted(Bug::ProofOutlivesArrivals) {
+            arrivals = 0;
+        }
         let wanted = MembershipProof { at: shared.runtime.now(), arrivals };
         self.standing.note_time(wanted.at);
         let is_proved = validated.is_some() && shared.proofs.cover(&self.standing, wanted);
@@ -341,8 +344,10 @@ impl Transaction {
             Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),
             Obstacle::Spill => {
                 self.claim.release();
+                let limit = shared.runtime.now() + shared.settings.commit_wait_limit;
+                let until = *self.attempt.awaits_room_until.get_or_insert(limit);
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);
-                shared.snapshots.await_room().await;
+                shared.snapshots.await_room(until).await;
             }
             Obstacle::Crowded => {
                 self.claim.release();
@@ -489,7 +494,7 @@ impl Transaction {
         if is_in_time { Ok(()) } else { Err(Obstacle::Late) }
     }
 
-    /// Payments never wait for a report, nor does a commit that others are waiting for.
+    /// Payments do not wait for a report while there is room, nor does a commit that others are waiting for.
     fn may_make_way(&self) -> bool {
         let Attempt { writes, makes_way_until, .. } = &self.attempt;
         // A delete is small, and leaves its whole row.

@@ -136,6 +136,7 @@ impl Database {
         database.serve_notices();
         database.serve_as_proxy();
         runtime.spawn(database.clone().reclaim_trees());
+        runtime.spawn(database.clone().announce_drops());
         runtime.spawn(database.clone().spill_before_images());
         runtime.spawn(database.clone().stop_keeping_last_writes());
         database

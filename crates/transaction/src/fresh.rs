@@ -5,9 +5,13 @@
 //! without such a row is reclaimed once nobody can still write one: by its maker when the last
 //! handle is gone, or by the control node when the maker is. One rule thus covers a dropped table,
 //! a rolled-back load and a crash in the middle of either.
+//!
+//! Each member looks for such trees now and then. One that drops or destroys a tree tells the others, so
+//! that its space does not wait for their turns.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use conclave_tree::{Allowance, TreeId};
 use conclave_types::{HashMap, codec};
@@ -15,6 +19,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
 
 use crate::{Database, Error, Intent, KeyBuffer, RESERVED, Result};
+
+/// Each piece of news has every member look at all trees.
+const NEWS_PAUSE: Duration = Duration::from_secs(1);
 
 /// A tree that nothing refers to yet. It can be read and written like any other. It is reclaimed
 /// when the last clone is dropped or this instance dies, unless `attach_tree` was committed.
@@ -55,6 +62,8 @@ pub(crate) struct FreshTrees {
     /// Held shared from making a tree until its handle is listed.
     making: RwLock<()>,
     reclaimer: Arc<Reclaimer>,
+    news_is_due: Notify,
+    runs_may_be_free: Notify,
 }
 
 impl FreshTrees {
@@ -62,7 +71,13 @@ impl FreshTrees {
         self.handles.lock().get(&tree).is_some_and(|handle| handle.strong_count() > 0)
     }
 
+    pub fn note_drop(&self) {
+        self.reclaim_soon();
+        self.news_is_due.notify_one();
+    }
+
     pub fn reclaim_soon(&self) {
+        self.runs_may_be_free.notify_one();
         self.reclaimer.is_sweep_due.store(true, Ordering::Release);
         self.reclaimer.wake.notify_one();
     }
@@ -90,25 +105,39 @@ impl Database {
         Ok(FreshTree(handle))
     }
 
+    /// For the one task that frees this member's runs. Returns when some may have lost their tree.
+    pub async fn await_dropped_trees(&self) {
+        self.0.fresh.runs_may_be_free.notified().await;
+    }
+
+    pub(crate) async fn announce_drops(self) {
+        while !self.0.membership.is_evicted() {
+            self.0.fresh.news_is_due.notified().await;
+            self.announce_reclaimable().await;
+            self.0.runtime.sleep(NEWS_PAUSE).await;
+        }
+    }
+
     pub(crate) async fn reclaim_trees(self) {
         let (shared, reclaimer) = (&self.0, &self.0.fresh.reclaimer);
         let mut next_sweep = shared.runtime.now() + shared.settings.reclaim_interval;
         while !shared.membership.is_evicted() {
             let woken = shared.runtime.timeout_at(next_sweep, reclaimer.wake.notified()).await;
-            let is_due = reclaimer.is_sweep_due.swap(false, Ordering::Acquire) || woken.is_err();
+            let follows_a_drop = reclaimer.is_sweep_due.swap(false, Ordering::Acquire);
             let mut trees = Ok(std::mem::take(&mut *reclaimer.released.lock()));
-            if is_due || shared.runtime.now() >= next_sweep {
+            if follows_a_drop || woken.is_err() || shared.runtime.now() >= next_sweep {
                 next_sweep = shared.runtime.now() + shared.settings.reclaim_interval;
                 trees = self.trees_beyond_attaching().await;
             }
-            if let Err(error) = async { self.reclaim_unless_kept(trees?).await }.await {
+            let reclaim = async { self.reclaim_unless_kept(trees?, follows_a_drop).await };
+            if let Err(error) = reclaim.await {
                 tracing::debug!(%error, "reclaiming trees was put off");
             }
         }
     }
 
     /// That the trees can no longer be attached was settled before their rows are looked for.
-    async fn reclaim_unless_kept(&self, trees: Vec<TreeId>) -> Result<()> {
+    async fn reclaim_unless_kept(&self, trees: Vec<TreeId>, follows_a_drop: bool) -> Result<()> {
         for tree in trees {
             match self.is_kept(tree).await {
                 Ok(true) | Err(Error::Conflict) => {}
@@ -116,6 +145,10 @@ impl Database {
                     assert!(!self.0.fresh.has_handle(tree), "invariant 4: nobody can attach it");
                     self.0.runtime.probe("transaction: a tree was reclaimed");
                     self.0.forest.destroy(tree).await?;
+                    // This member need not have heard of a dropped tree's runs.
+                    if follows_a_drop || self.has_runs_of(tree) {
+                        self.0.fresh.news_is_due.notify_one();
+                    }
                 }
                 Err(error) => return Err(error),
             }

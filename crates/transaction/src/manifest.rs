@@ -64,8 +64,16 @@ struct Header {
     floor: Generation,
 }
 
-/// An edit, and the header that it led to.
+/// What members tell each other. Whoever misses it finds out later by itself.
 #[derive(Serialize, Deserialize)]
+enum News {
+    Edited(Notice),
+    /// Trees have been dropped or destroyed, whose pages or runs are for their makers to free.
+    Reclaimable,
+}
+
+/// An edit, and the header that it led to.
+#[derive(Clone, Serialize, Deserialize)]
 struct Notice {
     tree: TreeId,
     header: Header,
@@ -293,12 +301,16 @@ impl Database {
         let notice = transact!(self, |transaction| transaction.edit(tree, &decide).await);
         let Some(notice) = notice else { return Ok(false) };
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
-        self.announce(&notice).await;
+        self.announce(News::Edited(notice)).await;
         Ok(true)
     }
 
-    async fn announce(&self, notice: &Notice) {
-        let (membership, message) = (&self.0.membership, codec::encode(notice));
+    pub(crate) async fn announce_reclaimable(&self) {
+        self.announce(News::Reclaimable).await;
+    }
+
+    async fn announce(&self, news: News) {
+        let (membership, message) = (&self.0.membership, codec::encode(&news));
         let (view, mesh) = (membership.view(), membership.mesh());
         let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Runs, &message));
         let _ = self.0.runtime.timeout(self.0.settings.notice_patience, join_all(calls)).await;
@@ -308,13 +320,17 @@ impl Database {
     pub(crate) fn serve_notices(&self) {
         let weak = Arc::downgrade(&self.0);
         self.0.membership.mesh().serve_calls(Channel::Runs, move |_, message| {
-            let notice: Notice = codec::decode(&message).expect("a member sends only notices");
+            let news = codec::decode(&message).expect("a member sends only news");
             let database = weak.upgrade().map(Database);
             async move {
-                if let Some(database) = database
-                    && let Err(error) = database.heed(notice).await
-                {
-                    tracing::debug!(%error, "a manifest was left as it was");
+                match (database, news) {
+                    (None, _) => {}
+                    (Some(database), News::Reclaimable) => database.0.fresh.reclaim_soon(),
+                    (Some(database), News::Edited(notice)) => {
+                        if let Err(error) = database.heed(notice).await {
+                            tracing::debug!(%error, "a manifest was left as it was");
+                        }
+                    }
                 }
                 Vec::new()
             }
@@ -430,7 +446,7 @@ impl Transaction {
         let notice = Notice { tree, header, edit };
         self.write_edit(&notice).await?;
         if self.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
-            self.database.announce(&notice).await;
+            self.database.announce(News::Edited(notice.clone())).await;
         }
         self.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");
         Ok(Some(notice))
@@ -478,6 +494,6 @@ mod tests {
 
     #[test]
     fn fuzz_notices() {
-        conclave_simulator::fuzz_codec!(Notice);
+        conclave_simulator::fuzz_codec!(News);
     }
 }

@@ -74,12 +74,13 @@ impl Header {
         Cursor::over(tree, range, Direction::Forward, intent)
     }
 
-    /// Pieces that were read while the row was being changed would fail the check at commit, but
-    /// the caller must never be handed bytes that nobody wrote.
+    /// Nobody is handed bytes that nobody wrote. The error is true only if the header and the pieces
+    /// are of one instant, which a reader that is not on a snapshot has yet to show.
     pub fn verify(self, mut value: Vec<u8>) -> Result<Vec<u8>> {
         value.truncate(self.length as usize);
         let sound = value.len() == self.length as usize && crc32c::crc32c(&value) == self.checksum;
-        if sound { Ok(value) } else { Err(Error::Conflict) }
+        let damage = || Error::Corrupt("a long value does not match its pieces".to_owned());
+        if sound { Ok(value) } else { Err(damage()) }
     }
 }
 

@@ -85,7 +85,12 @@ impl Transaction {
             let pieces = self.scan_stored(&mut cursor, usize::MAX).await?;
             pieces.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
         }
-        header.verify(value)
+        let value = header.verify(value);
+        if value.is_err() {
+            // It is a conflict if the row was changed while it was being read.
+            Box::pin(self.confirm_midway()).await?;
+        }
+        value
     }
 
     /// Like `scan`, but overflow values come as their headers.
@@ -205,7 +210,12 @@ impl Database {
                 let batch = self.scan_still_stored(&mut pieces).await?;
                 batch.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
             }
-            rows.push(key, &header.verify(value)?);
+            let value = header.verify(value);
+            if value.is_err() {
+                // Nothing stands still for an instance that has been evicted.
+                self.unless_blocked(self.0.membership.confirm()).await?;
+            }
+            rows.push(key, &value?);
         }
         Ok(rows)
     }

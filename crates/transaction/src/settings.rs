@@ -7,7 +7,7 @@ pub struct Settings {
     /// For the reads and writes of all large transactions together.
     pub transaction_memory_bytes: usize,
     /// For the before-images that open snapshots need. From half of it on they are spilled to the disks,
-    /// and beyond it the oldest snapshot is given up, unless it insists.
+    /// and beyond it commits wait for that.
     pub snapshot_memory_bytes: usize,
     /// The most that one instance spills. Finding them again takes under a hundredth of that in memory.
     pub snapshot_spill_bytes: u64,
@@ -25,7 +25,7 @@ pub struct Settings {
     pub turn_limit: Duration,
     /// How long a row may be held before its queue moves on.
     pub queue_lease: Duration,
-    /// How long a commit waits for rows that others have been shown.
+    /// How long a commit waits for rows that others have been shown, or for room for its before-images.
     pub commit_wait_limit: Duration,
     /// A transaction that arrived whole does not wait for one whose client has been silent for so long.
     pub idle_holder_limit: Duration,

@@ -138,3 +138,35 @@ fn deletes_of_rows_in_runs_give_their_space_back() {
     simulate(0..2, |world| is_emptied_with(world.clone(), with_runs(&world), deletes))
         .assert_reached(&["flush: only tombstones were taken"]);
 }
+
+/// The tombstones are too few for a flush, and no instance is left that has counted them.
+#[test]
+fn deletes_from_before_a_cold_start_give_their_space_back() {
+    simulate(0..1, |world| async move {
+        let mut settings = with_runs(&world);
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let old = "CREATE TABLE old (id int PRIMARY KEY, filler text)";
+        assert_eq!(ask(&mut connection, &format!("{old}; {CREATE}")).await.error, None);
+        for first in (0..2000).step_by(50) {
+            let insert = format!(
+                "INSERT INTO old SELECT {first} + i, repeat('x', 1500) FROM generate_series(1, 50) i"
+            );
+            assert_eq!(ask(&mut connection, &insert).await.error, None);
+        }
+        world.sleep(10 * SECOND).await;
+        for first in (0..1500).step_by(50) {
+            let delete = format!("DELETE FROM old WHERE id > {first} AND id <= {first} + 50");
+            assert_eq!(ask(&mut connection, &delete).await.error, None);
+        }
+        drop(cluster.node(1).restart());
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        fill(&mut [connect(&cluster, 1).await.unwrap()], 0).await;
+        let is_flushed = || world.probe_count("flush: only tombstones were taken") > 0;
+        world.until(30 * SECOND, is_flushed).await;
+    });
+}

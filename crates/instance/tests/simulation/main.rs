@@ -25,6 +25,7 @@ mod files;
 mod full_disks;
 mod history;
 mod hubs;
+mod intake;
 mod lamps;
 mod lasting;
 mod ledger;

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use conclave_runtime::Bug;
 use conclave_transaction::{BulkLoad, Error, FreshTree, Patch, Purpose};
 use conclave_value::copy::{CopyFormat, CopyOptions};
 use conclave_value::{Context, Value};
@@ -161,8 +162,10 @@ impl Changer<'_, '_> {
         let is_pure = modify.is_insert() && plan.uses.tables.len() == 1;
         let statement = (modify, &frame.slots[..plan.parameters.len()]);
         // A load that is kept has only the table's entries, and no rows to return.
+        let is_silent = returned.is_none()
+            || self.executor.engine.runtime().planted(Bug::KeptLoadForgetsReturning);
         let recipe = Recipe::new(self.executor, statement)
-            .filter(|_| is_pure && returned.is_none() && plan.uses.is_reproducible());
+            .filter(|_| is_pure && is_silent && plan.uses.is_reproducible());
         if let Some(recipe) = &recipe
             && let Some(load) = recipe.reuse(self.executor).await?
         {

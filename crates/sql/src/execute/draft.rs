@@ -2,9 +2,9 @@
 //!
 //! A transaction that writes becomes a draft when it turns out to read or to change too much. It runs
 //! first with nothing held, and catches up at its commit (`change::commit`). If what it read has
-//! changed by then, it runs again with its tables held from before its snapshot. Every run but the
-//! first insists on its snapshot, so no load of writers can end it. Only a death or another large
-//! change can, and after a few of those it fails, and lets the writers in.
+//! changed by then, it runs again with its tables held from before its snapshot. No load of writers
+//! can end that run. Only a death or another large change can, and after a few of those it fails, and
+//! lets the writers in.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::plan::{Expression, Slot};
 use crate::stop::{Flow, Stop, not_serializable};
 
 /// The run that made it a draft, and its first as one.
-const RUNS_WITHOUT_INSISTING: u32 = 2;
+const RUNS_BESIDE_DRAFTS: u32 = 2;
 /// After so many runs a draft holds its tables from the start, whatever has ended them.
 const RUNS_WITHOUT_HOLDS: u32 = 4;
 const RUNS_MAX: u32 = 256;
@@ -89,7 +89,7 @@ impl Draft {
 
     /// The tables that its last run changed, if that was lost and writers are still let in.
     pub(super) fn contested(&self) -> Vec<TreeId> {
-        let is_again = self.runs.all >= RUNS_WITHOUT_INSISTING && !self.holds_first;
+        let is_again = self.runs.all >= RUNS_BESIDE_DRAFTS && !self.holds_first;
         self.targets.iter().copied().filter(|_| is_again).collect()
     }
 }
@@ -267,10 +267,8 @@ impl Work {
         }
         draft.holds_first |= is_stale || draft.runs.all > RUNS_WITHOUT_HOLDS;
         draft.reads_others |= reads_others;
-        match draft.runs.all {
-            RUNS_WITHOUT_INSISTING => self.transaction.insist_on_snapshots(),
-            RUNS_WITHOUT_HOLDS => self.transaction.expect_draft_of(None),
-            _ => {}
+        if draft.runs.all == RUNS_WITHOUT_HOLDS {
+            self.transaction.expect_draft_of(None);
         }
         self.rewind(engine);
         Ok(())

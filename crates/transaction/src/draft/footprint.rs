@@ -13,6 +13,8 @@ pub(crate) struct Footprint {
     trees: BTreeMap<TreeId, Reads>,
     stops_early: bool,
     pub is_stale: bool,
+    /// Empty, but for a planted bug.
+    pub(super) overlooked: Vec<TreeId>,
 }
 
 #[derive(Clone, Default)]

@@ -1,6 +1,9 @@
 //! Merging a draft's patches, so that a load in many statements takes few files and few layers.
 //!
-//! The latest patches of a tree become one if no savepoint that may still be used lies between them.
+//! The latest patches of a tree become one. If a savepoint that may still be used lies between them, they
+//! are kept as its parts, which only a rollback or a read as of that savepoint looks at.
+
+use std::ops::Bound;
 
 use conclave_tree::TreeId;
 
@@ -41,14 +44,34 @@ impl Draft {
         !self.savepoints.is_empty()
     }
 
-    /// The positions of the latest patches of `tree` that are of one tier, and that no savepoint parts.
+    /// The positions of the latest patches of `tree` that are of one tier.
     fn latest_peers(&self, tree: TreeId) -> Vec<usize> {
         let all = self.patches.iter().enumerate().rev();
         let mut own = all.filter(|(_, it)| it.tree == tree && !it.is_undone).peekable();
         let Some(&(_, last)) = own.peek() else { return Vec::new() };
-        let parting = self.savepoints.range(..=last.after).next_back().map(|(&it, _)| it);
-        let is_peer = |it: &Applied| it.tier <= last.tier && Some(it.after) >= parting;
-        own.take_while(|(_, it)| is_peer(it)).map(|(position, _)| position).collect()
+        own.take_while(|(_, it)| it.tier <= last.tier).map(|(position, _)| position).collect()
+    }
+
+    /// Puts `patch` in the place of those at these descending positions.
+    fn install(&mut self, positions: &[usize], patch: Patch) {
+        let mut parts = Vec::from_iter(positions.iter().map(|&it| self.patches.remove(it)));
+        let Applied { tree, after, tier, .. } = parts[0];
+        parts.reverse();
+        let claims_keys = parts.iter().any(|it| it.claims_keys);
+        let between = (Bound::Excluded(parts[0].start()), Bound::Included(after));
+        if self.savepoints.range(between).next().is_none() {
+            parts.clear();
+        }
+        let tier = tier + 1;
+        self.patches.push(Applied {
+            tree,
+            patch,
+            after,
+            claims_keys,
+            is_undone: false,
+            tier,
+            parts,
+        });
     }
 }
 
@@ -73,11 +96,7 @@ impl Transaction {
 
     pub fn install_merge(&mut self, Merged { positions, patch }: Merged) {
         self.database.0.runtime.probe("transaction: a draft's patches were merged");
-        let patches = &mut self.attempt.draft.as_mut().expect("it is a draft").patches;
-        let claims_keys = positions.iter().any(|&it| patches[it].claims_keys);
         patch.levels.put_in_use();
-        let latest = &mut patches[positions[0]];
-        (latest.patch, latest.claims_keys, latest.tier) = (patch, claims_keys, latest.tier + 1);
-        positions[1..].iter().for_each(|&position| drop(patches.remove(position)));
+        self.attempt.draft.as_mut().expect("it is a draft").install(&positions, patch);
     }
 }

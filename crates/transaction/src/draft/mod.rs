@@ -26,9 +26,13 @@ use crate::snapshot::Coverage;
 use crate::transaction::PieceCounts;
 use crate::{Error, RESERVED, Result, Savepoint, Transaction};
 
-/// Each is a layer that the draft's reads, and later everyone's, have to consider. Only savepoints that
-/// keep them from being merged can make so many.
-const PATCHES_MAX: usize = 1024;
+/// Each is a layer that the draft's reads, and later everyone's, have to consider. It takes hundreds of
+/// trees, or disks too full for merges, to make so many.
+const LAYERS_MAX: usize = 1024;
+/// With those that are kept for savepoints. Each has a file, and the disk group lists some 100,000.
+const PATCHES_MAX: usize = 1 << 15;
+/// Beyond so many, all the range of an undone patch counts as read, in place of its keys.
+const UNDONE_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Draft {
@@ -54,6 +58,39 @@ struct Applied {
     is_undone: bool,
     /// How often its entries have been merged.
     tier: u32,
+    /// What it was merged from, oldest first, if a savepoint lies between those.
+    parts: Vec<Applied>,
+}
+
+impl Applied {
+    /// The savepoints up to this one come before all of it.
+    fn start(&self) -> Savepoint {
+        self.parts.first().map_or(self.after, Self::start)
+    }
+
+    fn count(&self) -> usize {
+        1 + self.parts.iter().map(Self::count).sum::<usize>()
+    }
+
+    /// Appends as much of it as was there at the savepoint.
+    fn collect(&self, as_of: Option<Savepoint>, patches: &mut Vec<Patch>) {
+        match as_of.is_none_or(|point| self.after < point) {
+            true => patches.push(self.patch.clone()),
+            false => self.parts.iter().for_each(|part| part.collect(as_of, patches)),
+        }
+    }
+
+    /// Appends what is left of it after a rollback.
+    fn roll_back(mut self, savepoint: Savepoint, left: &mut Vec<Self>) {
+        if self.after < savepoint {
+            left.push(self);
+        } else if self.start() < savepoint {
+            self.parts.into_iter().for_each(|part| part.roll_back(savepoint, left));
+        } else if self.claims_keys {
+            (self.is_undone, self.parts) = (true, Vec::new());
+            left.push(self);
+        }
+    }
 }
 
 impl Draft {
@@ -66,7 +103,8 @@ impl Draft {
     fn note_read(&self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
         let mut footprint = self.footprint.lock();
         footprint.add_tree(tree);
-        self.excused.contains(&tree) || footprint.add(tree, range, has_changed)
+        let is_excused = self.excused.contains(&tree) || footprint.overlooked.contains(&tree);
+        is_excused || footprint.add(tree, range, has_changed)
     }
 
     pub fn has_patches(&self) -> bool {
@@ -75,27 +113,33 @@ impl Draft {
 
     /// The patches of `tree` that were in force at the savepoint, or are now. Oldest first.
     fn patches_of(&self, tree: TreeId, as_of: Option<Savepoint>) -> Vec<Patch> {
-        let is_seen = |it: &&Applied| {
-            it.tree == tree && !it.is_undone && as_of.is_none_or(|point| it.after < point)
-        };
-        self.patches.iter().filter(is_seen).map(|it| it.patch.clone()).collect()
+        let mut patches = Vec::new();
+        let own = self.patches.iter().filter(|it| it.tree == tree && !it.is_undone);
+        own.for_each(|it| it.collect(as_of, &mut patches));
+        patches
     }
 
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
-        self.patches.iter_mut().for_each(|it| it.is_undone |= it.after >= savepoint);
-        self.patches.retain(|it| !it.is_undone || it.claims_keys);
+        for applied in std::mem::take(&mut self.patches) {
+            applied.roll_back(savepoint, &mut self.patches);
+        }
+        if self.patches.iter().filter(|it| it.is_undone).count() > UNDONE_MAX {
+            for Applied { tree, patch, .. } in self.patches.extract_if(.., |it| it.is_undone) {
+                patch.keys().inspect(|keys| _ = self.footprint.lock().add(tree, keys, false));
+            }
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.patches.len() >= LAYERS_MAX
+            || self.patches.iter().map(Applied::count).sum::<usize>() >= PATCHES_MAX
     }
 }
 
 impl Transaction {
     /// Says which trees a draft will read. Reading another costs a `Conflict`.
     pub fn expect_draft_of(&mut self, trees: Option<&[TreeId]>) {
-        self.demand.coverage = trees.map_or(Coverage::All, Coverage::of);
-    }
-
-    /// Its snapshots from now on are not given up because writers are quick. Those slow down instead.
-    pub fn insist_on_snapshots(&mut self) {
-        self.demand.insists = true;
+        self.coverage = trees.map_or(Coverage::All, Coverage::of);
     }
 
     /// Makes a draft of a transaction that has read nothing yet. If it `stops_early`, then reading
@@ -134,6 +178,9 @@ impl Transaction {
     /// It does not apply to the forks that there are. Returns those that were excused until now.
     pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {
         let draft = self.attempt.draft.as_mut().expect("it is a draft");
+        if self.database.0.runtime.planted(Bug::ExcuseCoversWorkers) {
+            draft.footprint.lock().overlooked = trees.to_vec();
+        }
         std::mem::replace(&mut draft.excused, trees.to_vec())
     }
 
@@ -155,7 +202,7 @@ impl Transaction {
         patch: &Patch,
         claims_keys: bool,
     ) -> Result<()> {
-        if self.draft().patches.len() == PATCHES_MAX {
+        if self.draft().is_full() {
             return Err(Error::TooLarge);
         }
         let after = self.attempt.writes.savepoint();
@@ -164,8 +211,8 @@ impl Transaction {
         self.write(TreeId::ROOT, PATCHED_KEY, Some(&[]))?;
         patch.levels.put_in_use();
         self.attempt.read_ahead = Default::default();
-        let applied =
-            Applied { tree, patch: patch.clone(), after, claims_keys, is_undone: false, tier: 0 };
+        let (patch, parts) = (patch.clone(), Vec::new());
+        let applied = Applied { tree, patch, after, claims_keys, is_undone: false, tier: 0, parts };
         self.attempt.draft.as_mut().expect("it is a draft").patches.push(applied);
         Ok(())
     }

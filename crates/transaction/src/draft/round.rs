@@ -125,7 +125,7 @@ impl Transaction {
     /// footprint has changed. What was excused is for the caller to check.
     pub async fn next_round(&mut self) -> Result<Round> {
         let from = self.attempt.snapshot.clone().expect("it is a draft");
-        let opening = self.database.0.snapshots.open(from.demand());
+        let opening = self.database.0.snapshots.open(from.coverage());
         let to = self.database.unless_blocked(opening).await?;
         (self.attempt.snapshot, self.attempt.read_ahead) = (Some(to.clone()), Default::default());
         let round = Round { database: self.database.clone(), from, to };

@@ -24,7 +24,7 @@ use self::room::Room;
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
 use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
-use super::{Coverage, Demand, Era, Reply, Request, SnapshotId, Stamp};
+use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
 use crate::Settings;
 use crate::patch::Mark;
 
@@ -67,7 +67,7 @@ struct State {
 
 struct Open {
     members_since: Epoch,
-    demand: Demand,
+    coverage: Coverage,
     /// The cut is this era or a later one.
     first_era: Era,
     released: bool,
@@ -183,8 +183,7 @@ impl Keeping {
             let ((stamp, tree, key, value), after): (Arrival, _) =
                 codec::decode_prefix(rest).expect("it was encoded here");
             rest = after;
-            let needs =
-                |open: &Open| open.first_era <= stamp.era() && open.demand.coverage.includes(tree);
+            let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
             if state.open.values().any(needs) {
                 state.before_images.keep(stamp, tree, key, || value);
                 state.filed += 1;
@@ -195,6 +194,7 @@ impl Keeping {
 
     pub fn holds_back(&self, stamp: Stamp) -> bool {
         stamp.0 >= self.hold_from.load(Ordering::SeqCst)
+            && !self.runtime.planted(Bug::AnswersLeaveDuringOpening)
     }
 
     /// Bounded by the patience of the snapshots that were prepared before `stamp` was taken.
@@ -222,8 +222,8 @@ impl Keeping {
             Request::Prepare { members_since: theirs, .. } if theirs != members_since => {
                 Reply::GivenUp
             }
-            Request::Prepare { demand, patience, .. } => {
-                let era = self.prepare(&mut state, id, members_since, demand);
+            Request::Prepare { coverage, patience, .. } => {
+                let era = self.prepare(&mut state, id, members_since, coverage);
                 self.runtime.spawn(self.clone().lose_patience(id, patience));
                 Reply::Prepared(era)
             }
@@ -280,7 +280,7 @@ impl Keeping {
         state: &mut State,
         id: SnapshotId,
         members_since: Epoch,
-        demand: Demand,
+        coverage: Coverage,
     ) -> Era {
         // A commit takes its stamp and then looks at these. So one that misses the zeros has a
         // stamp no higher than the reading below, and the rows of one that sees them are filed
@@ -290,7 +290,7 @@ impl Keeping {
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Stamp(self.pages.clock().now()).era();
         let (first_era, predecessors) = (era.next(), Vec::new());
-        let open = Open { members_since, demand, first_era, released: false, predecessors };
+        let open = Open { members_since, coverage, first_era, released: false, predecessors };
         state.open.insert(id, open);
         self.publish(state);
         era
@@ -327,7 +327,7 @@ impl Keeping {
         };
         let (keep_from, hold_from) = (first_era(false), first_era(true));
         let mut coverage = Coverage::of(&[]);
-        state.open.values().for_each(|open| coverage.widen(&open.demand.coverage));
+        state.open.values().for_each(|open| coverage.widen(&open.coverage));
         self.coverage.store(coverage.into());
         self.keep_from.store(keep_from.start().0, Ordering::SeqCst);
         self.hold_from.store(hold_from.start().0, Ordering::SeqCst);

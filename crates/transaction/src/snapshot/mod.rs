@@ -1,4 +1,4 @@
-//! Snapshots: long reads that neither block writers nor starve.
+//! Snapshots: long reads that lock nothing and never starve.
 //!
 //! Every transaction takes a stamp from the logical clock under its latches, so of two that
 //! conflict, the later has the larger stamp. The high bits of a stamp are its *era*. A snapshot is
@@ -17,9 +17,9 @@
 //! it, so nothing that follows such an answer can fall before the cut.
 //!
 //! Before-images live in memory, and when there are many, on the disks (`spill`). A member that
-//! runs out of room for them, or of patience with the held answers, or sees the membership change
-//! during the three rounds, gives the snapshot up, and says so when next asked. For one that *insists*,
-//! commits wait for a spill instead (`keeping::room`). Once open, it outlives
+//! can spill no more of them, or loses patience with the held answers, or sees the membership change
+//! during the three rounds, gives the snapshot up, and says so when next asked. Commits that outrun the
+//! spills wait for them (`keeping::room`). Once open, it outlives
 //! members that join or drain, but not one that dies (`keeping::succession`).
 //! With no snapshot open, all this costs a commit two atomic loads.
 
@@ -37,7 +37,7 @@ use std::time::Duration;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::Pages;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_tree::TreeId;
 use conclave_types::{Epoch, Incarnation, Member, codec, number_type};
 use futures::future::join_all;
@@ -119,27 +119,15 @@ impl Coverage {
     }
 }
 
-/// What a snapshot asks of the members.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Demand {
-    pub coverage: Coverage,
-    /// Whether writers of those trees must slow down to the pace of the spills, rather than end it.
-    pub insists: bool,
-}
-
-impl Demand {
-    pub const ORDINARY: Self = Self { coverage: Coverage::All, insists: false };
-}
-
 /// Tells a transaction that it, or one of its forks, has met a tree that their snapshot does not cover.
 #[derive(Clone, Default)]
 pub(crate) struct Shortfall(Option<Arc<AtomicBool>>);
 
 impl Shortfall {
     /// Must precede each snapshot, and so any fork.
-    pub fn apply_to(&mut self, demand: &mut Demand) {
+    pub fn apply_to(&mut self, coverage: &mut Coverage) {
         if self.0.get_or_insert_default().load(Ordering::SeqCst) {
-            demand.coverage = Coverage::All;
+            *coverage = Coverage::All;
         }
     }
 
@@ -158,7 +146,7 @@ struct SnapshotId {
 enum Request {
     Prepare {
         members_since: Epoch,
-        demand: Demand,
+        coverage: Coverage,
         patience: Duration,
     },
     Cut(Era),
@@ -190,7 +178,7 @@ enum Reply {
     TooOld,
 }
 
-type Waiter = (Demand, oneshot::Sender<Result<Arc<Snapshot>>>);
+type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
 
 /// This instance's part in snapshots: its own, and those of the others.
 pub(crate) struct Snapshots {
@@ -218,9 +206,9 @@ impl Snapshots {
     }
 
     /// A snapshot of some instant during the call.
-    pub async fn open(&self, demand: Demand) -> Result<Arc<Snapshot>> {
+    pub async fn open(&self, coverage: Coverage) -> Result<Arc<Snapshot>> {
         let (sender, opened) = oneshot::channel();
-        self.waiters.try_send((demand, sender)).map_err(|_| Error::Unavailable)?;
+        self.waiters.try_send((coverage, sender)).map_err(|_| Error::Unavailable)?;
         opened.await.map_err(|_| Error::Unavailable)?
     }
 
@@ -229,9 +217,9 @@ impl Snapshots {
         self.keeping.before_image_writer(stamp)
     }
 
-    /// Waits, for a bounded time, until before-images may be kept again.
-    pub async fn await_room(&self) {
-        self.keeping.await_room().await;
+    /// Waits until before-images may be kept again. At the `deadline` snapshots are given up for that.
+    pub async fn await_room(&self, deadline: Instant) {
+        self.keeping.await_room(deadline).await;
     }
 
     /// Waits until half of the memory for before-images is free.
@@ -265,24 +253,23 @@ impl Opener {
     async fn serve(mut self, mut waiting: mpsc::Receiver<Waiter>) {
         let mut waiters = Vec::new();
         while waiting.recv_many(&mut waiters, WAITING_READERS_MAX).await > 0 {
-            // No writer is to wait for the trees of a reader that does not insist.
-            let (insistent, ordinary) = waiters.drain(..).partition(|(demand, _)| demand.insists);
-            self.open_for(insistent).await;
-            self.open_for(ordinary).await;
+            self.open_for(std::mem::take(&mut waiters)).await;
         }
     }
 
     async fn open_for(&mut self, waiters: Vec<Waiter>) {
-        let Some(mut demand) = waiters.first().map(|(demand, _)| demand.clone()) else { return };
-        waiters.iter().for_each(|(wanted, _)| demand.coverage.widen(&wanted.coverage));
-        let snapshot = self.open(demand).await.map(Arc::new);
+        let Some(mut coverage) = waiters.first().map(|(coverage, _)| coverage.clone()) else {
+            return;
+        };
+        waiters.iter().for_each(|(wanted, _)| coverage.widen(wanted));
+        let snapshot = self.open(coverage).await.map(Arc::new);
         for (_, waiter) in waiters {
             // A reader that has gone needs no answer.
             let _ = waiter.send(snapshot.clone());
         }
     }
 
-    async fn open(&mut self, demand: Demand) -> Result<Snapshot> {
+    async fn open(&mut self, coverage: Coverage) -> Result<Snapshot> {
         let deadline = self.runtime.now() + self.settings.blocked_limit;
         let mut patience = self.settings.snapshot_patience;
         while self.runtime.now() < deadline && !self.membership.is_evicted() {
@@ -292,7 +279,7 @@ impl Opener {
                 membership: self.membership.clone(),
                 view: self.membership.view(),
                 id: SnapshotId { opener: self.membership.me(), number: self.opened },
-                demand: demand.clone(),
+                coverage: coverage.clone(),
                 cut: Era::default(),
                 quiet_trees: QuietTrees::default(),
                 is_too_old: AtomicBool::new(false),
@@ -317,7 +304,7 @@ pub(crate) struct Snapshot {
     membership: Membership,
     view: Arc<View>,
     id: SnapshotId,
-    demand: Demand,
+    coverage: Coverage,
     cut: Era,
     quiet_trees: QuietTrees,
     is_too_old: AtomicBool,
@@ -326,8 +313,8 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     async fn establish(&mut self, patience: Duration) -> Result<()> {
-        let (members_since, demand) = (self.view.members_since, self.demand.clone());
-        for reply in self.ask_all(&Request::Prepare { members_since, demand, patience }).await? {
+        let (members_since, coverage) = (self.view.members_since, self.coverage.clone());
+        for reply in self.ask_all(&Request::Prepare { members_since, coverage, patience }).await? {
             let Reply::Prepared(era) = reply else { panic!("Prepare got another's reply") };
             self.cut = self.cut.max(era.next());
         }
@@ -365,11 +352,11 @@ impl Snapshot {
     }
 
     pub fn covers(&self, tree: TreeId) -> bool {
-        self.demand.coverage.includes(tree)
+        self.coverage.includes(tree)
     }
 
-    pub fn demand(&self) -> Demand {
-        self.demand.clone()
+    pub fn coverage(&self) -> Coverage {
+        self.coverage.clone()
     }
 
     /// Takes `rows`, which are all of `range` and were copied since the snapshot was opened, back
@@ -409,8 +396,13 @@ impl Snapshot {
             return Ok((rows, false));
         }
         self.note_change(tree);
-        let (mut earliest, _) = self.earliest_before_images(question).await?;
-        earliest.retain(|key, _| changed.contains_key(key));
+        let earliest = if self.runtime.planted(Bug::BeforeImagesAskedOnce) {
+            changed
+        } else {
+            let (mut earliest, _) = self.earliest_before_images(question).await?;
+            earliest.retain(|key, _| changed.contains_key(key));
+            earliest
+        };
         let changes = earliest.iter().map(|(key, row)| (&key[..], row.value.as_deref()));
         let rows = match direction {
             Direction::Forward => rows.overlaid(Direction::Forward, changes),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, Member};
 use futures::FutureExt;
@@ -29,7 +29,7 @@ use crate::proof::Standing;
 use crate::queue::{Places, RowHash};
 use crate::reads::{ReadSet, Source};
 use crate::rows::{Cursor, Direction, KeyRange};
-use crate::snapshot::{Coverage, Demand, ReadAhead, Shortfall, Snapshot};
+use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
 use crate::turns::Turn;
 use crate::writes::{Savepoint, WriteSet};
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
@@ -52,7 +52,8 @@ pub struct Transaction {
     pub(crate) standing: Standing,
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
-    pub(crate) demand: Demand,
+    /// The trees that its snapshots are for.
+    pub(crate) coverage: Coverage,
     pub(crate) shortfall: Shortfall,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
@@ -82,6 +83,8 @@ pub(crate) struct Attempt {
     pub waited_for_a_turn: bool,
     /// When its commit will have waited long enough for before-images to be spilled.
     pub makes_way_until: Option<Instant>,
+    /// The same, when there is no room for any more.
+    pub awaits_room_until: Option<Instant>,
     /// Where its validation found a read changed.
     pub changed_tree: Option<TreeId>,
     /// Trees whose writers it has no right to hold up.
@@ -135,7 +138,7 @@ impl Transaction {
             standing: Standing::default(),
             will_write: false,
             has_assumed_wrongly: false,
-            demand: Demand::ORDINARY,
+            coverage: Coverage::All,
             shortfall: Shortfall::default(),
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
@@ -329,7 +332,8 @@ impl Transaction {
             self.drop_pieces(tree, key, 0)?;
             return self.write(tree, key, Some(value));
         };
-        for (piece_key, piece) in overflow::cut(key, value) {
+        let lost = usize::from(self.database.0.runtime.planted(Bug::LongValueLacksAPiece));
+        for (piece_key, piece) in overflow::cut(key, value).skip(lost) {
             self.write(tree, &piece_key, Some(piece))?;
         }
         self.drop_pieces(tree, key, header.piece_count())?;
@@ -469,7 +473,7 @@ impl Transaction {
     /// for writers. Reading another then costs a `Conflict`.
     pub fn expect_trees(&mut self, trees: &[TreeId]) {
         if self.conflicts == 0 {
-            self.demand.coverage = Coverage::of(trees);
+            self.coverage = Coverage::of(trees);
         }
     }
 
@@ -478,8 +482,8 @@ impl Transaction {
         assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
         self.claim.release();
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
-        self.shortfall.apply_to(&mut self.demand);
-        let opening = self.database.0.snapshots.open(self.demand.clone());
+        self.shortfall.apply_to(&mut self.coverage);
+        let opening = self.database.0.snapshots.open(self.coverage.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())
     }

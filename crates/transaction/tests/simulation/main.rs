@@ -2,6 +2,7 @@
 
 mod fairness;
 mod rows;
+mod rules;
 mod snapshots;
 mod trees;
 

@@ -132,37 +132,24 @@ fn a_snapshot_is_given_up_when_no_more_may_be_spilled() {
     });
 }
 
-async fn insistent_snapshot(rig: &Rig) -> (Transaction, Model) {
-    let mut transaction = rig.databases[0].begin();
-    transaction.insist_on_snapshots();
-    transaction.use_snapshot().await.unwrap();
-    (transaction, rig.model.clone())
-}
-
 #[test]
-fn writers_that_outrun_the_spills_wait_only_for_a_snapshot_that_insists() {
-    const WAITED: &str = "snapshot: a commit waited for a spill";
+fn writers_that_outrun_the_spills_wait_for_them() {
     simulate(0..4, |world| async move {
         let (mut rig, _cluster) = Rig::start_with(&world, 4 << 10, u64::MAX).await;
         rig.churn().await;
-        let mut ordinary = rig.snapshot().await;
+        let mut snapshot = rig.snapshot().await;
         rig.churn_with(Duration::ZERO).await;
-        assert_eq!(rig.read(&mut ordinary).await, Err(Error::Conflict));
-        assert_eq!(world.probe_count(WAITED), 0);
-
-        let mut insistent = insistent_snapshot(&rig).await;
-        rig.churn_with(Duration::ZERO).await;
-        rig.read(&mut insistent).await.unwrap();
-        assert!(world.probe_count(WAITED) > 0);
+        rig.read(&mut snapshot).await.unwrap();
+        assert!(world.probe_count("snapshot: a commit waited for a spill") > 0);
     });
 }
 
 #[test]
-fn a_snapshot_that_insists_stops_no_writer_when_no_more_may_be_spilled() {
+fn a_snapshot_stops_no_writer_when_no_more_may_be_spilled() {
     simulate(0..2, |world| async move {
         let (mut rig, _cluster) = Rig::start_with(&world, 4 << 10, 1).await;
-        let mut insistent = insistent_snapshot(&rig).await;
+        let mut snapshot = rig.snapshot().await;
         world.within(Duration::from_secs(20), rig.churn()).await;
-        assert_eq!(rig.read(&mut insistent).await, Err(Error::Conflict));
+        assert_eq!(rig.read(&mut snapshot).await, Err(Error::Conflict));
     });
 }

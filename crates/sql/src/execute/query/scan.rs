@@ -6,7 +6,7 @@ use std::sync::Arc;
 use conclave_runtime::Task;
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
-    self as transaction, AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction,
+    self as transaction, AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId,
     prefix_end,
 };
 use conclave_value::{Value, key};
@@ -34,6 +34,8 @@ const PARTS_PER_WORKER: usize = 8;
 
 enum Stretch {
     Key(Vec<u8>),
+    /// For a draft: so many of the keys that follow are to be read together.
+    Wave(usize),
     Range(Box<transaction::Cursor>),
     Sweep(Box<Sweep>),
     /// One worker's part of a long scan.
@@ -427,12 +429,28 @@ async fn stretches(
         prefixes.reverse();
     }
     if scan.has_whole_keys() {
-        return Ok(prefixes.into_iter().map(Stretch::Key).collect());
+        return Ok(stretches_of_keys(prefixes, executor.work.is_draft()));
     }
     let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds));
     Ok(ranges
         .map(|range| Stretch::Range(Box::new(cursor_over(scan, &range).as_of(frame.as_of))))
         .collect())
+}
+
+/// A draft's look-ups each ask every member, which for a long list would take minutes on a slow network.
+fn stretches_of_keys(mut keys: Vec<Vec<u8>>, is_draft: bool) -> Vec<Stretch> {
+    let mut stretches = Vec::with_capacity(keys.len());
+    for wave in keys.chunks_mut(WAVE) {
+        stretches.extend(wave.iter_mut().map(take).map(Stretch::Key));
+        stretches.extend((is_draft && wave.len() > 1).then_some(Stretch::Wave(wave.len())));
+    }
+    stretches
+}
+
+async fn read_wave(executor: &mut Executor<'_>, tree: TreeId, wave: &[Stretch]) -> Flow<()> {
+    let keys =
+        wave.iter().filter_map(|it| if let Stretch::Key(key) = it { Some(&key[..]) } else { None });
+    Ok(executor.work.transaction.read_ahead(tree, &Vec::from_iter(keys)).await?)
 }
 
 fn cursor_over(scan: &Scan, KeyRange { low, high }: &KeyRange) -> transaction::Cursor {
@@ -470,6 +488,10 @@ async fn advance(
                     let value = value.to_vec();
                     return follow(executor, scan, &key, &value, frame).await;
                 }
+            }
+            Some(Stretch::Wave(count)) => {
+                let wave = &state.stretches[state.stretches.len() - count..];
+                Box::pin(read_wave(executor, tree, wave)).await?;
             }
             Some(Stretch::Range(mut cursor)) => {
                 let rows = read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;

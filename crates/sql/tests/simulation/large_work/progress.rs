@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{Lane, World, simulate};
 use conclave_sql::Settings;
 use futures::future::select;
 
@@ -119,8 +119,7 @@ fn a_transaction_takes_any_number_of_batches() {
 }
 
 #[test]
-#[should_panic(expected = "54000")]
-fn known_issue_savepoints_that_stay_limit_the_number_of_batches() {
+fn savepoints_that_stay_do_not_limit_the_number_of_batches() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let mut a = connect(&cluster, 1).await;
@@ -132,6 +131,101 @@ fn known_issue_savepoints_that_stay_limit_the_number_of_batches() {
             assert_eq!(a.query(&format!("SAVEPOINT s; {rows}")).await.err(), None);
         }
     });
+}
+
+/// A rollback may go to any point within what has been merged, and merges go on from there.
+#[test]
+fn patches_that_were_merged_across_savepoints_come_apart_again() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text)").await;
+        a.run(&(fill("t", "g, 0, repeat('x', 300)", -99, 0) + "BEGIN; LOCK t")).await;
+        let (totals, mut depth) = ("SELECT count(*), sum(n) FROM t", 0);
+        for batches in [40, 12, 12] {
+            for _ in 0..batches {
+                let rows = fill("t", "g, 0, repeat('x', 300)", depth * 5 + 1, depth * 5 + 5);
+                let update = "UPDATE t SET n = n + 1 WHERE id BETWEEN -9 AND 0";
+                a.run(&format!("SAVEPOINT s{depth}; {rows} {update}")).await;
+                depth += 1;
+            }
+            depth = world.random_in(1..depth as u64) as i32;
+            let expected = format!("{}|{}", 100 + 5 * depth, 10 * depth);
+            assert_eq!(a.run(&format!("ROLLBACK TO s{depth}; {totals}")).await, expected);
+        }
+        let before = a.run(totals).await;
+        assert_eq!(a.run(&format!("COMMIT; {totals}")).await, before);
+        assert_sound(&cluster, 2).await;
+    })
+    .assert_reached(&["transaction: a draft's patches were merged"]);
+}
+
+/// The client was told that the keys were free, however many such answers it has had since.
+#[test]
+fn a_draft_rests_on_the_keys_of_any_number_of_undone_batches() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE days (n int); CREATE TABLE t (id int PRIMARY KEY, pad text)").await;
+        a.run(&fill("t", "-g", 1, 100)).await;
+        a.run("BEGIN; INSERT INTO days VALUES (1); SAVEPOINT s").await;
+        for batch in 0..70 {
+            let rows = fill("t", "g, repeat('x', 4000)", batch * 5, batch * 5 + 4);
+            a.run(&format!("{rows} ROLLBACK TO s")).await;
+        }
+        b.run("INSERT INTO t SELECT 2, count(*) FROM days").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
+
+/// A transaction with a savepoint comes back from the hub, so its origin knows which statement has failed.
+#[test]
+fn duplicates_that_the_hub_has_found_are_blamed_alike_in_a_draft() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE days (); CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+        a.run(&fill("t", "g, 0", 1, 100)).await;
+        for node in [1, 2, 1, 2] {
+            let mut own = connect(&cluster, node).await;
+            own.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await;
+            own.run("UPDATE t SET n = 1 WHERE id = 2").await;
+            own.run("SAVEPOINT s").await;
+            assert_eq!(own.refusal(&fill("t", "120 - g, 0", 1, 60)).await, "23505");
+            own.run("ROLLBACK TO s; LOCK days; COMMIT").await;
+        }
+    })
+    .assert_reached(&["sql: the hub judged a batch"]);
+}
+
+/// Beside a client that keeps changing the schema, it would otherwise never commit.
+#[test]
+fn a_draft_does_not_run_again_for_a_change_of_other_tables() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE TABLE pending (id int PRIMARY KEY, due int)").await;
+        a.run("CREATE TABLE settled (number serial, id int, due int)").await;
+        a.run(&fill("pending", "g, g % 3", 1, 3000)).await;
+        for statement in [
+            "WITH batch AS (SELECT * FROM pending ORDER BY due LIMIT 1000),
+                copied AS (INSERT INTO settled (id, due) SELECT * FROM batch)
+            DELETE FROM pending WHERE id IN (SELECT id FROM batch)",
+            "WITH gone AS (DELETE FROM settled RETURNING id, due) INSERT INTO pending TABLE gone",
+            "INSERT INTO settled (id, due) SELECT g, 0 FROM generate_series(1, 1000) g",
+            "UPDATE pending SET due = 0 WHERE id > 1000",
+        ] {
+            a.run(&format!("BEGIN; {statement}")).await;
+            b.run("DROP TABLE IF EXISTS other; CREATE TABLE other (id serial PRIMARY KEY)").await;
+            a.run("COMMIT").await;
+            assert_eq!(
+                world.probe_count("sql: the catalog changed under a draft"),
+                0,
+                "{statement}"
+            );
+        }
+    })
+    .assert_reached(&["transaction: patches were listed"]);
 }
 
 #[test]
@@ -186,4 +280,23 @@ fn a_slow_transaction_on_a_busy_row_commits() {
             async move { run_beside_a_busy_row(&world, node, &slow).await }
         });
     }
+}
+
+/// Each look-up on a snapshot asks every member, so a thousand in turn would take 20 s here.
+#[test]
+fn a_draft_does_not_wait_for_each_key_of_a_list() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE pending (id int PRIMARY KEY); CREATE TABLE settled (id int)").await;
+        a.run(&fill("pending", "g", 1, 2000)).await;
+        a.run("BEGIN; LOCK settled; DELETE FROM pending WHERE id = 7").await;
+        let delay = Duration::from_millis(20)..Duration::from_millis(21);
+        world.delay_lane(&cluster.node(1), &cluster.node(2), Lane::Mesh, delay);
+        let settle = "WITH batch AS (SELECT * FROM generate_series(1, 1000)),
+            copied AS (INSERT INTO settled SELECT * FROM batch LIMIT 10)
+            DELETE FROM pending WHERE id IN (TABLE batch); SELECT count(*), min(id) FROM pending";
+        assert_eq!(world.within(Duration::from_secs(5), a.run(settle)).await, "1000|1001");
+        a.run("COMMIT").await;
+    });
 }

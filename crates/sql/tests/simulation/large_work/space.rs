@@ -6,7 +6,7 @@ use conclave_simulator::{World, simulate};
 use conclave_sql::Settings;
 use futures::future::join_all;
 
-use super::{fill, start_with};
+use super::{fill, start, start_with};
 use crate::connection::Outcome;
 use crate::{connect, small_settings};
 
@@ -48,6 +48,26 @@ fn a_burst_of_updates_does_not_end_a_report() {
 fn a_report_that_must_be_given_up_is_told_why() {
     simulate(0..1, |world| async move {
         assert_eq!(report_after_a_burst(&world, 1).await, Err("72000".to_owned()));
+    });
+}
+
+/// One instance has made the tree and the other its runs, and neither is due to look for an hour.
+#[test]
+fn a_truncated_table_gives_its_runs_back_at_once() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        for (maker, truncater) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            let (mut a, t) = (connect(&cluster, maker).await, format!("t{maker}{truncater}"));
+            a.run(&format!("CREATE TABLE {t} (id int PRIMARY KEY)")).await;
+            a.run(&fill(&t, "g", 1, 100)).await;
+            connect(&cluster, 3 - maker).await.run(&fill(&t, "g", 1001, 3000)).await;
+            world.sleep(Duration::from_secs(5)).await;
+            let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
+            let before = deleted();
+            connect(&cluster, truncater).await.run(&format!("TRUNCATE {t}")).await;
+            world.until(Duration::from_secs(5), || deleted() > before).await;
+            world.sleep(Duration::from_secs(5)).await;
+        }
     });
 }
 

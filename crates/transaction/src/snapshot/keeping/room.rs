@@ -1,30 +1,28 @@
 //! Keeping before-images within their memory.
 //!
 //! From half of it on they are spilled, and large commits wait for that. If writers still outrun the spills,
-//! snapshots are given up, the oldest first, since a report must not slow a payment.
-//! But a snapshot that insists stays, and the commits that
-//! it covers wait for the spill. It too is given up if spilling has stopped.
+//! all commits that a snapshot covers wait. Snapshots are given up, the oldest first, only if spilling has
+//! failed, has used up its space, or keeps one commit waiting for too long.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use conclave_runtime::Watched;
+use conclave_runtime::{Instant, Watched};
 use tokio::sync::Notify;
 
-use super::{Keeping, Open, State};
+use super::{Keeping, State};
 use crate::snapshot::before_images::BeforeImages;
 use crate::snapshot::spill::{self, Spill};
 use crate::{Database, Settings};
 
 const SPILL_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// The longest that a commit waits for one spill.
-const SPILL_PATIENCE: Duration = Duration::from_secs(1);
-
 pub(super) struct Room {
     pub memory_bytes: usize,
     spill_bytes: u64,
     spill_is_due: Notify,
+    /// Whether the last spill has failed, so that nobody should wait for the next.
+    has_failed: AtomicBool,
     /// Whether the memory is overdrawn. Written under the lock of the state.
     is_lacking: AtomicBool,
     /// Whether over half of it is taken, and a spill can help. Likewise.
@@ -39,6 +37,7 @@ impl Room {
             memory_bytes: settings.snapshot_memory_bytes,
             spill_bytes: settings.snapshot_spill_bytes,
             spill_is_due: Notify::new(),
+            has_failed: AtomicBool::new(false),
             is_lacking: AtomicBool::new(false),
             is_crowded: AtomicBool::new(false),
             reliefs: Watched::new(0),
@@ -68,8 +67,9 @@ impl Room {
         before_images.memory_bytes() > self.memory_bytes
     }
 
+    /// Whether the spills' share of the disks has room for all that is in memory.
     fn may_spill(&self, before_images: &BeforeImages) -> bool {
-        before_images.spilled_bytes() < self.spill_bytes
+        before_images.spilled_bytes() + before_images.memory_bytes() as u64 <= self.spill_bytes
     }
 
     /// The other half of the memory takes what comes while a spill is written.
@@ -83,33 +83,29 @@ impl Keeping {
         if self.room.should_spill(&state.before_images) {
             self.room.spill_is_due.notify_one();
         }
-        self.give_up_while_overdrawn(state, |open| !open.demand.insists);
-        if self.room.is_overdrawn_by(&state.before_images)
-            && !self.room.may_spill(&state.before_images)
+        if self.room.has_failed.load(Ordering::SeqCst) || !self.room.may_spill(&state.before_images)
         {
-            self.give_up_while_overdrawn(state, |_| true);
+            self.give_up_while_overdrawn(state);
         }
         self.room.note_use(&state.before_images);
     }
 
-    fn give_up_while_overdrawn(&self, state: &mut State, may_go: fn(&Open) -> bool) {
+    fn give_up_while_overdrawn(&self, state: &mut State) {
         while self.room.is_overdrawn_by(&state.before_images) {
-            let candidates = state.open.values().filter(|open| may_go(open));
-            let Some(oldest) = candidates.map(|open| open.first_era).min() else { return };
+            let Some(oldest) = state.open.values().map(|open| open.first_era).min() else { return };
             self.runtime.probe("snapshot: given up for lack of memory");
-            let going =
-                state.open.extract_if(.., |_, open| open.first_era == oldest && may_go(open));
+            let going = state.open.extract_if(.., |_, open| open.first_era == oldest);
             state.too_old.extend(going.map(|(id, _)| id));
             self.publish(state);
         }
     }
 
-    pub async fn await_room(&self) {
+    pub async fn await_room(&self, deadline: Instant) {
         self.runtime.probe("snapshot: a commit waited for a spill");
         let seen = self.room.reliefs.get();
         let relief = self.room.reliefs.wait_until(|&now| now > seen || !self.room.is_lacking());
-        if self.runtime.timeout(SPILL_PATIENCE, relief).await.is_err() {
-            self.give_up_while_overdrawn(&mut self.state.lock(), |_| true);
+        if self.runtime.timeout_at(deadline, relief).await.is_err() {
+            self.give_up_while_overdrawn(&mut self.state.lock());
         }
     }
 
@@ -128,18 +124,22 @@ impl Keeping {
                 before_images.freeze(is_due)
             };
             let Some(frozen) = frozen else {
+                room.has_failed.store(false, Ordering::SeqCst);
                 room.spill_is_due.notified().await;
                 continue;
             };
             match Spill::write(database, &frozen, block_bytes).await {
                 Ok(spill) => {
                     self.runtime.probe("snapshot: before-images were spilled");
-                    let before_images = &mut self.state.lock().before_images;
-                    before_images.replace_frozen(spill);
-                    room.note_use(before_images);
+                    let state = &mut *self.state.lock();
+                    state.before_images.replace_frozen(spill);
+                    room.has_failed.store(false, Ordering::SeqCst);
+                    self.make_room(state);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "before-images cannot be spilled, so a long read may fail");
+                    room.has_failed.store(true, Ordering::SeqCst);
+                    self.make_room(&mut self.state.lock());
                     self.runtime.sleep(SPILL_RETRY_PAUSE).await;
                 }
             }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keeping, Open, State};
 use crate::Database;
-use crate::snapshot::{Demand, Era, Reply, Request, SnapshotId};
+use crate::snapshot::{Coverage, Era, Reply, Request, SnapshotId};
 
 /// How often a newcomer asks whether the snapshots that it has adopted are still open. Their readers
 /// tell it when they close, unless that crosses its joining.
@@ -32,7 +32,7 @@ const ROOM_POLL: Duration = Duration::from_millis(10);
 #[derive(Serialize, Deserialize)]
 pub(in crate::snapshot) struct Listing {
     id: SnapshotId,
-    demand: Demand,
+    coverage: Coverage,
     first_era: Era,
 }
 
@@ -50,9 +50,9 @@ pub struct Bequest {
 
 impl Open {
     /// One whose rounds of opening this member has had no part in.
-    fn adopted(demand: Demand, first_era: Era) -> Self {
+    fn adopted(coverage: Coverage, first_era: Era) -> Self {
         let predecessors = Vec::new();
-        Self { members_since: Epoch(0), demand, first_era, released: true, predecessors }
+        Self { members_since: Epoch(0), coverage, first_era, released: true, predecessors }
     }
 }
 
@@ -71,7 +71,7 @@ impl Keeping {
     /// Must precede the first commit.
     pub(super) fn start_adoption(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        state.open.insert(self.unknown_snapshots(), Open::adopted(Demand::ORDINARY, Era(0)));
+        state.open.insert(self.unknown_snapshots(), Open::adopted(Coverage::All, Era(0)));
         self.publish(&mut state);
         self.runtime.spawn(self.clone().adopt());
     }
@@ -86,9 +86,10 @@ impl Keeping {
                 state
                     .open
                     .retain(|id, open| !is_adopted(open) || listed.iter().any(|it| it.id == *id));
-                for Listing { id, demand, first_era } in listed.into_iter().filter(|_| has_kept_all)
+                for Listing { id, coverage, first_era } in
+                    listed.into_iter().filter(|_| has_kept_all)
                 {
-                    state.open.entry(id).or_insert_with(|| Open::adopted(demand, first_era));
+                    state.open.entry(id).or_insert_with(|| Open::adopted(coverage, first_era));
                 }
                 self.publish(state);
                 if !state.open.values().any(is_adopted) {
@@ -122,7 +123,7 @@ impl Keeping {
         let own = state.open.iter().filter(|(id, open)| is_own(id) && open.released);
         own.map(|(&id, open)| Listing {
             id,
-            demand: open.demand.clone(),
+            coverage: open.coverage.clone(),
             first_era: open.first_era,
         })
         .collect()
