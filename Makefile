@@ -41,6 +41,7 @@ simulate: compiler
 	CONCLAVE_SEEDS=$(SEEDS) CONCLAVE_THREADS=$${CONCLAVE_THREADS:-$$(nproc)} \
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
 		--exact every_promise_is_kept batches::batches_have_a_serial_order \
+		one_bad_disk::nothing_is_lost_and_no_answer_is_wrong \
 		intake::jobs_and_their_rivals_have_a_serial_order \
 		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture
 

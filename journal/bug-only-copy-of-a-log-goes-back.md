@@ -7,7 +7,7 @@ and the last commits were gone.
 
 **Fix.** A write of a log that had fewer than two copies online ends only after a stamp. The disk is then recognised, and the cluster waits for its right contents.
 
-**Still open.** All other copies failing between a cold start and the sealing of the log.
+The other copies may also fail between a cold start and the sealing of the log. That was [mended later](bug-sealed-from-one-old-copy.md).
 
 **Test.** `the_only_copy_of_a_log_cannot_go_back_unnoticed`, which failed before.
 

@@ -12,8 +12,7 @@ nothing is lost, and a resync or a move of the mirror replaced them. Recovery wo
 **A move lifted the guard of a whole file.** After any move or growth, a disk that had been away was taken to hold another file's blocks there, and got its mirror's rot.
 Now a page is kept if the rotten one was the same write, and is otherwise set aside; a log block is kept in the first case.
 
-**Still open.** In such a file, zeros on the mirror do overwrite the returning disk's page: they are what a new extent holds
-(`known_issue_zeros_overwrite_the_last_good_copy_in_a_file_that_has_moved`). It takes a disk that is away, a move or growth meanwhile, and a full comparison.
+Zeros in such a file were [mended later](bug-zeros-beside-a-move.md).
 
 **Tests**, each seen to fail first: `recovery_builds_no_page_that_is_older_than_a_copy_which_is_set_aside` (pages),
 `a_block_that_is_set_aside_does_not_replace_the_zeros_of_its_mirror` and `a_move_elsewhere_in_a_file_does_not_let_a_resync_overwrite_its_last_good_copy` (storage).

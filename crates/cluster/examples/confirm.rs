@@ -29,7 +29,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             disks.insert(disk, DiskConfig { address, failure_group: disk.0, vote: true });
             servers.push(server);
         }
-        let config = Config { credentials, nodes: BTreeMap::new(), disks, settings };
+        let (nodes, remembered_disks) = Default::default();
+        let config = Config { credentials, nodes, disks, remembered_disks, settings };
         let member = conclave_cluster::format(&runtime, &config).await?;
         for callers in [1, 16, 128, 1024] {
             let used = processor_time()?;

@@ -17,6 +17,9 @@ pub struct Config {
     pub credentials: Credentials,
     pub nodes: BTreeMap<NodeId, NodeAddresses>,
     pub disks: BTreeMap<DiskId, DiskConfig>,
+    /// The addresses of other disks that the cluster has had. They are asked if it is slow to be found,
+    /// since all of `disks` may have been replaced.
+    pub remembered_disks: BTreeMap<DiskId, String>,
     pub settings: Settings,
 }
 
@@ -88,6 +91,9 @@ pub struct Settings {
     /// The operator's word that no disk was put back from a copy, so that a cold start need not wait
     /// for the disks that could show it.
     pub give_up_missing_disks: bool,
+    /// The same word, for the layers above: that after a cold start a log may end where all its copies
+    /// are damaged, although something may have been written there.
+    pub give_up_damaged_log_ends: bool,
     pub disk: conclave_disk::Settings,
     pub mesh: conclave_mesh::Settings,
 }
@@ -118,6 +124,7 @@ impl Default for Settings {
             opening_patience: Duration::from_secs(2),
             failed_disk_rest: Duration::from_secs(5),
             give_up_missing_disks: false,
+            give_up_damaged_log_ends: false,
             disk: conclave_disk::Settings::default(),
             mesh: conclave_mesh::Settings::default(),
         }

@@ -24,12 +24,14 @@
 //! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
 //!    since the last stamp, which only a replay of every log puts right.
 //! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
-//!    one copy that has gone back, by however little, cannot shorten a log.
+//!    one copy that has gone back, by however little, cannot shorten a log. If the other is lost later,
+//!    views say so for as long as it is away ([`View::missing_witness`]).
 //! 10. Restarted disks vote only if the disks that answer can show that no epoch was settled behind
 //!     their backs, even if one failure group among them is an old copy. Otherwise the service waits
 //!     for those that are missing, or for the operator's word. (`ballot`)
 //! 11. A disk whose record is of another format, or of a history that has parted from this one, is
-//!     taken for absent. Nothing is learnt from it, and nothing is written to it. (`lineage`)
+//!     taken for absent. Nothing is learnt from it, and nothing is written to it. One that has parted
+//!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,

@@ -3,6 +3,7 @@
 //! Epoch numbers cannot: a database that was restored onto new disks counts from 1 again, and one
 //! that was put back from copies of its disks decides the same epochs a second time.
 
+use conclave_disk::Stamp;
 use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -17,21 +18,36 @@ pub(crate) struct Lineage {
     /// That of the format. Absent only in epoch 0, from which every history descends.
     origin: Option<Token>,
     /// Oldest first.
-    forks: Vec<(Epoch, Token)>,
+    forks: Vec<Fork>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Fork {
+    epoch: Epoch,
+    proposer: Token,
+    /// How far the epoch before had come in this history, if that is known.
+    last_stamp: Option<Stamp>,
 }
 
 impl Lineage {
     /// For an epoch whose voters may have forgotten another decision.
-    pub fn fork(&mut self, epoch: Epoch, proposer: Token) {
+    pub fn fork(&mut self, epoch: Epoch, proposer: Token, last_stamp: Option<Stamp>) {
         self.origin.get_or_insert(proposer);
-        self.forks.push((epoch, proposer));
+        self.forks.push(Fork { epoch, proposer, last_stamp });
         if self.forks.len() > FORKS_MAX {
             self.forks.remove(0);
         }
     }
 
-    fn fork_before(&self, epoch: Epoch) -> Option<&(Epoch, Token)> {
-        self.forks.iter().rfind(|(since, _)| *since <= epoch)
+    /// Whether this history went on from before the stamp that some disk has `recorded`. The two have then
+    /// parted within an epoch, which their records cannot show.
+    pub fn has_given_up(&self, recorded: Stamp) -> bool {
+        let next = self.forks.iter().find(|fork| fork.epoch == recorded.epoch.next());
+        next.and_then(|fork| fork.last_stamp).is_some_and(|last| last < recorded)
+    }
+
+    fn fork_before(&self, epoch: Epoch) -> Option<&Fork> {
+        self.forks.iter().rfind(|fork| fork.epoch <= epoch)
     }
 }
 
@@ -68,7 +84,7 @@ mod tests {
 
     fn next(base: &Record, fork: Option<u64>) -> Record {
         let mut record = base.successor(&fixture::hindsight(Default::default()));
-        fork.inspect(|&token| record.lineage.fork(base.epoch().next(), Token(token)));
+        fork.inspect(|&token| record.lineage.fork(base.epoch().next(), Token(token), None));
         record
     }
 

@@ -57,6 +57,10 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
     let addresses = config.disks.iter().map(|(&id, disk)| (id, disk.address.clone())).collect();
     let mut surveys = survey_all(runtime, config, addresses).await;
     let mut record = newest_record(&surveys)?;
+    if !record.as_ref().is_some_and(|it| it.holds_on_vote_majority(|id| answers(&surveys, id))) {
+        surveys.extend(survey_remembered(runtime, config, record.as_ref()).await);
+        record = newest_record(&surveys)?;
+    }
     // An outdated configuration leads to an outdated record, and that to the disks added since.
     while let Some(disks) = record.as_ref().map(|record| &record.view.disks) {
         let added = disks.iter().filter(|(id, _)| !surveys.contains_key(id));
@@ -109,6 +113,26 @@ pub(crate) async fn survey_all(
     join_all(addresses.into_iter().map(survey)).await.into_iter().collect()
 }
 
+fn answers(surveys: &Surveys, disk: DiskId) -> bool {
+    surveys.get(&disk).is_some_and(Result::is_ok)
+}
+
+/// Leaves out those that hold nothing of the history of `known`: the configuration says which cluster is
+/// meant, and the remembered disks may be those of the database that it has replaced.
+pub(crate) async fn survey_remembered(
+    runtime: &Runtime,
+    config: &Config,
+    known: Option<&Record>,
+) -> Surveys {
+    let is_ours = |fence: &FenceRecord| {
+        let held = Record::decode(&fence.payload);
+        held.is_ok_and(|held| known.is_none_or(|known| known.is_related_to(&held)))
+    };
+    let mut surveys = survey_all(runtime, config, config.remembered_disks.clone()).await;
+    surveys.retain(|_, it| it.as_ref().is_ok_and(|it| it.record.as_ref().is_some_and(is_ours)));
+    surveys
+}
+
 /// The records that the disks hold.
 fn records_in(surveys: &Surveys) -> Result<Vec<(DiskId, Record)>, Error> {
     let fences =
@@ -119,7 +143,7 @@ fn records_in(surveys: &Surveys) -> Result<Vec<(DiskId, Record)>, Error> {
     if records.len() > unreadable.len() { records } else { unreadable }.into_iter().collect()
 }
 
-fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> {
+pub(crate) fn newest_record(surveys: &Surveys) -> Result<Option<Record>, Error> {
     let records = records_in(surveys)?;
     Ok(prevailing(&Vec::from_iter(records.iter().map(|(id, record)| (*id, record)))).cloned())
 }
@@ -129,8 +153,12 @@ fn refuse_strangers(surveys: &mut Surveys, record: &Record) {
     let is_related = |fence: &FenceRecord| {
         Record::decode(&fence.payload).is_ok_and(|held| held.is_related_to(record))
     };
+    let is_stranger = |survey: &Survey| {
+        !survey.record.as_ref().is_none_or(is_related)
+            || record.lineage.has_given_up(survey.header.recorded)
+    };
     for survey in surveys.values_mut() {
-        if survey.as_ref().is_ok_and(|it| !it.record.as_ref().is_none_or(is_related)) {
+        if survey.as_ref().is_ok_and(is_stranger) {
             *survey = Err(conclave_disk::Error::OtherHistory);
         }
     }

@@ -18,7 +18,7 @@ use crate::{Timing, View};
 
 /// It is also raised when the layers above can no longer read their older formats. The record is read
 /// first, so such disks are refused before a join or a recovery has written anything.
-pub(crate) const FORMAT_VERSION: u8 = 5;
+pub(crate) const FORMAT_VERSION: u8 = 6;
 
 /// The most bytes that earlier epochs take in a record.
 const HISTORY_BYTES: usize = 8 << 10;
@@ -60,6 +60,8 @@ pub(crate) struct Record {
     /// The format is a restore, whose place an empty database must not take unasked.
     pub is_restore: bool,
     pub lineage: Lineage,
+    /// The last cold start before this epoch through which some disk stayed online although it had restarted.
+    pub reopened_in: Epoch,
     /// Oldest first. The last is this epoch's.
     pub history: Vec<EpochSummary>,
 }
@@ -102,6 +104,7 @@ impl Record {
             formatted: false,
             is_restore: false,
             lineage,
+            reopened_in: Epoch(0),
             history,
         }
     }
@@ -147,6 +150,10 @@ impl Record {
     pub fn successor(&self, hindsight: &Hindsight) -> Self {
         let mut next = self.clone();
         next.view.epoch = self.epoch().next();
+        let reopens = |event: &Event| matches!(event, Event::Disk(_, DiskEvent::Reopened));
+        if self.view.founded == self.epoch() && self.events().iter().any(reopens) {
+            next.reopened_in = self.epoch();
+        }
         if hindsight.recorded.epoch >= self.epoch() {
             next.former_vote_disks.clear();
             next.former_mirror_sets.clear();
@@ -249,8 +256,13 @@ impl Record {
     /// Moves `disk`, which must be in this record, to `state`.
     pub fn move_disk(&mut self, disk: DiskId, state: DiskState, event: DiskEvent) -> &mut Disk {
         self.note(Event::Disk(disk, event));
+        let is_witness = self.view.is_online(disk)
+            && self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
         let entry = self.view.disks.get_mut(&disk).expect("a disk of this record");
         entry.enter(state, self.view.epoch);
+        if let Some(behind) = entry.behind.as_mut().filter(|_| is_witness) {
+            behind.witness_of = self.reopened_in;
+        }
         match event {
             DiskEvent::Failed | DiskEvent::Unfenced => {
                 entry.failures = entry.failures.saturating_add(1);
@@ -344,7 +356,8 @@ mod tests {
                 let disk = record.move_disk(id, DiskState::Resyncing, DiskEvent::Returned);
                 (disk.held, disk.floor, disk.boot.0, disk.capacity) = (old, old, u64::MAX, 1 << 48);
                 let (since, lowest_stamp) = (old.epoch, Some(old));
-                disk.behind = Some(Behind { since, rolled_back: true, lowest_stamp });
+                disk.behind =
+                    Some(Behind { since, rolled_back: true, lowest_stamp, witness_of: since });
             }
             assert!(record.encode().len() <= RECORD_BYTES_MAX, "{}", record.encode().len());
         }

@@ -80,6 +80,7 @@ impl Shape {
                 .map(|number| (NodeId(number), node_addresses(number)))
                 .collect(),
             disks: (1..=self.disks).map(|number| (DiskId(number), disk(number))).collect(),
+            remembered_disks: BTreeMap::new(),
             settings: self.settings.clone(),
         }
     }
@@ -189,8 +190,12 @@ impl<T: Clone + Send + 'static> Cluster<T> {
 
     /// Does as the operator of a cold start that waits: starts a node with the word that no disk is old.
     pub fn give_up_missing_disks(&self, number: u16) {
+        self.restart_with(number, |settings| settings.give_up_missing_disks = true);
+    }
+
+    pub fn restart_with(&self, number: u16, change: impl FnOnce(&mut Settings)) {
         let mut config = self.shape.config();
-        config.settings.give_up_missing_disks = true;
+        change(&mut config.settings);
         self.node(number).kill();
         (self.launch)(NodeId(number), config);
     }

@@ -102,6 +102,20 @@ impl View {
         self.mirror_sets.iter().any(|set| set.contains(&disk))
     }
 
+    /// A disk that is not online, and without which a log that has not been sealed since `epoch` may
+    /// seem shorter than it is.
+    pub fn missing_witness(&self, epoch: Epoch) -> Option<DiskId> {
+        let is_witness = |disk: &Disk| disk.behind.is_some_and(|it| it.witness_of > epoch);
+        self.disks.iter().find(|(_, disk)| is_witness(disk)).map(|(&id, _)| id)
+    }
+
+    /// How many copies every log is sure to have on the disks that are `present`.
+    pub(crate) fn log_copies_on(&self, present: impl Fn(DiskId) -> bool) -> usize {
+        let lacking = self.disks.iter().filter(|(id, _)| !present(**id));
+        let groups = BTreeSet::from_iter(lacking.map(|(_, disk)| disk.failure_group));
+        usize::from(self.log_copies).saturating_sub(groups.len())
+    }
+
     pub fn is_online(&self, disk: DiskId) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.state == DiskState::Online)
     }
@@ -158,6 +172,15 @@ pub struct Behind {
     /// The lowest stamp that it has restarted with meanwhile, if it has restarted. A stamp that was
     /// raised just as it left can be missing from the record, so whoever raised it checks this.
     pub lowest_stamp: Option<Stamp>,
+    /// The last cold start with restarted disks that it stayed online through, if its leaving may then have left
+    /// some log with a single copy. That copy may have gone back. Otherwise zero.
+    pub(crate) witness_of: Epoch,
+}
+
+impl Behind {
+    fn since(since: Epoch) -> Self {
+        Self { since, rolled_back: false, lowest_stamp: None, witness_of: Epoch(0) }
+    }
 }
 
 impl Disk {
@@ -171,7 +194,7 @@ impl Disk {
             state: DiskState::Offline,
             boot: BootId::default(),
             since: epoch,
-            behind: Some(Behind { since: epoch, rolled_back: true, lowest_stamp: None }),
+            behind: Some(Behind { rolled_back: true, ..Behind::since(epoch) }),
             held: Stamp::default(),
             joined: epoch,
             floor: Stamp::default(),
@@ -198,11 +221,7 @@ impl Disk {
         self.since = epoch;
         self.behind = match state {
             DiskState::Online => None,
-            _ => self.behind.or(Some(Behind {
-                since: epoch,
-                rolled_back: false,
-                lowest_stamp: None,
-            })),
+            _ => self.behind.or(Some(Behind::since(epoch))),
         };
     }
 

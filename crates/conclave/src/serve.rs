@@ -41,6 +41,10 @@ pub struct InstanceArguments {
     /// it only if no disk was put back from a copy: the last commits could then be lost unnoticed.
     #[arg(long)]
     give_up_missing_disks: bool,
+    /// After a stop of all instances, let a log end where every copy of it is damaged. Whatever was
+    /// committed there is lost, perhaps only in part, so prefer a backup.
+    #[arg(long)]
+    give_up_damaged_log_ends: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -171,21 +175,39 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         let mut terminate = signal(SignalKind::terminate())?;
         let mut settings = Settings::of(&deployment.config, own);
         settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
+        settings.cluster.give_up_damaged_log_ends = arguments.give_up_damaged_log_ends;
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         let mut run = std::pin::pin!(instance.run());
         let take_up = |new: &Deployment| instance.take_up_secrets(new);
         let mut follow = std::pin::pin!(secrets::follow(&runtime, directory, &deployment, take_up));
+        let mut save = std::pin::pin!(save_disks(&instance, directory, &deployment));
         loop {
             tokio::select! {
                 biased;
                 never = &mut follow => never,
+                never = &mut save => never,
                 _ = interrupt.recv() => instance.stop(Stop::Now),
                 _ = terminate.recv() => instance.stop(Stop::Drain),
                 outcome = &mut run => return outcome.map_err(as_wrong_usage_if_lasting),
             }
         }
     })?
+}
+
+/// Lets the next start find the cluster even if every disk of `cluster.toml` has been replaced.
+async fn save_disks(instance: &Instance, directory: &Directory, deployment: &Deployment) -> ! {
+    let mut saved = deployment.remembered_disks.clone();
+    loop {
+        saved = instance.disks_other_than(&saved).await;
+        let (directory, config, disks) =
+            (directory.clone(), deployment.config.clone(), saved.clone());
+        // A file system that hangs must not stop a thread that has heartbeats to answer.
+        let save = tokio::task::spawn_blocking(move || directory.remember_disks(&config, &disks));
+        if let Ok(Err(error)) = save.await {
+            tracing::warn!(%error, "cannot note the new disks; run `conclave disks sync` on this host");
+        }
+    }
 }
 
 /// Resolves at Ctrl-C or SIGTERM, however soon after this call it comes.

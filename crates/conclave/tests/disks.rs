@@ -100,3 +100,32 @@ fn on_one_machine_the_commands_start_and_stop_the_servers_and_refuse_mistakes() 
     cluster.succeed(["up", "--detach"]);
     cluster.succeed(["check"]);
 }
+
+#[test]
+fn instances_find_the_cluster_after_every_disk_of_their_configuration_was_replaced() {
+    // The instances of such a testbed never get the new cluster.toml.
+    let options = Options {
+        instances: 1,
+        disks: 3,
+        cuttable: true,
+        disk_size: 128 << 20,
+        redo: 4 << 20,
+        ..small()
+    };
+    let cluster = Testbed::start(PROGRAM, options);
+    let (first, path) = (cluster.config(), cluster.directory().join("cluster.toml"));
+    for old in 1..=3 {
+        cluster.replace_disk(old, old + 3, &["--rate", "1GiB"]).finish();
+    }
+    cluster.restart_everything();
+    cluster.await_all_serving();
+
+    // A host that has known none of the new disks is told what may be wrong.
+    cluster.kill_all(&cluster.disks());
+    cluster.restart(Process::Instance(1));
+    fs::write(path, first.to_toml()).unwrap();
+    cluster.await_until("status gives the advice", || {
+        let output = cluster.run(["status"], &[]);
+        String::from_utf8_lossy(&output.stdout).contains("cluster.toml is too old").then_some(())
+    });
+}

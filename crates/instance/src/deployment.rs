@@ -4,12 +4,14 @@ use anyhow::Context;
 use conclave_cluster::{DiskConfig, NodeAddresses};
 use conclave_transport::Credentials;
 
+use crate::RememberedDisks;
 use crate::config::{Address, Config, InstanceConfig};
 
 /// A cluster's configuration and secrets.
 #[derive(Clone)]
 pub struct Deployment {
     pub config: Config,
+    pub remembered_disks: RememberedDisks,
     pub credentials: Credentials,
     /// The administrator's.
     pub password: String,
@@ -64,6 +66,7 @@ impl Deployment {
             credentials: self.credentials.clone(),
             nodes: self.config.instances.iter().map(node).collect(),
             disks: disks.collect(),
+            remembered_disks: self.remembered_disks.addresses(),
             settings: settings.clone(),
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml
+//! known-disks-ID.toml             the disks that instances have known since; they write it, if they can
 //! secrets/cluster-key             what cluster processes prove that they know; two lines while it changes
 //! secrets/password                the administrator's
 //! secrets/authority.{pem,key}     with TLS: signs the two below
@@ -26,9 +27,10 @@ use ring::digest::{SHA256, digest};
 use x509_parser::pem::Pem;
 
 use crate::config::{Config, ConfigEdit, DiskConfig, edit_text};
-use crate::{Deployment, ServerIdentity};
+use crate::{Deployment, RememberedDisks, ServerIdentity};
 
 const CONFIG_FILE: &str = "cluster.toml";
+const STATE_VARIABLE: &str = "CONCLAVE_STATE_DIR";
 
 const YEAR: Duration = Duration::from_hours(365 * 24);
 const CERTIFICATE_YEARS: u32 = 2;
@@ -153,7 +155,35 @@ impl Directory {
         }
         let password = read("password")?;
         let secrets_digest = digest(&SHA256, all.as_bytes()).as_ref().try_into().expect("32 bytes");
-        Ok(Deployment { config, credentials, password, server_identity, secrets_digest })
+        let remembered =
+            fs::read_to_string(self.remembered_disks_path(&config)).unwrap_or_default();
+        let remembered_disks = RememberedDisks::decode(&remembered, &config).unwrap_or_default();
+        Ok(Deployment {
+            config,
+            remembered_disks,
+            credentials,
+            password,
+            server_identity,
+            secrets_digest,
+        })
+    }
+
+    pub fn remember_disks(
+        &self,
+        config: &Config,
+        disks: &RememberedDisks,
+    ) -> Result<(), DirectoryError> {
+        let path = self.remembered_disks_path(config);
+        // The instances of one host share the file.
+        let turn = File::open(&self.0).map_err(problem_with(&self.0))?;
+        turn.lock().map_err(problem_with(&self.0))?;
+        replace_file(&path, &disks.encode(), 0o644)
+    }
+
+    /// A service manager may keep this directory read-only, and give the instance another to write in.
+    fn remembered_disks_path(&self, config: &Config) -> PathBuf {
+        let directory = std::env::var_os(STATE_VARIABLE).map_or(self.0.clone(), PathBuf::from);
+        directory.join(format!("known-disks-{}.toml", config.id))
     }
 
     /// Signs the certificate that SQL clients are shown anew, for the hosts of `config`. Its key

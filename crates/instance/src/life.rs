@@ -11,7 +11,7 @@ use conclave_types::NodeId;
 
 use crate::departure::{Departure, Stop};
 use crate::monitor::{self, Vitals};
-use crate::{Deployment, Settings, Stack, admin};
+use crate::{Deployment, RememberedDisks, Settings, Stack, admin};
 
 /// What the SQL port derives a key from the cluster's for.
 const SALTS: &str = "the salts of SCRAM";
@@ -35,6 +35,7 @@ pub struct Instance {
     phase: Watched<Phase>,
     stop: Watched<Option<Stop>>,
     sql: conclave_wire::Server,
+    remembered_disks: Watched<RememberedDisks>,
 }
 
 impl Instance {
@@ -70,7 +71,9 @@ impl Instance {
         admin::serve(&deployment.credentials, admin, vitals, stop.clone());
         let (cluster, mut settings) = (deployment.cluster_config(&settings.cluster), settings);
         settings.sql.administrator.clone_from(&deployment.config.user);
-        Ok(Self { runtime: runtime.clone(), node, cluster, settings, phase, stop, sql })
+        let (runtime, remembered_disks) =
+            (runtime.clone(), Watched::new(deployment.remembered_disks.clone()));
+        Ok(Self { runtime, node, cluster, settings, phase, stop, sql, remembered_disks })
     }
 
     /// Uses the password, keys and certificates of `deployment` for all later connections.
@@ -79,6 +82,12 @@ impl Instance {
         self.sql.set_secrets(&deployment.password, salt_key, deployment.server_tls()?);
         self.cluster.credentials.replace(&deployment.credentials);
         Ok(())
+    }
+
+    /// Waits until this instance knows of other disks than those that were `saved` for its next start.
+    pub async fn disks_other_than(&self, saved: &RememberedDisks) -> RememberedDisks {
+        let is_news = |now: &RememberedDisks| now.addresses() != saved.addresses();
+        self.remembered_disks.wait_for(|now| is_news(now).then(|| now.clone())).await
     }
 
     /// The layers of the present incarnation, if it is serving.
@@ -130,6 +139,8 @@ impl Instance {
             let outcome = self.live(scope.runtime(), &cluster).await;
             // The operator vouched for this start, not for whichever disks are missing at a later one.
             cluster.settings.give_up_missing_disks = false;
+            cluster.settings.give_up_damaged_log_ends = false;
+            cluster.remembered_disks = self.remembered_disks.get().addresses();
             self.enter(Phase::Joining);
             outcome?;
         }
@@ -141,6 +152,7 @@ impl Instance {
         let membership = conclave_cluster::join(&runtime, cluster, self.node).await?;
         let (member, joined) = (membership.me(), runtime.now());
         self.enter(Phase::Opening(membership.clone()));
+        runtime.spawn(self.remember_disks(membership.clone()));
         let opened = tokio::select! {
             biased;
             () = membership.evicted() => None,
@@ -161,6 +173,17 @@ impl Instance {
         }
         tracing::warn!(%member, "evicted");
         Ok(())
+    }
+
+    fn remember_disks(&self, membership: Membership) -> impl Future<Output = ()> + use<> {
+        let (remembered, config) = (self.remembered_disks.clone(), self.cluster.clone());
+        async move {
+            let mut next = Ok(membership.view());
+            while let Ok(view) = next {
+                remembered.set(RememberedDisks::of(&view, &config));
+                next = membership.view_after(view.epoch).await;
+            }
+        }
     }
 
     /// Serves until the eviction. An instance that is cut off cannot learn of that, so it turns new

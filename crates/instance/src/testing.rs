@@ -82,6 +82,7 @@ impl SimulatedCluster {
         let credentials = Credentials::new(config.id, [7; 32]);
         let deployment = Deployment {
             config,
+            remembered_disks: Default::default(),
             credentials,
             password: "password".into(),
             server_identity: None,

@@ -32,6 +32,8 @@
 //!    is overtaken gets [`Error::Cut`], never other records.
 //! 6. **An append cannot fail or wait.** Its [`Reservation`] covers the most blocks that the record
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
+//! 7. **No log is sealed from one copy that may have gone back.** A cold start keeps two copies. If
+//!    another is lost before the logs are sealed, sealing waits for its disk, or for the operator's word.
 
 mod ahead;
 mod backlog;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_cluster::Membership;
+use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
@@ -19,7 +19,8 @@ use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use crate::block::Kind;
 use crate::ring::{Register, Ring};
-use crate::{Error, Life, LogSpan, Lsn, seal};
+use crate::seal::{self, DamagedEnd};
+use crate::{Error, Life, LogSpan, Lsn};
 
 /// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
 /// node that restarts over and over cannot outgrow its directory's one block.
@@ -32,6 +33,7 @@ const MOST_REMEMBERED: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Directory {
     /// It sets this above whatever an earlier control node, or an earlier ring, left on a disk that is away.
+    /// Every log from before the last cold start up to this epoch is sealed.
     written_in: Epoch,
     writes: u64,
     /// Sealed and not retired, oldest first.
@@ -277,7 +279,7 @@ impl Registrar {
         }
         let mut directory = kept.directory.clone();
         if directory.open != Some(member.incarnation) {
-            self.seal(&kept.ring, &mut directory).await?;
+            self.seal(&kept.ring, &mut directory, DamagedEnd::Refuse).await?;
             directory.open = Some(member.incarnation);
             kept.store(directory, self.group.epoch()).await?;
         }
@@ -306,7 +308,7 @@ impl Registrar {
         if directory.open.is_some_and(|incarnation| {
             !self.membership.view().contains(Member { node, incarnation })
         }) {
-            self.seal(&kept.ring, &mut directory).await?;
+            self.seal(&kept.ring, &mut directory, DamagedEnd::Refuse).await?;
         }
         directory.sealed.retain(|log| Some(log.member) != retired);
         kept.store(directory, self.group.epoch()).await?;
@@ -334,16 +336,56 @@ impl Registrar {
     /// The last control node may have died while writing the directory. Whichever version is taken
     /// now is put on every copy before it is used, so that no successor can take another.
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
-        let (mut directory, equal) = ring.read_register::<Directory>().await?;
-        if !equal {
-            self.runtime.probe("redo: the copies of a directory are made equal");
-            (directory.written_in, directory.writes) = (self.group.epoch(), directory.writes + 1);
-            ring.write_register(&directory).await?;
+        loop {
+            let view = self.membership.view();
+            let (mut directory, equal) = ring.read_register::<Directory>().await?;
+            let is_inherited = directory.written_in < view.founded;
+            if is_inherited && !self.seal_after_cold_start(&ring, &mut directory, &view).await? {
+                continue;
+            }
+            if !equal {
+                self.runtime.probe("redo: the copies of a directory are made equal");
+            }
+            if !equal || is_inherited {
+                (directory.written_in, directory.writes) =
+                    (self.group.epoch(), directory.writes + 1);
+                ring.write_register(&directory).await?;
+            }
+            return Ok(Kept { ring, directory });
         }
-        Ok(Kept { ring, directory })
     }
 
-    async fn seal(&self, ring: &Ring, directory: &mut Directory) -> Result<(), Error> {
+    /// For a `directory` that was read after `view`. Returns false if all has to be read again (invariant 7).
+    async fn seal_after_cold_start(
+        &self,
+        ring: &Ring,
+        directory: &mut Directory,
+        view: &View,
+    ) -> Result<bool, Error> {
+        let settings = self.membership.settings();
+        if let Some(disk) = view.missing_witness(directory.written_in)
+            && !settings.give_up_missing_disks
+        {
+            self.runtime.probe("redo: sealing waits for a disk");
+            tracing::warn!(%disk, node = %ring.node, "waiting for a disk that may hold the last commits");
+            self.membership.view_after(view.epoch).await?;
+            return Ok(false);
+        }
+        let damaged_end =
+            if settings.give_up_damaged_log_ends { DamagedEnd::GiveUp } else { DamagedEnd::Refuse };
+        let sealed = self.seal(ring, directory, damaged_end).await;
+        if self.membership.view().disks.values().any(|disk| disk.since > view.epoch) {
+            return Ok(false);
+        }
+        sealed.map(|()| true)
+    }
+
+    async fn seal(
+        &self,
+        ring: &Ring,
+        directory: &mut Directory,
+        damaged_end: DamagedEnd,
+    ) -> Result<(), Error> {
         let Some(incarnation) = directory.open.take() else { return Ok(()) };
         let member = Member { node: ring.node, incarnation };
         assert!(
@@ -351,7 +393,8 @@ impl Registrar {
             "redo invariant 4: {member} is not fenced"
         );
         self.runtime.probe("redo: sealing begins");
-        let span = seal::find_span(&self.runtime, ring, member, directory.next_start).await?;
+        let span =
+            seal::find_span(&self.runtime, ring, member, directory.next_start, damaged_end).await?;
         tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
         if directory.ended.len() == MOST_REMEMBERED {
             directory.ended.remove(0);

@@ -122,18 +122,17 @@ impl Ring {
         let blocks = (capacity_bytes / BLOCK_BYTES / 2 * 2).max(LEADING_BLOCKS + FEWEST_BLOCKS);
         let hedge_log_blocks =
             HEDGE_LOGS as u64 * (blocks / HEDGE_LOG_RATIO).min(LONGEST_HEDGE_LOG);
-        let options =
-            Options { format: BlockFormat::Log { writer: node.0 }, ..group.log_options() };
-        let create = async |name: &str, blocks: u64| match group
-            .create(name, blocks * BLOCK_BYTES, options)
+        let create = async |name: &str, blocks: u64, format| match group
+            .create(name, blocks * BLOCK_BYTES, Options { format, ..group.log_options() })
             .await
         {
             Err(conclave_storage::Error::AlreadyExists(_)) => group.open_file(name).await,
             created => created,
         };
-        let [name, hedge_logs] = names(node);
-        let hedge_logs = create(&hedge_logs, hedge_log_blocks).await?;
-        let file = create(&name, blocks - 1).await?;
+        let ([name, hedge_logs], writer) = (names(node), node.0);
+        let hedge_logs =
+            create(&hedge_logs, hedge_log_blocks, BlockFormat::SparseLog { writer }).await?;
+        let file = create(&name, blocks - 1, BlockFormat::Log { writer }).await?;
         let first =
             [encode(node, directory), encode(node, &CutMark::default()), block::filler(node)];
         file.write(0, first.concat().into(), Priority::Redo).await?;
@@ -330,12 +329,12 @@ impl Ring {
         self.write(Track::Ring, numbers.start, block::filler(self.node).repeat(count).into()).await
     }
 
-    /// Whether the place of a block that no copy has is damaged on all of them, so that the block
-    /// may well have been written.
+    /// The tracks in which the place of a block that no copy has is damaged on all of them, so that
+    /// the block may well have been written.
     ///
     /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
     /// log, and in a hedge log perhaps zeros.
-    pub(crate) async fn has_rotted(&self, number: u64) -> Result<bool, Error> {
+    pub(crate) async fn rotten_tracks(&self, number: u64) -> Result<Vec<Track>, Error> {
         let hedge_logs = (0..HEDGE_LOGS).map(Track::HedgeLog);
         let has_rotted = |track| async move {
             let is_intact = |copy: &Bytes| {
@@ -345,9 +344,10 @@ impl Ring {
             };
             let (offset, length) = self.pieces(track, number..number + 1).next().expect("a block");
             let copies = self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
-            Ok::<_, Error>(!copies.current.iter().any(is_intact))
+            Ok::<_, Error>((!copies.current.iter().any(is_intact)).then_some(track))
         };
-        Ok(try_join_all(hedge_logs.chain([Track::Ring]).map(has_rotted)).await?.contains(&true))
+        let rotten = try_join_all(hedge_logs.chain([Track::Ring]).map(has_rotted)).await?;
+        Ok(rotten.into_iter().flatten().collect())
     }
 
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.

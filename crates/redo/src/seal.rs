@@ -9,7 +9,7 @@ use conclave_runtime::Runtime;
 use conclave_types::Member;
 use futures::future::try_join_all;
 
-use crate::block::Header;
+use crate::block::{self, Header};
 use crate::ring::{CutMark, Found, Ring, Track};
 use crate::{Error, LogSpan, Lsn};
 
@@ -23,6 +23,7 @@ pub(crate) async fn find_span(
     ring: &Ring,
     member: Member,
     start: Lsn,
+    damaged_end: DamagedEnd,
 ) -> Result<LogSpan, Error> {
     let (mark, _) = ring.read_register::<CutMark>().await?;
     let start =
@@ -30,10 +31,32 @@ pub(crate) async fn find_span(
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
     let known_settled = search.find_late_block().await?.map_or(0, |header| header.settled);
     let end = search.scan(known_settled.max(start.next_block())).await?;
-    if search.lap.contains(&end) && ring.has_rotted(end).await? {
-        return Err(ring.damage(format!("its last block, {end}, is damaged on every copy")));
+    if search.lap.contains(&end) {
+        check_end(ring, end, damaged_end).await?;
     }
     Ok(LogSpan { member, start, end: Lsn::at(end, 0) })
+}
+
+/// What becomes of a log if the place after its last sound block is damaged on every copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DamagedEnd {
+    Refuse,
+    /// On the operator's word. Nothing can show whether a block was there.
+    GiveUp,
+}
+
+async fn check_end(ring: &Ring, end: u64, damaged_end: DamagedEnd) -> Result<(), Error> {
+    for track in ring.rotten_tracks(end).await? {
+        if damaged_end == DamagedEnd::Refuse {
+            return Err(ring.damage(format!(
+                "its last block, {end}, is damaged on every copy that is online; bring the others \
+                 back, or see --give-up-damaged-log-ends"
+            )));
+        }
+        tracing::error!(node = %ring.node, block = end, "the damaged end of a redo log is given up");
+        ring.write(track, end, block::filler(ring.node).into()).await?;
+    }
+    Ok(())
 }
 
 struct Search<'a> {

@@ -31,6 +31,8 @@ pub enum BlockFormat {
     /// Labelled, with `writer` in the last two bytes of the tag. Nothing can redo a write of a log,
     /// so one that only a single online disk has taken ends only once a stamp has followed it.
     Log { writer: u16 },
+    /// The same, but zeros are no damage: the owner does not fill the places that it has yet to write.
+    SparseLog { writer: u16 },
     /// A place only ever has one content, which ends in [`write_once_checksum`].
     WriteOnce { seed: u32 },
 }
@@ -58,7 +60,11 @@ impl Quality {
 
 impl BlockFormat {
     pub(crate) fn is_labelled(self) -> bool {
-        matches!(self, Self::Versioned { .. } | Self::Log { .. })
+        matches!(self, Self::Versioned { .. }) || self.is_log()
+    }
+
+    pub(crate) fn is_log(self) -> bool {
+        matches!(self, Self::Log { .. } | Self::SparseLog { .. })
     }
 
     /// Judges a copy of the file's block number `place`.
@@ -76,7 +82,9 @@ impl BlockFormat {
             Self::Versioned { tag } => {
                 block[4..8] == tag.to_le_bytes() && number_at(block, 8) == place
             }
-            Self::Log { writer } => block[6..8] == writer.to_le_bytes(),
+            Self::Log { writer } | Self::SparseLog { writer } => {
+                block[6..8] == writer.to_le_bytes()
+            }
         };
         match is_ours.then(|| checksum_error(block)) {
             Some(0) => Quality::Sound(number_at(block, 8), number_at(block, 16)),

@@ -8,6 +8,7 @@ use conclave_types::{DiskId, codec};
 
 use super::Agent;
 use crate::knowledge::Exchange;
+use crate::observe::{newest_record, survey_remembered};
 use crate::{Settings, View};
 
 pub(super) struct DiskLink {
@@ -35,6 +36,25 @@ impl Agent {
                 self.disk_client(disk, view);
             }
             record = Some(self.record_other_than(record.map(|record| record.epoch())).await);
+        }
+    }
+
+    /// Until this node is in, looks for newer records on the disks that it remembers. The configured
+    /// disks get the first word.
+    pub(super) async fn ask_remembered_disks(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(self.settings().suspicion).await;
+            if self.settled.get().is_some() {
+                return;
+            }
+            let known = self.record.get();
+            let surveys = survey_remembered(&self.runtime, &self.config, known.as_deref()).await;
+            let Ok(Some(record)) = newest_record(&surveys) else { continue };
+            self.know(|knowledge| {
+                if knowledge.record.as_ref().is_none_or(|known| known.is_related_to(&record)) {
+                    knowledge.learn(record);
+                }
+            });
         }
     }
 

@@ -119,6 +119,9 @@ impl Agent {
         });
         agent.know(|knowledge| first_record.map(|record| knowledge.learn(record)));
         runtime.spawn(agent.clone().keep_disk_links());
+        if node != FORMATTER && !config.remembered_disks.is_empty() {
+            runtime.spawn(agent.clone().ask_remembered_disks());
+        }
         if let Some(listener) = heartbeats {
             runtime.spawn(agent.clone().answer_peers(listener));
             runtime.spawn(agent.clone().keep_peer_links());

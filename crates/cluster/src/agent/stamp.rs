@@ -42,6 +42,10 @@ impl Agent {
         let stamp = Stamp { count: highest.count + 1, ..highest };
         let raise = |it: Target| client(it.disk).raise_stamps(it.boot, stamp, Stamp::default());
         self.insist(&group, raise, is_whole_group).await;
+        // Any disk can then show that all the others have gone back. That is not waited for.
+        let others = group.iter().filter(|it| !view.disks[&it.disk].vote);
+        let tell = |it: &Target| client(it.disk).raise_stamps(it.boot, Stamp::default(), stamp);
+        others.map(tell).for_each(drop);
         self.record_stamp(&record, stamp).await;
         // A disk that restarted before the stamp was recorded may have been judged without it. The
         // caller must then see the view that says so.

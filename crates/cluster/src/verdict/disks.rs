@@ -1,8 +1,8 @@
 //! Which disks leave the group, and how those that return or restart are taken back.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use conclave_disk::Stamp;
 use conclave_types::DiskId;
 
 use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
@@ -51,6 +51,7 @@ pub(super) fn review(
     for (&id, disk) in &view.disks {
         let outcome = match evidence.condition(id, disk) {
             None => review.absent(id, disk),
+            Some(_) if !disk.in_group() && has_parted(base, evidence, id) => None,
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
             Some(Condition::Unchanged) => review
                 .unfenced(id)
@@ -70,6 +71,22 @@ pub(super) fn review(
         return Vec::new();
     }
     review.moves
+}
+
+fn has_parted(base: &Record, evidence: &DiskEvidence, disk: DiskId) -> bool {
+    evidence.present(disk).is_some_and(|shown| base.lineage.has_given_up(shown.recorded))
+}
+
+/// The highest stamp that any disk can have recorded in the epoch of `view`, if the restarted disks show
+/// it: they held every such stamp, and at most one failure group of them is an old copy.
+pub(super) fn last_stamp(view: &View, evidence: &DiskEvidence) -> Option<Stamp> {
+    let restarted = || {
+        view.group()
+            .filter(|&(id, disk)| evidence.condition(id, disk) == Some(Condition::Restarted))
+    };
+    let (_, first) = restarted().next()?;
+    let shown = restarted().filter_map(|(id, _)| evidence.present(id)).map(|shown| shown.stamp);
+    shown.max().filter(|_| restarted().any(|(_, disk)| disk.failure_group != first.failure_group))
 }
 
 /// Whether the judge can know every stamp that was recorded before `restarted` came back.
@@ -144,10 +161,7 @@ impl Review<'_> {
             stays(id) && condition(id) == Some(Condition::Restarted) && !self.mirrors(id).all(stays)
         };
         let is_missing = |id| self.view.is_online(id) && condition(id).is_none();
-        let lacking = disks().filter(|(id, _)| !stays(*id)).map(|(_, disk)| disk.failure_group);
-        let copies_left =
-            usize::from(self.view.log_copies).saturating_sub(BTreeSet::from_iter(lacking).len());
-        copies_left < 2
+        self.view.log_copies_on(stays) < 2
             && disks().any(|(id, _)| restarted_alone(id))
             && disks().any(|(id, _)| is_missing(id))
     }

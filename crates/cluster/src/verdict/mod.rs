@@ -59,7 +59,8 @@ pub(crate) fn judge(
         record.note(Event::ColdStart);
     }
     if staying.is_empty() || has_restarted_voter(&base.view, &evidence.disks) {
-        record.lineage.fork(base.epoch().next(), evidence.me);
+        let last_stamp = disks::last_stamp(&base.view, &evidence.disks);
+        record.lineage.fork(base.epoch().next(), evidence.me, last_stamp);
     }
     // The control node goes last, so that its role passes straight to a member that stays.
     let is_control = |member: Member| member == base.view.control;

@@ -147,3 +147,40 @@ fn a_disk_of_another_history_is_kept_out_and_left_as_it_is() {
         world.heal_and_demand(seconds(5), cluster.whole()).await;
     });
 }
+
+/// Stops everything, and puts all disks but `kept` back to before a stamp of the same epoch.
+async fn go_back_within_an_epoch(cluster: &Cluster, kept: u16) {
+    let epoch = settle_in(cluster).await;
+    let copies = Vec::from_iter((1..=6).map(|disk| (disk, cluster.drive(disk).snapshot())));
+    assert_eq!(membership(cluster, 1).raise_stamp().await.unwrap().epoch, epoch);
+    cluster.world.sleep(seconds(1)).await;
+    stop_everything(cluster);
+    let others = copies.into_iter().filter(|(disk, _)| *disk != kept);
+    others.for_each(|(disk, copy)| cluster.drive(disk).restore(copy));
+}
+
+#[test]
+fn a_disk_that_alone_was_not_put_back_is_never_mixed_with_the_past() {
+    simulate(0..12, |world| async move {
+        let (cluster, kept) = (start_idle(&world).await, world.seed() as u16 % 6 + 1);
+        go_back_within_an_epoch(&cluster, kept).await;
+        if world.seed() / 6 % 2 == 0 {
+            start_all_but(&cluster, &[]);
+            world.sleep(seconds(20)).await;
+            assert!(cluster.life(1).is_none(), "past and present are mixed");
+            stop_everything(&cluster);
+        }
+        start_all_but(&cluster, &[kept]);
+        go_offline(&world, &cluster, kept).await;
+        cluster.disk(kept).restart();
+        world.sleep(seconds(20)).await;
+        let state = membership(&cluster, 1).view().disks[&DiskId(kept)].state;
+        assert_eq!(state, DiskState::Offline, "past and present are mixed");
+        let seen = observe(&world.runtime(), &cluster.shape.config()).await.unwrap();
+        assert_eq!(seen.disks[&DiskId(kept)], Err(Error::OtherHistory));
+
+        cluster.disk(kept).kill();
+        cluster.drive(kept).wipe();
+        world.heal_and_demand(seconds(5), cluster.whole()).await;
+    });
+}

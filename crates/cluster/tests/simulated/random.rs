@@ -79,12 +79,16 @@ async fn harm_a_device(cluster: &Cluster) {
 }
 
 async fn move_the_votes(cluster: &Cluster) {
+    move_the_votes_to(cluster, 3).await;
+}
+
+async fn move_the_votes_to(cluster: &Cluster, count: usize) {
     let world = &cluster.world;
     let Some(life) = cluster.life(world.random_in(0..cluster.shape.nodes.into()) as u16 + 1) else {
         return;
     };
     let mut disks = std::collections::BTreeSet::new();
-    while disks.len() < 3 {
+    while disks.len() < count {
         disks.insert(DiskId(world.random_in(0..cluster.shape.disks.into()) as u16 + 1));
     }
     let _ = life.membership.propose(Change::SetVoteDisks(disks)).await;
@@ -164,22 +168,27 @@ async fn swap_a_disk(cluster: &Cluster, swapped: &Swapped) {
     stopped.iter().for_each(Process::revive);
 }
 
+fn watch_swaps(world: &World) -> Swapped {
+    let swapped = Swapped::default();
+    let awaited = swapped.clone();
+    world.observe(move |_, Published { view, .. }| {
+        let returned = awaited.lock().take_if(|(disk, since)| {
+            let disk = &view.disks[disk];
+            disk.since > *since && disk.in_group()
+        });
+        if let Some((disk, _)) = returned {
+            let is_recognised = view.disks[&disk].behind.is_some_and(|it| it.rolled_back);
+            assert!(is_recognised, "disk {disk} passed for current in epoch {}", view.epoch);
+        }
+    });
+    swapped
+}
+
 #[test]
 fn disks_come_back_blank_or_old_one_at_a_time_while_nodes_fail() {
     simulate(0..48, |world| async move {
         let cluster = start(&world, random_shape(&world)).await;
-        let (until, swapped) = (world.elapsed() + STORM, Swapped::default());
-        let awaited = swapped.clone();
-        world.observe(move |_, Published { view, .. }| {
-            let returned = awaited.lock().take_if(|(disk, since)| {
-                let disk = &view.disks[disk];
-                disk.since > *since && disk.in_group()
-            });
-            if let Some((disk, _)) = returned {
-                let is_recognised = view.disks[&disk].behind.is_some_and(|it| it.rolled_back);
-                assert!(is_recognised, "disk {disk} passed for current in epoch {}", view.epoch);
-            }
-        });
+        let (until, swapped) = (world.elapsed() + STORM, watch_swaps(&world));
         strike_between_steps(&world, until);
         let mut mayhem = Mayhem::new(&cluster.nodes());
         mayhem.faults = vec![Fault::Kill, Fault::CutPower, Fault::Pause, Fault::BreakConnections];
@@ -187,6 +196,28 @@ fn disks_come_back_blank_or_old_one_at_a_time_while_nodes_fail() {
         tokio::join!(
             biased;
             mayhem.run(&world, STORM),
+            keep_doing(&world, until, async || swap_a_disk(&cluster, &swapped).await),
+        );
+        heal_and_demand_service(&cluster).await;
+    });
+}
+
+/// The model has three voters and one move.
+#[test]
+fn three_or_five_votes_move_again_and_again_while_disks_come_back_blank_or_old() {
+    simulate(0..24, |world| async move {
+        let shape = Shape { disks: 8, vote_disks: 5, ..random_shape(&world) };
+        let cluster = start(&world, shape).await;
+        let (until, swapped) = (world.elapsed() + STORM, watch_swaps(&world));
+        strike_between_steps(&world, until);
+        let move_in_a_row = async || {
+            for _ in 0..3 {
+                move_the_votes_to(&cluster, *world.choose(&[3, 5, 5])).await;
+            }
+        };
+        tokio::join!(
+            biased;
+            keep_doing(&world, until, move_in_a_row),
             keep_doing(&world, until, async || swap_a_disk(&cluster, &swapped).await),
         );
         heal_and_demand_service(&cluster).await;

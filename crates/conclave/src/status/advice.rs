@@ -53,9 +53,10 @@ pub fn headline(status: &Status) -> String {
 /// The most urgent first.
 pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     if status.formatted != Some(true) {
-        return Vec::new();
+        return Vec::from_iter(about_replaced_disks(status));
     }
     let mut lines = Vec::from_iter(about_votes(status));
+    lines.extend(about_replaced_disks(status));
     lines.extend(status.lost_mirror_sets.iter().map(|set| about_lost_mirrors(set)));
     lines.extend(about_stall(status));
     lines.extend(status.instances.iter().filter_map(|it| about_instance(status, it)));
@@ -94,13 +95,26 @@ fn about_votes(status: &Status) -> Option<String> {
     Some(line.into())
 }
 
+/// From here, disks that have been replaced look just like disks that are down.
+fn about_replaced_disks(status: &Status) -> Option<String> {
+    let is_lost = match status.formatted {
+        Some(is_formatted) => is_formatted && !status.vote_majority,
+        None => true,
+    };
+    (is_lost && count_in(status, InstanceState::Joining) > 0).then(|| {
+        "If the disks that do not answer have been replaced, this cluster.toml is too old to find the \
+         new ones. Copy it from the host on which they were replaced, and restart the instances."
+            .into()
+    })
+}
+
 fn about_missing_disks(status: &Status) -> String {
     let missing = status.disks.iter().filter(|disk| disk.unreachable.is_some());
     let disks = Vec::from_iter(missing.map(|disk| format!("disk {}", disk.id))).join(" and ");
     format!(
         "A cold start may be waiting for the missing disks, since only {disks} can show that the \
-         others are current. If they are gone for good, and no disk was put back from a copy, start \
-         one instance with --give-up-missing-disks."
+         others are current. If they are gone for good, and no disk was put back from a copy, stop \
+         the instances and start one with --give-up-missing-disks."
     )
 }
 

@@ -185,6 +185,7 @@ impl Client {
                 true
             }
             "53100" => self.run.expects(Trouble::FullGroup),
+            "XX001" => self.run.may_meet_damage(),
             "72000" => self.run.world.probe_count("snapshot: given up for lack of memory") > 0,
             "57014" => self.has_timeout,
             code => self.expected.contains(&code),

@@ -29,6 +29,7 @@ fn excuse(run: &Run, outcome: Option<Result<(), Error>>) {
             assert!(run.expects(Trouble::FullGroup), "there is no space")
         }
         Some(Err(Error::Unreadable)) => assert!(run.expects(Trouble::ReadErrors), "a read failed"),
+        Some(Err(Error::Rotten { .. })) if run.may_meet_damage() => {}
         None | Some(Ok(())) => {}
         Some(Err(error)) => assert!(
             matches!(

@@ -31,6 +31,7 @@ mod lasting;
 mod ledger;
 mod migrations;
 mod office;
+mod one_bad_disk;
 mod pegs;
 mod reports;
 mod run;

@@ -118,6 +118,8 @@ pub enum Trouble {
     FullGroup,
     Corruption,
     ReadErrors,
+    /// The only sound copy of something may be out of reach.
+    GoodCopyAway,
 }
 
 /// Cheap to clone.
@@ -205,6 +207,10 @@ impl Run {
 
     pub fn expects(&self, trouble: Trouble) -> bool {
         self.troubles.lock().contains(&trouble)
+    }
+
+    pub fn may_meet_damage(&self) -> bool {
+        self.expects(Trouble::Corruption) && self.expects(Trouble::GoodCopyAway)
     }
 
     /// Waits until the cluster has been whole, in one epoch, for longer than it takes to notice a

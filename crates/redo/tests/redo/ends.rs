@@ -90,3 +90,53 @@ fn the_only_copy_of_a_log_cannot_go_back_unnoticed() {
         }
     });
 }
+
+/// The write reached one copy of each place, which a full resync then finds beside zeros.
+#[test]
+fn a_crash_in_a_hedged_write_does_not_pass_for_damage_once_the_other_disk_is_lost() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        let (drive, offset) = both_copies_of(&cluster, &written[0].1).remove(0);
+        let (block, group) =
+            (drive.peek(offset, BLOCK_SIZE), cluster.next_life(1).await.layers.group);
+        let files = group.list().await.unwrap();
+        let hedge_logs = files.iter().find(|file| file.name == "db/sidings-2").unwrap();
+        let copy = hedge_logs.extents().flatten().find(|copy| copy.disk == DiskId(1)).unwrap();
+        let start = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+        drive.poke(start, &block.repeat(hedge_logs.size as usize / BLOCK_SIZE));
+
+        let (disk, membership) = (DiskId(1), cluster.next_life(1).await.membership);
+        let boot = membership.view().disks[&disk].boot;
+        membership.propose(conclave_cluster::Change::Distrust { disk, boot }).await.unwrap();
+        world.within(60 * SECOND, cluster.whole()).await;
+        stop_disk_2(&cluster).await;
+        cluster.node(2).kill();
+        cluster.members([1]).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let span = redo.sealed_logs().await.unwrap()[0];
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+}
+
+#[test]
+fn the_operator_can_go_on_past_garbage_beyond_the_end_of_a_log() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        for (drive, offset) in both_copies_of(&cluster, &written.last().unwrap().1) {
+            drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
+        }
+        assert_next_start_finds_damage(&cluster).await;
+        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        let redo = cluster.next_life(1).await.layers.redo;
+        let logs = redo.sealed_logs().await.unwrap();
+        let span = logs.into_iter().find(|log| log.member.node.0 == 2).unwrap();
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+
+        // The next log starts at that place, and may be empty.
+        crate::restart(&cluster, 1).await;
+        world.heal_and_demand(60 * SECOND, cluster.whole()).await;
+        crate::restart(&cluster, 2).await.layers.redo.sealed_logs().await.unwrap();
+    });
+}

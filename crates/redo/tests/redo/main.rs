@@ -1,5 +1,6 @@
 //! The redo log over whole clusters.
 
+mod cold_starts;
 mod damage;
 mod ends;
 mod faults;

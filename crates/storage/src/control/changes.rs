@@ -169,13 +169,14 @@ impl Control {
         };
         let runs = [&extents.data, &extents.sums].into_iter().flat_map(|it| it.runs_from(0));
         let puts: Vec<Put> = runs.map(zeros).collect();
+        extents.zeroing.began_in = self.node.disks.view()?.epoch;
         if !puts.is_empty() {
             self.node.disks.write(&puts, Priority::Read).await?;
             self.node.runtime.probe("storage: step zeroed");
         }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
         if !puts.is_empty() || kind == Kind::Plain && !bytes.is_empty() {
-            extents.stamp = self.node.stamps.raise().await?;
+            extents.zeroing.stamp = self.node.stamps.raise().await?;
         }
         Ok(extents)
     }

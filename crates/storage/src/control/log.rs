@@ -71,7 +71,11 @@ impl Log {
 
     /// Reads the log and makes its copies equal. The last control node must have been fenced.
     pub(super) async fn recover(node: &Arc<Node>) -> Result<(Self, Catalog), Error> {
-        let Found { mut log, catalog, rewrite, .. } = Self::read(node).await?;
+        // The operator's word counts only for the takeover with which this member begins.
+        let gives_up = node.membership.settings().give_up_damaged_log_ends
+            && node.first_view.control == node.membership.me();
+        let Found { mut log, catalog, rewrite, .. } =
+            Self::read_up_to_damage(node, gives_up).await?;
         node.runtime.probe("storage: step log read");
         // A torn frame may lie there, or damage on some copy.
         log.filled = log.end;
@@ -86,6 +90,10 @@ impl Log {
 
     /// Reads the log and changes nothing.
     pub(super) async fn read(node: &Arc<Node>) -> Result<Found, Error> {
+        Self::read_up_to_damage(node, false).await
+    }
+
+    async fn read_up_to_damage(node: &Arc<Node>, gives_up_end: bool) -> Result<Found, Error> {
         let mut halves = [0, 1].map(|number| Half::new(Self::new(node, CheckpointNumber(number))));
         let [first, second] = &mut halves;
         let checkpoints =
@@ -112,7 +120,7 @@ impl Log {
             }
             records.iter().for_each(|record| catalog.apply(record));
         }
-        half.check_end().await?;
+        half.check_end(gives_up_end).await?;
         let rewrite = (half.copies_differ || !half.complete).then(|| half.frames.into());
         Ok(Found { log: half.log, catalog, copies_differ: half.copies_differ, rewrite })
     }
@@ -288,16 +296,24 @@ impl Half {
         Ok(None)
     }
 
-    /// Fails unless the log ends at a filler, or at a torn frame that a filler follows.
-    async fn check_end(&mut self) -> Result<(), Error> {
+    /// Fails unless the log ends at a filler, or at a torn frame that a filler follows. With
+    /// `gives_up_end` it may also end at damage, if no frame follows that.
+    async fn check_end(&mut self, gives_up_end: bool) -> Result<(), Error> {
         let (end, checkpoint) = (self.log.end as usize, self.log.checkpoint);
         let ours = |header: &Header| header.checkpoint == checkpoint;
         let torn = self.headers_at(end).find(ours).map(|header| header.frame_size());
         self.read_up_to(end + torn.unwrap_or(0) + READ_STEP).await?;
         // A single block cannot tear.
         let is_end = torn != Some(BLOCK_SIZE) && self.is_unwritten(end + torn.unwrap_or(0));
-        if !is_end || self.has_header_from(end + BLOCK_SIZE, ours) {
-            return Err(Error::Damaged(format!("no copy of the log is whole at byte {end}")));
+        let damage = format!("no copy of the log is whole at byte {end}");
+        if self.has_header_from(end + BLOCK_SIZE, ours) {
+            return Err(Error::Damaged(damage));
+        }
+        if !is_end && !gives_up_end {
+            return Err(Error::Damaged(format!("{damage}; see --give-up-damaged-log-ends")));
+        }
+        if !is_end {
+            tracing::error!(damage, "the damaged end of the metadata is given up");
         }
         Ok(())
     }

@@ -328,10 +328,11 @@ impl Resync<'_> {
         let Some(access) = suspect.file.access().await else { return Ok(()) };
         let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
         let (access, mirrors) = (&access, &mirrors);
-        let behind = self.view()?.disks[&self.disk].behind.expect("it is being resynced");
-        let foreign_from = match access.map.tenure.may_be_foreign(suspect.index, &behind) {
+        let disk = &self.view()?.disks[&self.disk];
+        let foreign_from = match access.map.tenure.may_be_foreign(suspect.index, (self.disk, disk))
+        {
             true => 0,
-            false => self.control.catalog.read(|it| it.first_foreign_sums(access.map.id, &behind)),
+            false => self.control.catalog.read(|it| it.first_foreign_sums(access.map.id, disk)),
         };
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;

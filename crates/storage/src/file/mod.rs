@@ -17,12 +17,12 @@ use tokio::sync::RwLockReadGuard;
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
 use self::unstoppable::unstoppable;
+use crate::Error;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind};
 use crate::mirror::{Payload, Put, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
-use crate::{BlockFormat, Error};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -276,7 +276,7 @@ impl File {
 
     /// Then no other disk could show that this one has gone back to before a write.
     fn is_last_copy_of_a_log(&self, access: &Access, blocks: &Range<u64>) -> Result<bool, Error> {
-        if matches!(access.map.options.format, BlockFormat::Log { .. }) {
+        if access.map.options.format.is_log() {
             for span in access.spans(blocks.clone()) {
                 if self.node.disks.online_among(&span.mirrors)? < 2 {
                     return Ok(true);

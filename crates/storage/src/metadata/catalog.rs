@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_cluster::{Behind, Stamp};
+use conclave_cluster::{Disk, Stamp};
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use super::layout::METADATA_FILE;
 use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
 use super::space::Space;
 use super::sums::{self, groups_of};
+use super::tenure::Zeroing;
 use crate::Error;
 use crate::mirror::Estate;
 use crate::reshape::Goal;
@@ -48,8 +49,7 @@ pub(crate) struct NewExtents {
     pub data: ExtentMap,
     /// For the checksums of a plain file.
     pub sums: ExtentMap,
-    /// It followed their zeroing.
-    pub stamp: Stamp,
+    pub zeroing: Zeroing,
 }
 
 /// One change, whole. It was checked before it was made, so applying it cannot fail.
@@ -195,14 +195,14 @@ impl Catalog {
         self.file(file.next()).filter(|next| sums::is_hidden(next))
     }
 
-    /// The first block of `sums` that a disk so far `behind` may have from before a truncation. For a
+    /// The first block of `sums` that a returning `disk` may have from before a truncation. For a
     /// file that is no checksums there is none.
-    pub fn first_foreign_sums(&self, sums: FileId, behind: &Behind) -> u64 {
+    pub fn first_foreign_sums(&self, sums: FileId, disk: &Disk) -> u64 {
         let is_sums = self.file(sums).is_some_and(|file| sums::is_hidden(file));
         let Some(owner) = is_sums.then(|| self.file(FileId(sums.0 - 1))).flatten() else {
             return u64::MAX;
         };
-        let grown = owner.tenure.first_grown(behind).map(|index| index * self.extent_size);
+        let grown = owner.tenure.first_grown(disk).map(|index| index * self.extent_size);
         groups_of(&(0..grown.unwrap_or(u64::MAX).min(owner.size))).end
     }
 
@@ -281,8 +281,8 @@ impl Catalog {
             }
             Record::SwitchMove { file, stamp } => {
                 let FileMap { extents, moving, tenure, .. } = self.remap(*file);
-                tenure.note_move(*stamp);
                 let moving = moving.as_mut().expect("a switch follows a beginning");
+                tenure.note_move(moving, *stamp);
                 assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
                 extents.relocate(moving.rows, &moving.to);
                 moving.has_switched = true;
@@ -335,22 +335,22 @@ impl Catalog {
     }
 
     fn grow(&mut self, file: FileId, size: u64, extents: &NewExtents) {
-        self.extend(file, size, &extents.data, extents.stamp);
+        self.extend(file, size, &extents.data, extents.zeroing);
         if self.sums_of(file).is_some() {
-            self.extend(file.next(), sums::size_for(size), &extents.sums, extents.stamp);
+            self.extend(file.next(), sums::size_for(size), &extents.sums, extents.zeroing);
         }
     }
 
-    fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap, stamp: Stamp) {
+    fn extend(&mut self, file: FileId, size: u64, extents: &ExtentMap, zeroing: Zeroing) {
         self.take(file, &extents.runs_from(0));
         let count = size.div_ceil(self.extent_size);
         let (old_size, extent_size) = (self.contents.files[&file].size, self.extent_size);
         let file = self.resize(file, size);
         if file.options.kind == Kind::Plain && size > old_size {
             // What a truncation has cut from its last extent is as foreign as another file's.
-            file.tenure.note_growth(old_size / extent_size, stamp);
+            file.tenure.note_growth(old_size / extent_size, zeroing);
         } else if file.options.format.is_labelled() && extents.len() > 0 {
-            file.tenure.note_growth(file.extents.len(), stamp);
+            file.tenure.note_growth(file.extents.len(), zeroing);
         }
         file.extents.append(extents);
         assert_eq!(file.extents.len(), count, "a file has the extents that its size needs");

@@ -110,7 +110,7 @@ pub(crate) struct Rows {
 
 impl Rows {
     /// Which row the file's extent `index` is, if any.
-    fn row_of(&self, index: u64) -> Option<u32> {
+    pub fn row_of(&self, index: u64) -> Option<u32> {
         let distance = index.checked_sub(self.first).filter(|it| it.is_multiple_of(self.step))?;
         u32::try_from(distance / self.step).ok().filter(|row| *row < self.count)
     }

@@ -2,40 +2,85 @@
 //!
 //! A disk that missed their zeroing still holds what was there before, perhaps the pages of an earlier
 //! database. Those pass every checksum and may have higher versions, so a resync must not spare them.
+//! Anywhere else the disk may have the last good copy, so this is known by the extent and the disk.
 
-use conclave_cluster::{Behind, Stamp};
+use std::collections::BTreeMap;
+
+use conclave_cluster::{Behind, Disk, Stamp};
+use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
+
+use super::map::{Move, Rows};
+
+/// Of a file's earlier moves, only the disks that they led to are known.
+const ARRIVALS_MAX: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tenure {
-    /// The first extent of each growth, in order, and a stamp that followed its zeroing.
-    growths: Vec<(u64, Stamp)>,
-    /// A stamp that followed the copying of the latest move.
-    moved: Stamp,
+    /// The first extent of each growth, in order.
+    growths: Vec<(u64, Zeroing)>,
+    /// The copies that the latest moves made, oldest first, each with a stamp that followed the copying.
+    arrivals: Vec<(DiskId, Rows, Stamp)>,
+    /// The last such stamp among the earlier ones.
+    earlier_arrivals: BTreeMap<DiskId, Stamp>,
+}
+
+/// When some new extents were zeroed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Zeroing {
+    pub began_in: Epoch,
+    /// It followed their zeroing.
+    pub stamp: Stamp,
 }
 
 impl Tenure {
-    pub fn note_growth(&mut self, first: u64, stamp: Stamp) {
+    pub fn note_growth(&mut self, first: u64, zeroing: Zeroing) {
         self.growths.retain(|(earlier, _)| *earlier < first);
-        self.growths.push((first, stamp));
+        self.growths.push((first, zeroing));
     }
 
-    pub fn note_move(&mut self, stamp: Stamp) {
-        self.moved = stamp;
+    pub fn note_move(&mut self, moved: &Move, stamp: Stamp) {
+        if self.growths.is_empty() {
+            return;
+        }
+        self.arrivals.extend(moved.gained().map(|copy| (copy.disk, moved.rows, stamp)));
+        let forgotten = self.arrivals.drain(..self.arrivals.len().saturating_sub(ARRIVALS_MAX));
+        self.earlier_arrivals.extend(forgotten.map(|(disk, _, stamp)| (disk, stamp)));
     }
 
-    /// Whether a disk that is so far `behind` may hold another file's blocks in extent `index`.
-    pub fn may_be_foreign(&self, index: u64, behind: &Behind) -> bool {
+    /// Whether a disk that is being resynced may hold another file's blocks in extent `index`.
+    pub fn may_be_foreign(&self, index: u64, (id, disk): (DiskId, &Disk)) -> bool {
         let known = &self.growths[..self.growths.partition_point(|(first, _)| *first <= index)];
-        known.last().is_some_and(|(_, zeroed)| may_lack(behind, self.moved.max(*zeroed)))
+        // A move leads only to a disk that is online, so that lacks it only if it has gone back.
+        known.last().is_some_and(|(_, zeroing)| zeroing.may_have_missed(disk))
+            || self.arrival(index, id).is_some_and(|stamp| has_shown_less(behind(disk), stamp))
     }
 
     /// The first extent whose zeroing such a disk may have missed.
-    pub fn first_grown(&self, behind: &Behind) -> Option<u64> {
-        self.growths.iter().find(|(_, zeroed)| may_lack(behind, *zeroed)).map(|(first, _)| *first)
+    pub fn first_grown(&self, disk: &Disk) -> Option<u64> {
+        let missed = self.growths.iter().find(|(_, zeroing)| zeroing.may_have_missed(disk));
+        missed.map(|(first, _)| *first)
+    }
+
+    /// No move of extent `index` to `disk` ended later than this.
+    fn arrival(&self, index: u64, disk: DiskId) -> Option<Stamp> {
+        let mut arrivals = self.arrivals.iter().rev();
+        let latest = arrivals.find(|(to, rows, _)| *to == disk && rows.row_of(index).is_some());
+        latest.map(|(.., stamp)| stamp).or(self.earlier_arrivals.get(&disk)).copied()
     }
 }
 
-fn may_lack(behind: &Behind, stamp: Stamp) -> bool {
-    stamp.epoch >= behind.since || behind.lowest_stamp.is_some_and(|shown| shown < stamp)
+impl Zeroing {
+    fn may_have_missed(self, disk: &Disk) -> bool {
+        let (behind, was_back) = (behind(disk), disk.since <= self.began_in);
+        !was_back && (self.stamp.epoch >= behind.since || has_shown_less(behind, self.stamp))
+    }
+}
+
+fn behind(disk: &Disk) -> Behind {
+    disk.behind.expect("it is being resynced")
+}
+
+fn has_shown_less(behind: Behind, stamp: Stamp) -> bool {
+    behind.lowest_stamp.is_some_and(|shown| shown < stamp)
 }

@@ -71,7 +71,7 @@ impl Verifier<'_> {
                 (true, Quality::Junk, BlockFormat::Versioned { .. }) if best != UNREADABLE => {
                     self.doubt(index, found, sources)
                 }
-                (true, Quality::Junk, BlockFormat::Log { .. }) if is_same_write(best, found) => {
+                (true, Quality::Junk, format) if format.is_log() && is_same_write(best, found) => {
                     found.into()
                 }
                 _ => self.for_new_copy(sources, index).into(),
@@ -103,9 +103,13 @@ impl Verifier<'_> {
             BlockFormat::WriteOnce { .. } => return found.into(),
             BlockFormat::Opaque => UNREADABLE[..].into(),
             _ if sources.of_block(index).any(|it| is_same_write(it, found)) => return found.into(),
-            BlockFormat::Versioned { .. } | BlockFormat::Log { .. } => {
-                invert_checksum(found).into()
+            // A crash in its first write leaves just this. Set aside, it would pass for damage once it is alone.
+            BlockFormat::SparseLog { .. } if sources.of_block(index).any(|it| it == ZEROS) => {
+                return found.into();
             }
+            BlockFormat::Versioned { .. }
+            | BlockFormat::Log { .. }
+            | BlockFormat::SparseLog { .. } => invert_checksum(found).into(),
         };
         let (file, block) = (self.file, self.first + index as u64);
         tracing::warn!(file, block, "a block is sound only on a disk where it may be out of date");

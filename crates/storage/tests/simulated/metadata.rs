@@ -155,6 +155,23 @@ fn garbage_or_zeros_over_the_last_frames_are_an_error_and_not_the_end() {
 }
 
 #[test]
+fn the_operator_can_go_on_past_garbage_beyond_the_last_frame() {
+    simulate(0..2, |world| async move {
+        let (cluster, copies) = files_named(&world, ["first", "third", "second"]).await;
+        cluster.stop_everything();
+        for (disk, offset) in copies {
+            cluster.drive(disk.0).poke(offset + 2 * BLOCK, &[0xa5; BLOCK_SIZE]);
+        }
+        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
+        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
+        cluster.node(1).kill();
+        cluster.node(2).restart();
+        assert_eq!(world.within(PATIENCE, cluster.group(2)).await.list().await.unwrap().len(), 3);
+    });
+}
+
+#[test]
 fn the_loss_of_a_whole_half_does_not_bring_back_the_one_before() {
     simulate(0..1, |world| async move {
         world.configure(|settings| settings.buggify = false);

@@ -181,3 +181,39 @@ fn a_disk_that_is_in_use_cannot_stand_in_as_a_replacement() {
         assert_eq!(cluster.mistake(replace(1, 2)).await, mistake);
     });
 }
+
+/// If it could, the resync would find a hole in another file's extent, and leave its disk blank there.
+#[test]
+fn a_move_frees_no_copy_that_a_resync_is_asking_about() {
+    simulate(0..4, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let [source, blank] = [0, 1].map(|it| copies[(world.seed() as usize + it) % 2]);
+        let (drive, offset) =
+            (cluster.drive(source.disk.0), device_offset(&cluster.group(1).await, source));
+        let control = pause_at(&world, "storage: step move copied some");
+        cluster.begin(&Reshape { bytes_per_second: Some(1), ..replace(source.disk.0, NEW) }).await;
+        control.await.resume();
+
+        let question = drive.hold_question(offset);
+        cluster.disk(blank.disk.0).kill();
+        cluster.drive(blank.disk.0).wipe();
+        cluster.disk(blank.disk.0).restart();
+        until_state(&cluster, blank.disk.0, DiskState::Resyncing, PATIENCE).await;
+        world.sleep(SECOND).await;
+        let ended = pause_at(&world, "storage: step move switched everywhere");
+        cluster.begin(&Reshape { bytes_per_second: Some(1 << 20), ..Reshape::default() }).await;
+        let mut ended = std::pin::pin!(ended);
+        match world.runtime().timeout(SECOND, &mut ended).await {
+            Ok(control) => {
+                drive.poke(offset, &[0; BLOCKS as usize * BLOCK_SIZE]);
+                drop(question);
+                control.resume();
+            }
+            Err(_) => {
+                drop(question);
+                ended.await.resume();
+            }
+        }
+        assert_every_copy_is_whole(&cluster, &file).await;
+    });
+}

@@ -2,7 +2,7 @@
 
 use conclave_cluster::DiskState;
 use conclave_simulator::simulate;
-use conclave_storage::{BlockFormat, Options};
+use conclave_storage::{BlockFormat, Mirrors, Options};
 
 use crate::mirrors::until_state;
 use crate::*;
@@ -288,11 +288,9 @@ fn a_move_elsewhere_in_a_file_does_not_let_a_resync_overwrite_its_last_good_copy
     simulate(0..4, |world| damage_beside_a_move(world, b"rot"));
 }
 
-/// Zeros are also what a new extent holds, beside another file's blocks on the disk that was away.
 #[test]
-#[should_panic(expected = "the last good copy is gone")]
-fn known_issue_zeros_overwrite_the_last_good_copy_in_a_file_that_has_moved() {
-    simulate(0..1, |world| damage_beside_a_move(world, &[0; BLOCK_SIZE]));
+fn nor_do_zeros_overwrite_the_last_good_copy_in_a_file_that_has_moved() {
+    simulate(0..4, |world| damage_beside_a_move(world, &[0; BLOCK_SIZE]));
 }
 
 async fn damage_beside_a_move(world: World, damage: &'static [u8]) {
@@ -315,5 +313,75 @@ async fn damage_beside_a_move(world: World, damage: &'static [u8]) {
     .await;
     let file = cluster.group(1).await.open_file("file").await.unwrap();
     let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
-    assert!(found.contains(&sealed_block(1)), "the last good copy is gone");
+    // Nothing shows that zeros were once the same write, so beside them it may be out of date.
+    let kept = if damage == [0; BLOCK_SIZE] { set_aside(1) } else { sealed_block(1) };
+    assert!(found.contains(&kept), "the last good copy is gone");
+}
+
+fn set_aside(value: u64) -> Bytes {
+    conclave_storage::invert_checksum(&sealed_block(value)).into()
+}
+
+/// The disk goes back to before a move that gave it other parts of the file.
+#[test]
+fn only_the_extents_that_a_move_brought_are_foreign_on_a_disk_that_has_gone_back() {
+    simulate(0..4, |world| async move {
+        let cluster = Cluster::start(&world, Shape::new(2, 4), settings()).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 12 << 20, LABELLED).await.unwrap();
+        for extent in 0..12 {
+            file.write(extent << 20, sealed_block(1), Priority::Read).await.unwrap();
+        }
+        group.raise_stamp().await.unwrap();
+        let extents = async || Vec::from_iter(map_of(&group, "file").await.unwrap().extents());
+        let (before, old) = (extents().await, cluster.drive(1).snapshot());
+        cluster.carry_out(&crate::reshape::remove(4)).await;
+        let after = extents().await;
+        let copy_on_1 = |has_stayed: bool| {
+            let on_1 = |(before, after): (&Mirrors, &Mirrors)| {
+                let copy = *after.iter().find(|copy| copy.disk.0 == 1)?;
+                let mirror = *after.iter().find(|copy| copy.disk.0 != 1)?;
+                (before.contains(&copy) == has_stayed).then_some((copy, mirror))
+            };
+            before.iter().zip(&after).find_map(on_1).unwrap()
+        };
+        let ((stayed, mirror), (gained, _)) = (copy_on_1(true), copy_on_1(false));
+        let [stayed, gained] = [stayed, gained].map(|copy| device_offset(&group, copy));
+        while_away(&cluster, 1, async {
+            cluster.drive(1).restore(old);
+            cluster.drive(1).poke(gained, &sealed_block(9).repeat(2));
+            cluster.drive(mirror.disk.0).poke(device_offset(&group, mirror), &[0; BLOCK_SIZE]);
+        })
+        .await;
+        let peek = |offset| cluster.drive(1).peek(offset, BLOCK_SIZE);
+        assert!(peek(stayed) == set_aside(1), "the last good copy is gone");
+        assert!(peek(gained) == sealed_block(1) && peek(gained + BLOCK) == block_of(0));
+    });
+}
+
+#[test]
+fn a_disk_keeps_its_last_good_copy_in_an_extent_that_it_got_while_it_caught_up() {
+    simulate(0..4, |world| async move {
+        let slow = Settings { resync_bytes_per_second: 1 << 20, ..settings() };
+        let cluster = Cluster::start(&world, Shape::new(2, 2), slow).await;
+        let group = cluster.group(1).await;
+        let file = group.create("file", 24 << 20, LABELLED).await.unwrap();
+        for extent in 0..24 {
+            file.write(extent << 20, sealed_block(1), Priority::Read).await.unwrap();
+        }
+        cluster.disk(2).kill();
+        cluster.drive(2).wipe();
+        cluster.disk(2).restart();
+        until_state(&cluster, 2, DiskState::Resyncing, PATIENCE).await;
+        group.extend("file", 25 << 20).await.unwrap();
+        file.write(24 << 20, sealed_block(2), Priority::Read).await.unwrap();
+        let copies = map_of(&group, "file").await.unwrap().extents().last().unwrap();
+        let offset_on =
+            |disk| device_offset(&group, *copies.iter().find(|copy| copy.disk.0 == disk).unwrap());
+        cluster.drive(1).poke(offset_on(1), &[0; BLOCK_SIZE]);
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.within(PATIENCE, cluster.whole()).await;
+        let found = cluster.drive(2).peek(offset_on(2), BLOCK_SIZE);
+        assert!(found == set_aside(2), "the last good copy is gone");
+    });
 }

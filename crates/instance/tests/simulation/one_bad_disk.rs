@@ -1,0 +1,231 @@
+//! Any one disk is damaged, in any way and at any moment, while machines restart, mirrors are late or
+//! catching up, and data moves. Nothing waits for the cluster to be whole first.
+//!
+//! The load and the oracles are those of every run. Once a second disk has been away, clients may get
+//! XX001, and the cluster may wait. In the end every good copy is back, and nothing may be missing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_cluster::{Published, View};
+use conclave_disk::RESERVED_BYTES;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{Drive, Process, Snapshot, World, simulate};
+use conclave_types::{BLOCK_SIZE, DiskId, HashSet};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::faults::Faults;
+use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble, scenario_with};
+use crate::shape::Shape;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Damage {
+    FlippedBits,
+    Garbage,
+    Zeros,
+    BadSectors,
+    LostWrites,
+    OlderCopy,
+    /// Of a cluster with the same name, secrets and layout.
+    AnotherCluster,
+}
+
+const DAMAGES: [Damage; 7] = [
+    Damage::FlippedBits,
+    Damage::Garbage,
+    Damage::Zeros,
+    Damage::BadSectors,
+    Damage::LostWrites,
+    Damage::OlderCopy,
+    Damage::AnotherCluster,
+];
+
+struct BadDisk {
+    run: Run,
+    id: u16,
+    drive: Drive,
+    /// The latest that any member has had.
+    view: Arc<Mutex<Arc<View>>>,
+    /// What it has held at some moments.
+    images: Mutex<Vec<Snapshot>>,
+}
+
+impl BadDisk {
+    async fn choose(run: &Run) -> Self {
+        let id = 1 + run.below(run.shape.layout.disks.into()) as u16;
+        let view = Arc::new(Mutex::new(run.any_stack().await.membership.view()));
+        let (latest, its_run) = (view.clone(), run.clone());
+        run.world.observe(move |_, Published { view, .. }| {
+            let mut latest = latest.lock();
+            if latest.epoch < view.epoch {
+                *latest = view.clone();
+            }
+            if view.disks.keys().any(|disk| disk.0 != id && !view.is_online(*disk)) {
+                its_run.expect(Trouble::GoodCopyAway);
+            }
+        });
+        let drive = run.cluster.drive(id);
+        Self { run: run.clone(), id, images: Mutex::new(vec![drive.snapshot()]), drive, view }
+    }
+
+    /// Machines go down and come back, some of them much later than the others.
+    async fn restart_machines(&self) {
+        let (run, world) = (&self.run, &self.run.world);
+        for _ in 0..5 {
+            run.sleep_up_to(2 * SECOND).await;
+            self.images.lock().push(self.drive.snapshot());
+            run.rush(100 * MILLISECOND);
+            run.sleep_up_to(100 * MILLISECOND).await;
+            let share = *world.choose(&[0.15, 0.3, 0.3, 1.0]);
+            let mut victims = [run.cluster.nodes(), run.cluster.disks()].concat();
+            victims.retain(|_| world.chance(share));
+            victims.iter().for_each(world.choose(&[Process::kill, Process::cut_power]));
+            let revive = async |victim: &Process| {
+                run.sleep_up_to(*world.choose(&[SECOND / 10, SECOND, SECOND, 8 * SECOND])).await;
+                victim.revive();
+            };
+            join_all(victims.iter().map(revive)).await;
+        }
+    }
+
+    /// Damages some blocks, and returns what it has left in those that no other disk had, with what
+    /// they should hold.
+    fn damage_blocks(&self, damage: Damage, spares_last_copies: bool) -> BTreeMap<u64, [Bytes; 2]> {
+        let (world, drive) = (&self.run.world, &self.drive);
+        let old = world.drive("an earlier image");
+        old.restore(world.choose(&self.images.lock()).clone());
+        let view = self.view.lock().clone();
+        let others = view.disks.keys().filter(|disk| disk.0 != self.id);
+        let others = others.map(|disk| self.run.cluster.drive(disk.0));
+        let elsewhere: HashSet<Bytes> = others.flat_map(blocks_of).map(|(_, it)| it).collect();
+        let (share, mut last_copies) = (*world.choose(&[0.02, 0.3]), BTreeMap::new());
+        for (offset, block) in blocks_of(drive.clone()).filter(|_| world.chance(share)) {
+            let is_last = !elsewhere.contains(&block);
+            match damage {
+                _ if is_last && spares_last_copies => continue,
+                Damage::FlippedBits => drive.corrupt(offset),
+                Damage::Garbage => drive.poke(offset, &[0xa5; BLOCK_SIZE]),
+                Damage::Zeros => drive.poke(offset, &[0; BLOCK_SIZE]),
+                Damage::BadSectors => drive.spoil_sector(offset),
+                _ => drive.poke(offset, &old.peek(offset, BLOCK_SIZE)),
+            }
+            if is_last {
+                self.run.expect(Trouble::GoodCopyAway);
+                self.run.runtime.probe("test: the last copy of a block was damaged");
+                last_copies.insert(offset, [drive.peek(offset, BLOCK_SIZE), block]);
+            }
+        }
+        last_copies
+    }
+
+    async fn rot(&self, damage: Damage) {
+        let (run, world) = (&self.run, &self.run.world);
+        // Only damage that cannot be taken for a later write, and that has not moved, can be undone.
+        let can_be_undone =
+            !matches!(damage, Damage::Zeros | Damage::LostWrites) && world.seed() % 3 != 1;
+        let spares_last_copies = !can_be_undone || world.chance(0.5);
+        let strike = async {
+            run.sleep_up_to(12 * SECOND).await;
+            run.expect(Trouble::Corruption);
+            self.damage_blocks(damage, spares_last_copies)
+        };
+        let ((), last_copies) = tokio::join!(biased; self.restart_machines(), strike);
+        if !last_copies.is_empty() {
+            run.sleep_up_to(5 * SECOND).await;
+            run.cluster.nodes().iter().for_each(Process::kill);
+            for (offset, [bad, good]) in last_copies {
+                if self.drive.peek(offset, BLOCK_SIZE) == bad {
+                    self.drive.poke(offset, &good);
+                }
+            }
+        }
+    }
+
+    /// Its server starts on other contents. If the cluster needs the right ones, it must wait for them.
+    async fn swap(&self, stranger: Option<Snapshot>) {
+        let (run, world, server) = (&self.run, &self.run.world, self.run.cluster.disk(self.id));
+        let strike = async {
+            run.sleep_up_to(12 * SECOND).await;
+            run.rush(50 * MILLISECOND);
+            self.images.lock().push(self.drive.snapshot());
+            run.sleep_up_to(50 * MILLISECOND).await;
+            server.kill();
+            let (right, latest) = (self.drive.snapshot(), self.images.lock().pop().unwrap());
+            let any = world.choose(&self.images.lock()).clone();
+            self.drive.restore(stranger.clone().unwrap_or(if world.chance(0.3) {
+                latest
+            } else {
+                any
+            }));
+            let boot = self.view.lock().disks.get(&DiskId(self.id)).map(|disk| disk.boot);
+            run.sleep_up_to(2 * SECOND).await;
+            server.revive();
+            (right, boot)
+        };
+        let ((), (right, boot)) = tokio::join!(biased; self.restart_machines(), strike);
+        world.sleep(20 * SECOND).await;
+        let (id, view) = (DiskId(self.id), self.view.lock().clone());
+        let is_waited_for = view.is_online(id) && Some(view.disks[&id].boot) == boot;
+        if is_waited_for {
+            assert!(run.expects(Trouble::GoodCopyAway), "one bad disk stops the cluster");
+            run.runtime.probe("test: the cluster waited for the right contents");
+        }
+        if is_waited_for || stranger.is_some() {
+            server.kill();
+            self.drive.restore(if is_waited_for { right } else { Snapshot::default() });
+        }
+    }
+}
+
+fn blocks_of(drive: Drive) -> impl Iterator<Item = (u64, Bytes)> {
+    let data = drive.used_blocks().into_iter().filter(|offset| *offset >= RESERVED_BYTES);
+    data.map(move |offset| (offset, drive.peek(offset, BLOCK_SIZE)))
+}
+
+/// Makes a cluster of this shape, with more or fewer epochs than the next will have, and leaves no trace of it.
+async fn disks_of_another_cluster(world: &World, shape: &Shape) -> Vec<Snapshot> {
+    let cluster =
+        SimulatedCluster::start_with(world, shape.layout.clone(), shape.settings.clone()).await;
+    for _ in 0..*world.choose(&[0, 12]) {
+        cluster.node(1).restart();
+        world.sleep(SECOND).await;
+    }
+    world.within(PATIENCE, cluster.whole()).await;
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+    world.sleep(SECOND).await;
+    world.drop_observers();
+    let take = |drive: Drive| (drive.snapshot(), drive.wipe()).0;
+    (1..=shape.layout.disks).map(|id| take(cluster.drive(id))).collect()
+}
+
+async fn scenario(world: World) {
+    let damage = DAMAGES[world.seed() as usize % DAMAGES.len()];
+    let mut shape = Shape::draw(&world);
+    // A backup rightly fails while a block cannot be had.
+    (shape.layout.instances, shape.backs_up) = (shape.layout.instances.min(3), false);
+    shape.settings.storage.resync_bytes_per_second = *world.choose(&[2, 8, 128]) << 20;
+    let strangers = match damage {
+        Damage::AnotherCluster => disks_of_another_cluster(&world, &shape).await,
+        _ => Vec::new(),
+    };
+    let strike = async |faults: &Faults| {
+        let disk = BadDisk::choose(faults.run()).await;
+        tracing::info!(disk = disk.id, ?damage, "the bad disk");
+        match damage {
+            Damage::OlderCopy => disk.swap(None).await,
+            Damage::AnotherCluster => {
+                disk.swap(Some(strangers[usize::from(disk.id) - 1].clone())).await
+            }
+            _ => disk.rot(damage).await,
+        }
+    };
+    scenario_with(world, shape, strike).await;
+}
+
+/// Every kind of damage, with and without a change of disks. `make simulate` runs many more.
+#[test]
+fn nothing_is_lost_and_no_answer_is_wrong() {
+    simulate(0..21, scenario);
+}
