@@ -8,8 +8,7 @@ table's runs, the sweep deleted those that it lacked (`one-stale-page-deletes-ru
 **Fix.** Both read every online copy, and the highest version wins. A miss also mends the others. That makes it harmless, too, if a disk's contents are
 swapped for a copy that lacks the last 0.1 s.
 
-**Still open.** A write that the *only* online copy of a page has lost. Nothing else knows the page's version. It would take a third copy of the pages, or
-a map of their versions on other disks, whose blocks all instances would have to share. Neither was built; a `known_issue_` test shows it.
+**Left open, and mended since.** [A write that the *only* online copy has lost](bug-a-lost-write-of-the-only-copy.md).
 
 **Tests.** `a_write_that_one_disk_lost_is_neither_served_nor_exported`, which failed before, and `lost_writes_lose_nothing`.
 

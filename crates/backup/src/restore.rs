@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_pages::{DATA_FILE, PageId, export};
+use conclave_pages::PageId;
+use conclave_pages::export::Import;
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
@@ -76,7 +77,7 @@ pub async fn restore(
         None => {
             require_room(group, manifest, spare_bytes).await?;
             let size = size_of_file(group, manifest.page_count);
-            group.create(DATA_FILE, size, conclave_pages::DATA_FILE_OPTIONS).await?;
+            Import::create(group, size).await?;
             let bookmark = Bookmark { backup: Some(manifest.id), ..Bookmark::default() };
             (bookmark, group.create(BOOKMARK_FILE, BLOCK, Options::database()).await?)
         }
@@ -167,15 +168,16 @@ impl Restore<'_> {
 
     async fn write_pages(&self, place: &mut Place) -> Result<()> {
         let Self { runtime, store, manifest, settings, .. } = *self;
-        let file = self.group.open_file(DATA_FILE).await?;
+        let import = Arc::new(Import::open(self.group).await?);
         let mut rebuild =
             Rebuild::start(store, manifest, place.bookmark.next_page, settings).await?;
         let mut writes = VecDeque::new();
         loop {
             while writes.len() < settings.writes {
-                let (pages, file) = (rebuild.next_pages(settings.batch_pages).await?, file.clone());
+                let (pages, import) =
+                    (rebuild.next_pages(settings.batch_pages).await?, import.clone());
                 let Some(next_page) = pages.last().map(|last| last.page().next()) else { break };
-                let write = async move { Ok(export::import(&file, pages).await?) };
+                let write = async move { Ok(import.write(pages).await?) };
                 writes.push_back((next_page, runtime.spawn_owned(write)));
             }
             let Some((next_page, write)) = writes.pop_front() else { return Ok(()) };
@@ -195,6 +197,7 @@ async fn require_room(group: &DiskGroup, manifest: &Manifest, spare_bytes: u64) 
     let files = manifest.runs.iter().map(|run| run.blocks).chain([manifest.page_count, 1]);
     let size: u64 = files.map(|blocks| size_of_file(group, blocks)).sum();
     let free = group.status().await?.free_bytes();
-    let needed = size * u64::from(Options::database().copies) + spare_bytes;
+    let witness = Import::witness_bytes(group, size_of_file(group, manifest.page_count));
+    let needed = size * u64::from(Options::database().copies) + witness + spare_bytes;
     if needed > free { Err(Error::NoRoom { needed, free }) } else { Ok(()) }
 }

@@ -1,6 +1,6 @@
 //! What each file of the disk group is for, and so which layer can judge its blocks.
 
-use conclave_pages::{DATA_FILE, is_hedge_file, ring_of_file};
+use conclave_pages::{DATA_FILE, WITNESS_FILE, is_hedge_file, ring_of_file};
 use conclave_runs::RunId;
 use conclave_storage::{FileMap, Kind};
 use conclave_types::NodeId;
@@ -12,6 +12,7 @@ pub(crate) enum Role {
     /// One of `conclave fs`.
     Plain,
     Pages,
+    Witness,
     Redo(NodeId),
     HedgeLogs,
     Run(RunId),
@@ -25,6 +26,7 @@ impl Role {
         let role = match (file.options.kind, name) {
             (Kind::Plain, _) => Some(Self::Plain),
             (Kind::Database, DATA_FILE) => Some(Self::Pages),
+            (Kind::Database, WITNESS_FILE) => Some(Self::Witness),
             (Kind::Database, BOOKMARK_FILE) => Some(Self::ScrubBookmark),
             (Kind::Database, _) if is_hedge_file(name) => Some(Self::HedgeLogs),
             (Kind::Database, _) => {

@@ -69,6 +69,7 @@ pub enum Channel {
     Growth,
     Sessions,
     Lookups,
+    Witness,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

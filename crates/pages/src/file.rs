@@ -1,28 +1,38 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
 use bytes::Bytes;
-use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{BlockFormat, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
 use crate::page::{self, PageCopy, PageId, Version};
+use crate::stored::Stored;
+use crate::witness::{self, Mark, Marks, Witness};
 
 /// The file of the disk group in which page `n` is block `n`.
 pub const DATA_FILE: &str = "db/pages";
 
 /// How it must be made, so that the storage manager can tell its sound blocks.
-pub const DATA_FILE_OPTIONS: Options =
-    Options::database_of(BlockFormat::Versioned { tag: page::FORMAT });
+const OPTIONS: Options = Options::database_of(BlockFormat::Versioned { tag: page::FORMAT });
 
 /// The most pages in one write. A disk lets redo go ahead only between writes.
 const WRITE_PAGES_MAX: usize = 32;
 
 /// Makes an empty data file in a new disk group.
 pub async fn format(group: &DiskGroup) -> Result<(), Error> {
-    group.create(DATA_FILE, group.extent_size(), DATA_FILE_OPTIONS).await?;
-    Ok(())
+    Ok(create(group, group.extent_size()).await?)
+}
+
+/// Makes a data file of `size` bytes, and its witness.
+pub(crate) async fn create(group: &DiskGroup, size: u64) -> Result<(), conclave_storage::Error> {
+    witness::create(group, size).await?;
+    group.create(DATA_FILE, size, OPTIONS).await.map(drop)
+}
+
+pub(crate) fn marks_of(blocks: &[u8]) -> Marks {
+    blocks.chunks(BLOCK_SIZE).map(|block| (page::label_of(block).0, Mark::of(block))).collect()
 }
 
 pub(crate) fn offset_of(page: PageId) -> u64 {
@@ -39,6 +49,7 @@ pub(crate) struct DataFile {
     context: Context,
     group: DiskGroup,
     file: File,
+    witness: Witness,
     growing: tokio::sync::Mutex<()>,
 }
 
@@ -48,25 +59,46 @@ impl DataFile {
     }
 
     pub async fn open(context: &Context, group: &DiskGroup) -> Result<Self, Error> {
-        let file = group.open_file(DATA_FILE).await?;
+        let (file, witness) =
+            tokio::join!(biased; group.open_file(DATA_FILE), Witness::open(context, group));
         Ok(Self {
             context: context.clone(),
             group: group.clone(),
-            file,
+            file: file?,
+            witness: witness?,
             growing: Default::default(),
         })
     }
 
-    /// For reading. All writes go through this type.
-    pub fn blocks(&self) -> &File {
-        &self.file
+    pub fn witness(&self) -> &Witness {
+        &self.witness
     }
 
-    pub async fn copies_of(&self, page: PageId) -> Result<Copies, conclave_storage::Error> {
-        self.file.read_copies(offset_of(page), BLOCK_SIZE, Priority::Read).await
+    /// How many pages exist, by the word of the control node.
+    pub async fn page_count(&self) -> Result<u64, Error> {
+        Ok(self.file.refresh().await? / BLOCK_SIZE as u64)
     }
 
-    /// Puts the blocks of `pages`, which are in order, on every mirror.
+    /// The only way to read pages, so that none comes without its mark.
+    pub async fn read(
+        &self,
+        first: PageId,
+        count: u64,
+        priority: Priority,
+    ) -> Result<Stored, conclave_storage::Error> {
+        let (copies, testimony) = tokio::join!(
+            biased;
+            self.file.read_copies(offset_of(first), count as usize * BLOCK_SIZE, priority),
+            self.witness.read(first.0..first.0 + count, priority),
+        );
+        Ok(Stored { first, copies: copies?, testimony: testimony? })
+    }
+
+    pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {
+        self.read(page, 1, Priority::Read).await
+    }
+
+    /// Puts the blocks of `pages`, which are in order, on every mirror, and then marks them.
     pub async fn store(
         &self,
         pages: &[PageId],
@@ -78,6 +110,9 @@ impl DataFile {
         self.context.counters.disk_writes.add(writes.len());
         self.context.counters.pages_written.add(pages.len());
         self.file.write_many(writes, priority).await?;
+        if !pages.is_empty() {
+            self.witness.record(&marks_of(&blocks)).await?;
+        }
         for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
             self.context.observe(|| Event::Stored { page, version });
         }
@@ -126,7 +161,11 @@ impl DataFile {
                 return Ok(());
             }
             let size = size.next_multiple_of(self.group.extent_size());
-            match self.group.for_purpose(purpose).extend(DATA_FILE, size).await {
+            let extend = async {
+                self.witness.cover(size, purpose).await?;
+                self.group.for_purpose(purpose).extend(DATA_FILE, size).await
+            };
+            match extend.await {
                 // Another instance may have been quicker, or a smaller step may still fit.
                 Ok(_) | Err(conclave_storage::Error::WouldShrink { .. }) => {}
                 Err(conclave_storage::Error::NoSpace { .. }) => {}

@@ -9,6 +9,8 @@
 //!
 //! | module | type | idea |
 //! |---|---|---|
+//! | `witness` | `Witness` | knowing, on other disks, each page's last write |
+//! | `stored` | `Stored` | judging a page's copies by that |
 //! | `file` | `DataFile` | where pages lie on disk |
 //! | `cache` | `BufferCache` | using and changing the pages that are here |
 //! | `replay` | | bringing a copy of a page up to date from the logs |
@@ -46,6 +48,9 @@
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one
 //!    wins. None is reported lost, and none is overwritten as blank, while a copy of it is away.
+//! 9. **No page is served, exported or rebuilt at a version below its mark.** A write ends only once the
+//!    witness has its mark, so until then the page is dirty and its redo is kept. A mark follows its write,
+//!    and only rises. So the write that a mark names is current, unless the page has an owner or is a suspect.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
@@ -69,8 +74,10 @@ mod replay;
 mod settings;
 mod standby;
 mod statistics;
+mod stored;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod witness;
 
 pub use age::Age;
 pub use cache::hold::Hold;
@@ -82,7 +89,7 @@ pub use conclave_redo::{
 };
 pub use error::Error;
 pub use event::{Event, Observation};
-pub use file::{DATA_FILE, DATA_FILE_OPTIONS, format};
+pub use file::{DATA_FILE, format};
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay};
@@ -91,3 +98,4 @@ pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;
 pub use settings::Settings;
 pub use statistics::Statistics;
+pub use witness::WITNESS_FILE;

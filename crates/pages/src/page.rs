@@ -88,8 +88,7 @@ pub(crate) enum Block<'a> {
 
 impl<'a> Block<'a> {
     pub fn parse(page: PageId, block: &'a [u8]) -> Self {
-        let (header, body) = block.split_at(HEADER_SIZE);
-        let body: &Body = body.try_into().expect("a whole block");
+        let (header, body) = (&block[..HEADER_SIZE], body_of(block));
         let (found, version) = label_of(block);
         let is_sound = header[4..8] == FORMAT.to_le_bytes()
             && found == page
@@ -111,7 +110,7 @@ impl<'a> Block<'a> {
 
     /// The newest sound one of a page's copies. Without one, zeros mean that it was never written,
     /// even beside a damaged copy: that takes one bad disk, and any other reading takes two.
-    /// Only the layer above can know better, and it sees such a page at version 0.
+    /// The witness may know better.
     pub fn best(copies: &[Self]) -> Option<(Version, &'a Body)> {
         let sound = copies.iter().filter_map(|copy| match *copy {
             Self::Sound(version, body) => Some((version, body)),
@@ -143,6 +142,10 @@ pub(crate) fn unknown_format(page: PageId, block: &[u8]) -> Option<u32> {
 pub(crate) fn label_of(block: &[u8]) -> (PageId, Version) {
     let number = |at: usize| u64::from_le_bytes(block[at..][..8].try_into().expect("eight bytes"));
     (PageId(number(8)), Version(number(16)))
+}
+
+pub(crate) fn body_of(block: &[u8]) -> &Body {
+    block[HEADER_SIZE..].try_into().expect("a whole block")
 }
 
 pub(crate) fn set_checksum(block: &mut [u8]) {

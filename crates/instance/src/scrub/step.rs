@@ -63,6 +63,8 @@ impl Worker {
                 let (bytes_read, repaired) = (flaws.checked * BLOCK, flaws.damaged);
                 Ok(Findings { bytes_read, repaired, ..Findings::default() })
             }
+            // It is read and mended with the pages.
+            Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
             Ok(Role::ScrubBookmark | Role::HedgeLogs) => Ok(Findings::default()),
             Err(problem) if bytes.start == 0 => Ok(Findings::problem(problem)),

@@ -16,7 +16,7 @@ use conclave_backup::{
 };
 use conclave_instance::backup::{self, Cluster};
 use conclave_instance::testing::SimulatedCluster;
-use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version};
+use conclave_pages::{DATA_FILE, Event, Lsn, Observation, PageId, Version, WITNESS_FILE};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Probe, Simulation, World, catch_bug_by, simulate};
 use conclave_storage::Priority;
@@ -430,9 +430,13 @@ fn commits_go_on_when_whoever_held_them_for_a_backup_stops() {
     .assert_reached(&["backup: commits are held"]);
 }
 
-/// Gives every copy of `page` the contents `block`, and returns what they held.
+/// Gives every copy of `page` the contents `block`, and returns what they held. The witness is wiped too, or
+/// the backup would just take the page from a cache.
 async fn overwrite_page(cluster: &SimulatedCluster, page: u64, block: Bytes) -> Bytes {
-    let file = cluster.stack(1).unwrap().group.open_file(DATA_FILE).await.unwrap();
+    let group = cluster.stack(1).unwrap().group.clone();
+    let witness = group.open_file(WITNESS_FILE).await.unwrap();
+    witness.write(0, vec![0; witness.size() as usize].into(), Priority::Read).await.unwrap();
+    let file = group.open_file(DATA_FILE).await.unwrap();
     let offset = page * BLOCK_SIZE as u64;
     let before = file.read(offset, BLOCK_SIZE, Priority::Read).await.unwrap();
     file.write(offset, block, Priority::Read).await.unwrap();

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_storage::{Copies, Priority};
+use conclave_storage::Priority;
 
 use crate::context::Context;
 use crate::error::Error;
-use crate::file::{DataFile, offset_of};
+use crate::file::DataFile;
 use crate::locks::{Job, Loaded, Locks};
-use crate::page::{self, Apply, BLANK, Block, FORMAT, PageCopy, PageId, Version};
+use crate::page::{self, Apply, BLANK, Block, Body, FORMAT, PageCopy, PageId, Version};
+use crate::replay::LostRedo;
+use crate::stored::{StoredPage, UNKNOWN_FLOOR};
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -76,7 +78,8 @@ impl Loader {
                         standby_copy_of(&job).expect("it was chosen for its standby copy");
                     let PageCopy { version, body, .. } =
                         standby_copy.copy.as_ref().expect("it is seeded");
-                    loader.finish(page, job, Loaded { version: *version, body, is_dirty: true });
+                    let loaded = Loaded { version: *version, body, is_dirty: true };
+                    loader.finish(page, job, loaded, Version(0));
                 }
                 Ok(())
             });
@@ -85,15 +88,14 @@ impl Loader {
 
     async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
         let (first, last) = (run[0].0, run[run.len() - 1].0);
-        let length = (offset_of(last.next()) - offset_of(first)) as usize;
-        let copies = self.file.blocks().read_copies(offset_of(first), length, Priority::Read).await;
+        let stored = self.file.read(first, last.0 + 1 - first.0, Priority::Read).await;
         self.context.counters.pages_read.add(run.len());
         for (page, job) in run {
             let agreed =
-                copies.as_ref().ok().and_then(|it| agreed(it, (page.0 - first.0) as usize));
-            match agreed.map(|block| Block::parse(page, block)) {
-                Some(Block::Sound(version, body)) => {
-                    self.finish(page, job, Loaded { version, body, is_dirty: false });
+                stored.as_ref().ok().map(|it| it.page(page)).filter(|it| it.is_unanimous());
+            match agreed.map(|it| (it.blocks[0], it.floor())) {
+                Some((Block::Sound(version, body), floor)) if version >= floor => {
+                    self.finish(page, job, Loaded { version, body, is_dirty: false }, floor);
                 }
                 _ => self.context.spawn(self.clone().read_all_copies(page, job)),
             }
@@ -101,15 +103,16 @@ impl Loader {
         Ok(())
     }
 
-    /// For a page whose copies did not agree on a sound block.
+    /// For a page whose copies and mark did not agree on a sound block.
     async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
-        let copies = match self.file.copies_of(page).await {
-            Ok(copies) => copies,
+        let stored = match self.file.read_page(page).await {
+            Ok(stored) => stored,
             Err(conclave_storage::Error::Evicted) => return Err(Error::Evicted),
             Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
             Err(error) => return self.fail(page, job, None, error.into()).await,
         };
-        if let Some(format) = copies.current.iter().find_map(|it| page::unknown_format(page, it)) {
+        let stored = stored.page(page);
+        if let Some(format) = stored.copies.iter().find_map(|it| page::unknown_format(page, it)) {
             let error = Error::Storage(format!(
                 "page {page} has format {format}, and this program knows only format {FORMAT}"
             ));
@@ -120,19 +123,15 @@ impl Loader {
                 self.fail(page, job, None, error).await
             };
         }
-        let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
-        let from_nothing =
-            || self.is_all_in_logs(page, &job, &copies).then_some((Version(0), &BLANK));
-        let best = Block::best(&blocks).or_else(from_nothing);
-        let Some((version, body)) = best else {
-            return match (copies.complete, &job) {
+        let Some((version, body)) = self.start_for(page, &job, &stored) else {
+            return match (stored.is_complete, &job) {
                 (true, _) => self.fail(page, job, None, Error::Corrupt(page)).await,
                 (false, Job::Load) => self.refuse_for_now(page).await,
                 (false, _) => self.retry(page, job).await,
             };
         };
-        let may_repair = version > Version(0) || copies.complete;
-        let is_dirty = may_repair && blocks.iter().any(|block| *block != blocks[0]);
+        let may_repair = version > Version(0) || stored.is_complete;
+        let is_dirty = may_repair && !stored.is_unanimous();
         if is_dirty && matches!(job, Job::Borrow(_)) {
             // Only the owner may repair it. The borrower will come back for the lock.
             return Ok(());
@@ -141,20 +140,45 @@ impl Loader {
             tracing::warn!(%page, "a copy of a page is damaged, and will be repaired");
             self.context.runtime.probe("pages: a damaged copy was repaired");
             self.context.counters.repaired_pages.add(1);
-            self.finish(page, job, Loaded { version, body, is_dirty });
+            self.finish(page, job, Loaded { version, body, is_dirty }, stored.floor());
             self.locks.disk_work().write_soon(page);
         } else {
-            self.finish(page, job, Loaded { version, body, is_dirty });
+            self.finish(page, job, Loaded { version, body, is_dirty }, stored.floor());
         }
         Ok(())
     }
 
+    /// The copy that `job` can begin with. The logs may yet bring an outdated one up to its mark, and if
+    /// they do, that vouches for one that is set aside.
+    fn start_for<'a>(
+        &self,
+        page: PageId,
+        job: &Job,
+        stored: &StoredPage<'a>,
+    ) -> Option<(Version, &'a Body)> {
+        let Job::Rebuild(redo) = job else {
+            let current = stored.current();
+            if current.is_none() && stored.best().is_some() && matches!(job, Job::Load) {
+                tracing::error!(%page, "no disk that is online is known to have a page's last write");
+                self.context.runtime.probe("pages: the witness refused an old page");
+            }
+            return current;
+        };
+        let from_nothing =
+            || self.is_all_in_logs(page, redo, stored).then_some((Version(0), &BLANK));
+        let leads_to_mark = |&(version, body): &(Version, &Body)| {
+            let mut copy = PageCopy::new(page, version, body);
+            redo.replay_up_to(stored.mark.version, self.apply, &mut copy)
+                && stored.is_marked(copy.version, &copy.body)
+        };
+        stored.best().or_else(from_nothing).or_else(|| stored.set_aside().find(leads_to_mark))
+    }
+
     /// Whether a dead owner's first write of a page has been set aside, beside its mirror's zeros. The logs
     /// then reach its version. If they do not, the zeros are damage, and the logs would give an old page.
-    fn is_all_in_logs(&self, page: PageId, job: &Job, copies: &Copies) -> bool {
-        let Job::Rebuild(redo) = job else { return false };
+    fn is_all_in_logs(&self, page: PageId, redo: &LostRedo, stored: &StoredPage) -> bool {
         let mut rebuilt = PageCopy::new(page, Version(0), &BLANK);
-        let blocks = || copies.of_block(0).map(|copy| (Block::parse(page, copy), copy));
+        let blocks = || stored.blocks.iter().copied().zip(&stored.copies);
         blocks().any(|(block, _)| block == Block::Zeros)
             && redo.replay(self.apply, &mut rebuilt)
             && blocks().all(|(block, copy)| {
@@ -162,13 +186,21 @@ impl Loader {
             })
     }
 
-    fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>) {
+    /// Every page passes here, and none below its `floor`.
+    fn finish(self: &Arc<Self>, page: PageId, job: Job, loaded: Loaded<'_>, floor: Version) {
+        assert!(
+            loaded.version >= floor || matches!(job, Job::Rebuild(_)),
+            "pages invariant 9: page {page} is older than its mark"
+        );
         let copy = || PageCopy::new(page, loaded.version, loaded.body);
         match job {
             Job::Load => self.locks.finish_load(page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
-                if redo.replay(self.apply, &mut copy) {
+                let is_whole = redo.replay(self.apply, &mut copy);
+                if is_whole && floor == UNKNOWN_FLOOR {
+                    self.context.spawn(self.clone().retry(page, job));
+                } else if is_whole && copy.version >= floor {
                     self.context.counters.rebuilt_pages.add(1);
                     // Dirty even if nothing was replayed: its owner may have died between mirrors.
                     // But zeros may be damage, which must not replace a copy that is away.
@@ -183,24 +215,24 @@ impl Loader {
         }
     }
 
-    /// The logs do not reach back to the copy that was read. A mirror may be newer.
+    /// The logs do not reach back to the copy that was read, or not on to its mark. A mirror may be newer.
     async fn rebuild_from_newest_copy(
         self: Arc<Self>,
         page: PageId,
         job: Job,
         stuck: PageCopy,
     ) -> Result<(), Error> {
-        let copies = match self.file.copies_of(page).await {
+        let stored = match self.file.read_page(page).await {
             Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
-            copies => copies?,
+            stored => stored?,
         };
-        let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
-        match Block::best(&blocks).filter(|&(version, _)| version > stuck.version) {
+        let stored = stored.page(page);
+        match stored.best().filter(|&(version, _)| version > stuck.version) {
             Some((version, body)) => {
-                self.finish(page, job, Loaded { version, body, is_dirty: true });
+                self.finish(page, job, Loaded { version, body, is_dirty: true }, stored.floor());
                 Ok(())
             }
-            None if !copies.complete => self.retry(page, job).await,
+            None if !stored.is_complete => self.retry(page, job).await,
             None => self.fail(page, job, Some(stuck), Error::Corrupt(page)).await,
         }
     }
@@ -227,9 +259,11 @@ impl Loader {
 
     /// Whether a copy is set aside, and no other could pass for the page once its redo has gone.
     async fn is_only_set_aside(&self, page: PageId) -> bool {
-        self.file.copies_of(page).await.is_ok_and(|copies| {
-            let blocks = Vec::from_iter(copies.of_block(0).map(|copy| Block::parse(page, copy)));
-            copies.complete && blocks.contains(&Block::SetAside) && Block::best(&blocks).is_none()
+        self.file.read_page(page).await.is_ok_and(|stored| {
+            let stored = stored.page(page);
+            stored.is_complete
+                && stored.blocks.contains(&Block::SetAside)
+                && stored.best().is_none()
         })
     }
 
@@ -253,10 +287,4 @@ impl Loader {
         self.locks.finish_load(page, Err(error));
         Ok(())
     }
-}
-
-/// The block at `index`, if every copy has the same. A disk may have lost a write.
-fn agreed(copies: &Copies, index: usize) -> Option<&[u8]> {
-    let mut blocks = copies.of_block(index);
-    blocks.next().filter(|first| blocks.all(|block| block == *first))
 }

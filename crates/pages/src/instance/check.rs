@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use conclave_redo::Flaws as RingFlaws;
 use conclave_storage::Priority;
-use conclave_types::{BLOCK_SIZE, NodeId};
+use conclave_types::NodeId;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use crate::cache::Round;
 use crate::error::Error;
-use crate::file::offset_of;
 use crate::instance::Pages;
 use crate::page::{Block, Mode, PageId, Version};
+use crate::stored::StoredPage;
+use crate::witness::{Mark, Marks};
 
 const READ_PAGES: u64 = 256;
 const READS_IN_FLIGHT: usize = 16;
@@ -65,6 +65,7 @@ pub enum Flaw {
     DamagedCopy,
     MirrorsDiffer,
     NoSoundCopy,
+    Outdated,
 }
 
 impl std::fmt::Display for Problem {
@@ -73,6 +74,7 @@ impl std::fmt::Display for Problem {
             Flaw::DamagedCopy => "has a copy that fails its checksum",
             Flaw::MirrorsDiffer => "has copies that differ",
             Flaw::NoSoundCopy => "has no sound copy",
+            Flaw::Outdated => "has lost its last write on every copy",
         };
         let outcome = if self.is_repaired { " (repaired)" } else { "" };
         write!(formatter, "page {} {flaw}{outcome}", self.page)
@@ -85,15 +87,17 @@ struct Suspect {
     page: PageId,
     flaw: Flaw,
     /// The checksum of the worst copy. Any write of the page would change it.
-    witness: u32,
+    checksum: u32,
 }
 
 impl Suspect {
-    fn among(page: PageId, copies: &[&[u8]], blocks: &[Block]) -> Option<Self> {
-        let flaw = match Block::best(blocks) {
+    fn among(page: PageId, stored: &StoredPage) -> Option<Self> {
+        let StoredPage { copies, blocks, .. } = stored;
+        let flaw = match stored.best() {
             None => Flaw::NoSoundCopy,
-            Some(_) if blocks.iter().any(Block::is_damaged) => Flaw::DamagedCopy,
-            Some(_) if copies.iter().any(|copy| *copy != copies[0]) => Flaw::MirrorsDiffer,
+            Some((version, _)) if version < stored.mark.version => Flaw::Outdated,
+            Some(_) if stored.is_damaged() => Flaw::DamagedCopy,
+            Some(_) if !stored.is_unanimous() => Flaw::MirrorsDiffer,
             Some(_) => return None,
         };
         let rank = |&index: &usize| match blocks[index] {
@@ -102,7 +106,7 @@ impl Suspect {
             Block::Sound(version, _) => Some(version),
         };
         let worst = (0..copies.len()).min_by_key(rank).expect("a page has copies");
-        Some(Self { page, flaw, witness: crc32c::crc32c(copies[worst]) })
+        Some(Self { page, flaw, checksum: crc32c::crc32c(copies[worst]) })
     }
 }
 
@@ -112,6 +116,13 @@ struct Survey {
     suspects: Vec<Suspect>,
     /// Those of which no copy shows a change.
     blank: Vec<PageId>,
+}
+
+/// A mark to record, if the page's own is behind or lost, or lies on a flawed sheet.
+fn mending_mark(stored: &StoredPage, is_sheet_flawed: bool) -> Option<Mark> {
+    let seen = (stored.is_complete && stored.is_unanimous()).then(|| Mark::of(stored.copies[0]));
+    let better = seen.filter(|it| it.supersedes(stored.mark));
+    better.or(is_sheet_flawed.then_some(stored.mark))
 }
 
 /// The first page and the length of each read.
@@ -127,7 +138,7 @@ impl Pages {
     pub async fn scrub(&self, pages: Range<u64>) -> Result<(CheckReport, Vec<PageId>), Error> {
         let (mut report, mut blank) = (CheckReport::default(), Vec::new());
         for (first, count) in runs_of(pages) {
-            let survey = self.survey(first, count).await?;
+            let survey = self.survey(first, count, true).await?;
             report.pages_checked += count;
             blank.extend(survey.blank);
             let suspects = self.unchanged(survey.suspects).await?;
@@ -159,11 +170,11 @@ impl Pages {
     /// Compares and checksums every copy of every page. With `repair`, a flawed page is rewritten
     /// from a cache or from its best copy.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {
-        let count = self.0.file.blocks().refresh().await? / BLOCK_SIZE as u64;
+        let count = self.0.file.page_count().await?;
         let mut report = CheckReport { pages_checked: count, ..CheckReport::default() };
         for start in (0..count).step_by(SECTION_PAGES as usize) {
             let end = count.min(start + SECTION_PAGES);
-            let suspects = self.suspects_in(runs_of(start..end).collect()).await?;
+            let suspects = self.suspects_in(runs_of(start..end).collect(), repair).await?;
             for Suspect { page, flaw, .. } in self.confirm_flaws(suspects).await? {
                 let is_repaired = repair && self.repair(page).await?;
                 report.note(Problem { page, flaw, is_repaired });
@@ -173,30 +184,36 @@ impl Pages {
     }
 
     /// Reads runs of pages, each given by its first and their number.
-    async fn suspects_in(&self, runs: Vec<(PageId, u64)>) -> Result<Vec<Suspect>, Error> {
+    async fn suspects_in(
+        &self,
+        runs: Vec<(PageId, u64)>,
+        mend: bool,
+    ) -> Result<Vec<Suspect>, Error> {
         let start = |(first, count)| {
             let pages = self.clone();
-            self.0.context.runtime.spawn_owned(async move { pages.survey(first, count).await })
+            self.0
+                .context
+                .runtime
+                .spawn_owned(async move { pages.survey(first, count, mend).await })
         };
         let surveys = stream::iter(runs).map(start).buffered(READS_IN_FLIGHT);
         surveys.map(|survey| Ok(survey.map_err(|_| Error::Evicted)??.suspects)).try_concat().await
     }
 
-    async fn survey(&self, first: PageId, count: u64) -> Result<Survey, Error> {
-        let (offset, length) = (offset_of(first), count as usize * BLOCK_SIZE);
-        let copies =
-            self.0.file.blocks().read_copies(offset, length, Priority::Background).await?.current;
-        let mut survey = Survey::default();
-        for (page, start) in (first.0..).map(PageId).zip((0..length).step_by(BLOCK_SIZE)) {
-            let copies: SmallVec<[_; 3]> =
-                copies.iter().map(|copy| &copy[start..][..BLOCK_SIZE]).collect();
-            // Equal copies need only one checksum.
-            let is_same = copies.iter().all(|copy| *copy == copies[0]);
-            let copies = if is_same { &copies[..1] } else { &copies };
-            let blocks: SmallVec<[_; 3]> =
-                copies.iter().map(|copy| Block::parse(page, copy)).collect();
-            survey.blank.extend(Block::best(&blocks).filter(|it| it.0 == Version(0)).map(|_| page));
-            survey.suspects.extend(Suspect::among(page, copies, &blocks));
+    /// With `mend` it also mends the witness, which is safe even beside a write: marks only rise.
+    async fn survey(&self, first: PageId, count: u64, mend: bool) -> Result<Survey, Error> {
+        let all = self.0.file.read(first, count, Priority::Background).await?;
+        let (mut survey, mut marks) = (Survey::default(), Marks::new());
+        for page in (first.0..first.0 + count).map(PageId) {
+            let stored = all.page(page);
+            let is_blank = stored.best().is_some_and(|it| it.0.max(stored.mark.version).0 == 0);
+            survey.blank.extend(is_blank.then_some(page));
+            survey.suspects.extend(Suspect::among(page, &stored));
+            marks.extend(mending_mark(&stored, all.testimony.is_flawed(page)).map(|it| (page, it)));
+        }
+        if mend && !marks.is_empty() {
+            self.0.context.runtime.probe("pages: the witness was mended");
+            self.0.file.witness().record(&marks).await?;
         }
         Ok(survey)
     }
@@ -212,7 +229,8 @@ impl Pages {
     }
 
     async fn unchanged(&self, before: Vec<Suspect>) -> Result<Vec<Suspect>, Error> {
-        let mut now = self.suspects_in(before.iter().map(|it| (it.page, 1)).collect()).await?;
+        let mut now =
+            self.suspects_in(before.iter().map(|it| (it.page, 1)).collect(), false).await?;
         now.retain(|suspect| {
             let found = before.binary_search_by_key(&suspect.page, |it| it.page);
             found.is_ok_and(|index| before[index] == *suspect)
@@ -228,14 +246,14 @@ impl Pages {
             match claim.acquire(&[(page, Mode::Exclusive)]).await {
                 Err(Error::Corrupt(_)) => return Ok(false),
                 // Its good copy may be on a disk that is away.
-                Err(Error::Unavailable) if !self.0.file.copies_of(page).await?.complete => {
+                Err(Error::Unavailable) if !self.0.file.read_page(page).await?.copies.complete => {
                     return Ok(false);
                 }
                 other => other?,
             }
             self.mark_for_repair(page).await?;
             self.0.writer.write_all(vec![page], Round::BEFORE_ALL.next(), &batches).await;
-            if self.survey(page, 1).await?.suspects.is_empty() {
+            if self.survey(page, 1, false).await?.suspects.is_empty() {
                 return Ok(true);
             }
         }
@@ -244,15 +262,15 @@ impl Pages {
 
     /// Makes the page dirty, after taking the best copy if the cache was filled from a worse one.
     async fn mark_for_repair(&self, page: PageId) -> Result<(), Error> {
-        let copies = self.0.file.copies_of(page).await?;
-        let blocks: Vec<_> = copies.current.iter().map(|copy| Block::parse(page, copy)).collect();
+        let stored = self.0.file.read_page(page).await?;
+        let stored = stored.page(page);
         let Some(mut latch) = self.write(page) else { return Ok(()) };
-        if let Some((version, body)) = Block::best(&blocks).filter(|it| it.0 > latch.version()) {
+        if let Some((version, body)) = stored.best().filter(|it| it.0 > latch.version()) {
             latch.contents.version = version;
             *latch.contents.body_mut() = *body;
         }
         // Blank is only a guess, which must not replace a copy that is away or set aside.
-        let is_surely_blank = copies.complete && Block::best(&blocks).is_some();
+        let is_surely_blank = stored.is_complete && stored.current().is_some();
         if latch.version() > Version(0) || is_surely_blank {
             latch.frame.mark_dirty(Round::BEFORE_ALL);
         }

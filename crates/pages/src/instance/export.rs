@@ -5,15 +5,16 @@
 use std::ops::Range;
 
 use conclave_redo::{Lsn, Redo};
-use conclave_storage::{File, Priority};
+use conclave_storage::{DiskGroup, File, Priority};
 use conclave_types::BLOCK_SIZE;
 
 pub use crate::cache::entry::{Change, FORMAT, changes};
 use crate::cache::{entry, image};
 use crate::error::Error;
-use crate::file::{join_neighbours, offset_of};
+use crate::file::{self, DATA_FILE, join_neighbours, marks_of};
 use crate::instance::Pages;
-use crate::page::{self, Apply, BLANK, Block, Body, PageCopy, PageId, Version};
+use crate::page::{self, Apply, BLANK, Body, PageCopy, PageId, Version};
+use crate::witness::{self, Book, WITNESS_FILE};
 
 impl Pages {
     /// The logs, for reading.
@@ -23,13 +24,13 @@ impl Pages {
 
     /// How many pages exist, by the word of the control node.
     pub async fn page_count(&self) -> Result<u64, Error> {
-        Ok(self.0.file.blocks().refresh().await? / BLOCK_SIZE as u64)
+        self.0.file.page_count().await
     }
 
     /// Whether a page that reads as blank may have contents on a disk that is away. It cannot if no
     /// log has ever held a record.
     pub async fn may_be_elsewhere(&self, page: PageId) -> Result<bool, Error> {
-        if self.0.file.copies_of(page).await?.complete {
+        if self.0.file.read_page(page).await?.copies.complete {
             return Ok(false);
         }
         let lives = self.0.redo.lives().await?;
@@ -39,18 +40,16 @@ impl Pages {
     /// Images of those of `pages` that were ever written, in order. Each has a durable version, and
     /// lacks no change that had been cut from the logs when the call began.
     pub async fn export(&self, pages: Range<u64>) -> Result<Vec<u8>, Error> {
-        let (file, priority) = (self.0.file.blocks(), Priority::Background);
-        let offset = offset_of(PageId(pages.start));
-        let length = (offset_of(PageId(pages.end)) - offset) as usize;
-        let copies = file.read_copies(offset, length, priority).await?;
-        let mut entries = Vec::with_capacity(length);
-        for (index, page) in pages.map(PageId).enumerate() {
-            let blocks = Vec::from_iter(copies.of_block(index).map(|it| Block::parse(page, it)));
-            match Block::best(&blocks) {
+        let count = pages.end - pages.start;
+        let stored = self.0.file.read(PageId(pages.start), count, Priority::Background).await?;
+        let mut entries = Vec::with_capacity(count as usize * BLOCK_SIZE);
+        for page in pages.map(PageId) {
+            let stored = stored.page(page);
+            match stored.current() {
                 Some((version, body)) if version > Version(0) => {
                     append_image(&mut entries, page, version, body);
                 }
-                _ if !blocks.iter().any(Block::is_damaged) => {}
+                Some(_) if !stored.is_damaged() => {}
                 // A cache or the logs may have what the disks have not.
                 _ => {
                     self.0
@@ -91,13 +90,37 @@ impl PageCopy {
     }
 }
 
-/// Writes `pages`, which are in order, into a data file that no instance has opened yet.
-pub async fn import(file: &File, pages: Vec<PageCopy>) -> Result<(), conclave_storage::Error> {
-    let mut blocks = Vec::with_capacity(pages.len() * BLOCK_SIZE);
-    for copy in &pages {
-        page::append_block(&mut blocks, copy.page, copy.version, &copy.body);
+/// The way into a data file that no instance has opened yet. There must be only one at a time.
+pub struct Import {
+    file: File,
+    book: tokio::sync::Mutex<Book>,
+}
+
+impl Import {
+    /// Makes an empty data file of `size` bytes, and its witness.
+    pub async fn create(group: &DiskGroup, size: u64) -> Result<(), conclave_storage::Error> {
+        file::create(group, size).await
     }
-    blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
-    let ids: Vec<PageId> = pages.into_iter().map(|copy| copy.page).collect();
-    file.write_many(join_neighbours(&ids, blocks.into()), Priority::Background).await
+
+    /// What the witness of such a file takes of all disks together.
+    pub fn witness_bytes(group: &DiskGroup, size: u64) -> u64 {
+        witness::size_for(group, size) * u64::from(group.log_options().copies)
+    }
+
+    pub async fn open(group: &DiskGroup) -> Result<Self, conclave_storage::Error> {
+        let book = Book::new(group, group.open_file(WITNESS_FILE).await?).into();
+        Ok(Self { file: group.open_file(DATA_FILE).await?, book })
+    }
+
+    /// Writes `pages`, which are in order.
+    pub async fn write(&self, pages: Vec<PageCopy>) -> Result<(), conclave_storage::Error> {
+        let mut blocks = Vec::with_capacity(pages.len() * BLOCK_SIZE);
+        for copy in &pages {
+            page::append_block(&mut blocks, copy.page, copy.version, &copy.body);
+        }
+        blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
+        let (marks, ids) = (marks_of(&blocks), Vec::from_iter(pages.into_iter().map(|it| it.page)));
+        self.file.write_many(join_neighbours(&ids, blocks.into()), Priority::Background).await?;
+        self.book.lock().await.record(&marks).await
+    }
 }

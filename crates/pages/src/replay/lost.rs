@@ -7,7 +7,7 @@ use conclave_types::HashMap;
 
 use crate::cache::entry::{self, Change};
 use crate::cache::image;
-use crate::page::{Apply, PageCopy, PageId};
+use crate::page::{Apply, PageCopy, PageId, Version};
 use crate::replay::StandbyCopy;
 
 /// Some lost pages of one partition.
@@ -96,13 +96,20 @@ impl LostRedo {
 
     /// Brings `copy` up to date. Returns false if a change that it lacks is missing.
     pub fn replay(&self, apply: Apply, copy: &mut PageCopy) -> bool {
+        self.replay_up_to(Version(u64::MAX), apply, copy)
+    }
+
+    /// The same, but it leaves out what came after `last`.
+    pub fn replay_up_to(&self, last: Version, apply: Apply, copy: &mut PageCopy) -> bool {
         let standby_copy =
             self.standby_copy.as_ref().and_then(|standby_copy| standby_copy.copy.as_ref());
-        if let Some(newer) = standby_copy.filter(|standby_copy| standby_copy.version > copy.version)
+        if let Some(newer) =
+            standby_copy.filter(|it| it.version > copy.version && it.version <= last)
         {
             (copy.version, *copy.body) = (newer.version, *newer.body);
         }
-        let mut changes: Vec<_> = self.changes().filter(|it| it.version > copy.version).collect();
+        let mut changes: Vec<_> =
+            self.changes().filter(|it| it.version > copy.version && it.version <= last).collect();
         let images = changes.iter().filter(|change| change.is_image);
         if let Some(newest) = images.max_by_key(|change| change.version) {
             image::unpack(newest.bytes, &mut copy.body);
@@ -129,7 +136,7 @@ impl LostRedo {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::page::{BLANK, Version};
+    use crate::page::BLANK;
 
     /// Each change adds its version to a list on the page. An image holds the list `[99]`.
     fn replayed(on_disk: u64, logged: &[u8], image_at: Option<u64>) -> Option<Vec<u8>> {

@@ -54,11 +54,11 @@ pub async fn restart_all(rig: &Rig) {
     rig.cluster.whole().await;
 }
 
-async fn check(rig: &Rig, repair: bool) -> CheckReport {
+pub async fn check(rig: &Rig, repair: bool) -> CheckReport {
     rig.on(2, |pages, _| async move { pages.check(repair).await.unwrap() }).await
 }
 
-fn flaws(report: &CheckReport) -> Vec<(PageId, Flaw)> {
+pub fn flaws(report: &CheckReport) -> Vec<(PageId, Flaw)> {
     report.problems.iter().map(|problem| (problem.page, problem.flaw)).collect()
 }
 

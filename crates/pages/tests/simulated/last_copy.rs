@@ -11,24 +11,24 @@ use crate::rig::Rig;
 use crate::scenarios::change;
 
 impl Mirror {
-    fn block(&self) -> Vec<u8> {
+    pub fn block(&self) -> Vec<u8> {
         self.drive.peek(self.offset, BLOCK_SIZE).to_vec()
     }
 }
 
 /// The good and the bad mirror, which take turns by the seed.
-fn roles<'a>(rig: &Rig, mirrors: &'a [Mirror]) -> [&'a Mirror; 2] {
+pub fn roles<'a>(rig: &Rig, mirrors: &'a [Mirror]) -> [&'a Mirror; 2] {
     [0, 1].map(|index| &mirrors[(index + rig.cluster.world.seed() as usize) % 2])
 }
 
-async fn stop(rig: &Rig, disk: u16) {
+pub async fn stop(rig: &Rig, disk: u16) {
     rig.cluster.disk(disk).kill();
     let state = || rig.life(1).membership.view().disks[&DiskId(disk)].state;
     rig.cluster.world.until(PATIENCE, || state() == DiskState::Offline).await;
 }
 
 /// Brings a disk back once nobody remembers what was written without it.
-async fn resync_in_full(rig: &Rig, disk: u16) {
+pub async fn resync_in_full(rig: &Rig, disk: u16) {
     rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
     rig.cluster.members(1..=3).await;
     rig.cluster.disk(disk).restart();
@@ -151,10 +151,8 @@ fn recovery_waits_for_the_good_copy_of_a_page_and_then_loses_nothing() {
     });
 }
 
-/// Nothing but the page itself knows its version.
 #[test]
-#[should_panic(expected = "an old version was served")]
-fn known_issue_a_write_that_the_only_online_copy_lost_goes_unnoticed() {
+fn a_write_that_the_only_online_copy_lost_is_noticed() {
     simulate(0..1, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [good, bad] = roles(&rig, &mirrors);
@@ -168,10 +166,9 @@ fn known_issue_a_write_that_the_only_online_copy_lost_goes_unnoticed() {
     });
 }
 
-/// Its good copy is set aside, since nobody remembers that it was not written meanwhile.
+/// Its good copy is set aside, since nobody remembers that it was not written meanwhile. The witness does.
 #[test]
-#[should_panic(expected = "a page with a good copy is an error")]
-fn known_issue_garbage_on_the_only_online_copy_outlasts_the_return_of_its_mirror() {
+fn garbage_on_the_only_online_copy_ends_with_the_return_of_its_mirror() {
     simulate(0..1, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [good, bad] = roles(&rig, &mirrors);

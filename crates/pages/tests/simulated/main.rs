@@ -10,3 +10,4 @@ mod one_bad_disk;
 mod rig;
 mod scenarios;
 mod standbys;
+mod witness;

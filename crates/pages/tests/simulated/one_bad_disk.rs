@@ -1,9 +1,12 @@
 //! One disk is damaged all over, under load, and machines then restart with no wait between them.
 
+use std::collections::BTreeSet;
+
+use conclave_cluster::DiskState;
 use conclave_cluster::testing::disk_address;
 use conclave_disk::RESERVED_BYTES;
-use conclave_pages::Pages;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
+use conclave_pages::{Error, PageId, Pages};
 use conclave_simulator::{Drive, Process, Snapshot, World, simulate};
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
@@ -22,10 +25,14 @@ enum Damage {
 
 impl Damage {
     fn strike(self, world: &World, drive: &Drive, earlier: Snapshot) {
+        self.strike_some(world, drive, earlier, |_| true);
+    }
+
+    fn strike_some(self, world: &World, drive: &Drive, earlier: Snapshot, hit: fn(&[u8]) -> bool) {
         let old = world.drive("an earlier image");
         old.restore(earlier);
         let data = drive.used_blocks().into_iter().filter(|offset| *offset >= RESERVED_BYTES);
-        for offset in data.filter(|_| world.chance(0.2)) {
+        for offset in data.filter(|it| hit(&drive.peek(*it, BLOCK_SIZE)) && world.chance(0.2)) {
             match self {
                 Self::FlippedBits => drive.corrupt(offset),
                 Self::Garbage => drive.poke(offset, &[0xa5; BLOCK_SIZE]),
@@ -56,6 +63,18 @@ async fn await_move(rig: &Rig) {
     }
 }
 
+async fn restart_at_random(world: &World, machines: &[Process]) {
+    for _ in 0..4 {
+        let victims = Vec::from_iter(machines.iter().filter(|_| world.chance(0.4)).cloned());
+        victims.iter().for_each(Process::cut_power);
+        for victim in victims {
+            world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
+            victim.revive();
+        }
+        world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
+    }
+}
+
 async fn scenario(world: World, damage: Damage) {
     scenario_with(world, damage, false).await;
 }
@@ -79,15 +98,7 @@ async fn scenario_with(world: World, damage: Damage, has_move: bool) {
         begin_move(&rig).await;
         world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
     }
-    for _ in 0..4 {
-        let victims = Vec::from_iter(machines.iter().filter(|_| world.chance(0.4)).cloned());
-        victims.iter().for_each(Process::cut_power);
-        for victim in victims {
-            world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
-            victim.revive();
-        }
-        world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
-    }
+    restart_at_random(&world, &machines).await;
     world.heal_and_demand(PATIENCE, rig.settled()).await;
     await_move(&rig).await;
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
@@ -119,6 +130,83 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
         let damage =
             [FlippedBits, Garbage, Zeros, BadSectors, LostWrites][world.seed() as usize % 5];
         scenario_with(world, damage, true)
+    });
+}
+
+/// The pages whose latest version is on `bad` alone.
+fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
+    let labels = |disk: u16| {
+        let drive = rig.cluster.drive(disk);
+        let blocks = drive.used_blocks().into_iter().map(move |it| drive.peek(it, BLOCK_SIZE));
+        blocks
+            .filter(|block| block[4..8] == 1u32.to_le_bytes())
+            .map(|block| [8, 16].map(|at| u64::from_le_bytes(*block[at..].first_chunk().unwrap())))
+    };
+    let elsewhere = BTreeSet::from_iter((1..=4).filter(|disk| *disk != bad).flat_map(labels));
+    labels(bad).filter(|label| !elsewhere.contains(label)).map(|[page, _]| PageId(page)).collect()
+}
+
+/// The damage falls on the only online copy, and also on writes that its mirror has never had. Those may
+/// be lost, and must then be errors. The workload and the checkers see to it that nothing is stale.
+async fn scenario_without_mirror(world: World, damage: Damage) {
+    let workload = Workload::new(300, 1, 5, 0);
+    let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
+    let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));
+    let view = cluster.whole().await;
+    let pair = view.mirror_sets.iter().find(|pair| pair.contains(&bad)).unwrap();
+    let away = *pair.iter().find(|disk| **disk != bad).unwrap();
+    rig.expect_lost_pages();
+    rig.run_clients();
+    world.sleep(SECOND).await;
+    let earlier = cluster.drive(bad.0).snapshot();
+    world.sleep(SECOND).await;
+    cluster.disk(away.0).kill();
+    let state = || rig.life(1).membership.view().disks[&away].state;
+    world.until(PATIENCE, || state() == DiskState::Offline).await;
+    world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
+    if world.chance(0.7) {
+        rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+    }
+    let at_risk = only_on(&rig, bad.0);
+    let mut machines = cluster.nodes();
+    if world.chance(0.5) {
+        damage.strike(&world, &cluster.drive(bad.0), earlier);
+    } else {
+        // With a third disk away, a log may be written to the bad one alone, and be lost with it.
+        let is_page_or_sheet = |it: &[u8]| it[4..8] == 1u32.to_le_bytes() || it[4..8] == *b"wit1";
+        damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
+        machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
+    }
+    world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
+    machines.extend(world.chance(0.5).then(|| cluster.disk(away.0)));
+    restart_at_random(&world, &machines).await;
+    world.heal_and_demand(PATIENCE, rig.settled()).await;
+    rig.stop_clients().await;
+    rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
+    cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    world.within(PATIENCE, rig.settled()).await;
+    rig.on(2, |pages, workload| async move {
+        for page in (0..workload.page_count).map(|index| workload.page(index)) {
+            match workload.borrow(&pages, page).await {
+                Err(Error::Corrupt(_)) if at_risk.contains(&page) => {}
+                outcome => outcome.expect("a page with a good copy is served"),
+            }
+        }
+    })
+    .await;
+}
+
+#[test]
+fn lost_writes_of_the_only_online_copy_give_no_old_page() {
+    simulate(0..8, |world| scenario_without_mirror(world, Damage::LostWrites))
+        .assert_reached(&["pages: the witness refused an old page"]);
+}
+
+#[test]
+fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
+    simulate(0..4, |world| {
+        let damage = [Damage::Zeros, Damage::Garbage][world.seed() as usize % 2];
+        scenario_without_mirror(world, damage)
     });
 }
 

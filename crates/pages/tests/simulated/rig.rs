@@ -16,6 +16,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 struct Clients {
     are_running: AtomicBool,
     skip_lulls: AtomicBool,
+    expect_lost_pages: AtomicBool,
     busy: AtomicUsize,
     unavailable: AtomicUsize,
 }
@@ -82,6 +83,11 @@ impl Rig {
     /// Makes the clients work without a break, so that pages are always in transit, or stops that.
     pub fn set_storm(&self, is_storm: bool) {
         self.clients.skip_lulls.store(is_storm, Relaxed);
+    }
+
+    /// Lets the clients go on past a page that is an error.
+    pub fn expect_lost_pages(&self) {
+        self.clients.expect_lost_pages.store(true, Relaxed);
     }
 
     pub async fn stop_clients(&self) {
@@ -160,6 +166,7 @@ async fn client(pages: Pages, workload: Workload, clients: Arc<Clients>) {
                 Ok(()) => {}
                 Err(Error::Unavailable) => drop(clients.unavailable.fetch_add(1, Relaxed)),
                 Err(Error::Evicted) => return,
+                Err(Error::Corrupt(_)) if clients.expect_lost_pages.load(Relaxed) => {}
                 Err(error) => panic!("{error}"),
             }
         }

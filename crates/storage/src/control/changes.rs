@@ -150,13 +150,14 @@ impl Control {
             Kind::Plain => gained(sums::size_for(bytes.start), sums::size_for(bytes.end)),
             Kind::Database => 0,
         };
+        let sums_copies = copies.max(self.node.disks.view()?.log_copies);
         let mut extents = self.catalog.read(|catalog| {
             let data = catalog.space().plan(&geometry, data_count, copies)?;
-            let mut extents = NewExtents { data, ..NewExtents::default() };
+            let mut extents = NewExtents { data, sums_copies, ..NewExtents::default() };
             if sums_count > 0 {
                 let mut left = catalog.space().clone();
                 left.take(&extents.data.runs_from(0)).expect("they were free");
-                extents.sums = left.plan(&geometry, sums_count, copies)?;
+                extents.sums = left.plan(&geometry, sums_count, sums_copies)?;
             }
             leave_headroom(catalog, &geometry, (data_count + sums_count, copies), purpose)?;
             let needed = codec::encode(&(catalog.contents(), &extents)).len() + name_length;

@@ -49,6 +49,7 @@ pub(crate) struct NewExtents {
     pub data: ExtentMap,
     /// For the checksums of a plain file.
     pub sums: ExtentMap,
+    pub sums_copies: u8,
     pub zeroing: Zeroing,
 }
 
@@ -242,7 +243,7 @@ impl Catalog {
             Record::Create { request, name, options, size, extents } => {
                 let file = self.create(name, *options);
                 if options.kind == Kind::Plain {
-                    self.create(&sums::name_for(file), sums::options_for(*options));
+                    self.create(&sums::name_for(file), sums::options_with(extents.sums_copies));
                 }
                 self.grow(file, *size, extents);
                 self.note_receipt(*request, file);

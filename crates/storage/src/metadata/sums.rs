@@ -4,6 +4,9 @@
 //! each: a write first adds the new one, then writes the data, and then drops the old one. So a block
 //! matches at whichever step its writer dies, and a copy that has lost a finished write does not.
 //! The sum of zeros is zero, so new space needs no writing.
+//!
+//! They have as many copies as a log. So a disk that loses a write and its sum, while its mirror is
+//! away, is still found out.
 
 use std::ops::Range;
 
@@ -28,8 +31,8 @@ pub(crate) fn name_for(file: FileId) -> String {
     format!("{NAME_PREFIX}{file}")
 }
 
-pub(crate) fn options_for(file: Options) -> Options {
-    Options { copies: file.copies, ..Options::database_of(FORMAT) }
+pub(crate) fn options_with(copies: u8) -> Options {
+    Options { copies, ..Options::database_of(FORMAT) }
 }
 
 pub(crate) fn size_for(file_size: u64) -> u64 {

@@ -70,6 +70,34 @@ fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
     });
 }
 
+/// The files' checksums fall on the same pair of disks as their data for some, and not for others.
+#[test]
+fn a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error() {
+    simulate(0..4, |world| async move {
+        let cluster = Cluster::small(&world, 1, 3).await;
+        let file = cluster.group(1).await.create("file", BLOCK, Options::plain()).await.unwrap();
+        file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+        let has_block = |disk: &u16| {
+            let drive = cluster.drive(*disk);
+            drive.used_blocks().iter().any(|at| drive.peek(*at, BLOCK_SIZE) == sealed_block(1))
+        };
+        let mut holders = Vec::from_iter((1..=3).filter(has_block));
+        holders.rotate_left(world.seed() as usize % 2);
+        let (away, drive) = (holders[0], cluster.drive(holders[1]));
+        let is_of_file =
+            |(_, block): &(u64, Bytes)| *block == sealed_block(1) || block[4..8] == *b"sum1";
+        let blocks = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        let old = Vec::from_iter(blocks.filter(is_of_file));
+        cluster.disk(away).kill();
+        until_state(&cluster, away, DiskState::Offline, PATIENCE).await;
+        file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        assert!(first_block(&file).await.is_err());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(first_block(&file).await.is_err());
+    });
+}
+
 #[test]
 fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
     simulate(0..4, |world| async move {

@@ -1,0 +1,86 @@
+//! What the disks hold of some pages, and how far the witness lets that be believed.
+
+use conclave_storage::Copies;
+use smallvec::SmallVec;
+
+use crate::page::{self, Block, Body, PageId, Version};
+use crate::witness::{Mark, Testimony};
+
+/// The floor of a page that cannot be judged until another disk is online.
+pub(crate) const UNKNOWN_FLOOR: Version = Version(u64::MAX);
+
+/// Neighbouring pages. Their copies and their marks are read side by side, so a write that is under way
+/// can make a page look outdated, but never current.
+pub(crate) struct Stored {
+    pub first: PageId,
+    pub copies: Copies,
+    pub testimony: Testimony,
+}
+
+impl Stored {
+    pub fn page(&self, page: PageId) -> StoredPage<'_> {
+        let mut copies: SmallVec<[_; 3]> =
+            SmallVec::from_iter(self.copies.of_block((page.0 - self.first.0) as usize));
+        // Equal copies need only one checksum.
+        copies.dedup();
+        let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
+        let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
+        StoredPage { page, copies, blocks, is_complete, mark }
+    }
+}
+
+pub(crate) struct StoredPage<'a> {
+    page: PageId,
+    /// Just one, if all that are online are equal.
+    pub copies: SmallVec<[&'a [u8]; 3]>,
+    /// What each of those holds.
+    pub blocks: SmallVec<[Block<'a>; 3]>,
+    /// Whether no copy is away.
+    pub is_complete: bool,
+    pub mark: Mark,
+}
+
+impl<'a> StoredPage<'a> {
+    /// No older version may be served. With the mark lost, none may on the word of one disk.
+    pub fn floor(&self) -> Version {
+        match self.mark.is_lost() && !self.is_complete {
+            true => UNKNOWN_FLOOR,
+            false => self.mark.version,
+        }
+    }
+
+    /// The newest copy that is sound, or is set aside and known for the marked write. It may be outdated.
+    pub fn best(&self) -> Option<(Version, &'a Body)> {
+        let marked = self.set_aside().find(|&(version, body)| self.is_marked(version, body));
+        Block::best(&self.blocks).into_iter().chain(marked).max_by_key(|(version, _)| *version)
+    }
+
+    /// Each may be out of date, or even left by an earlier database.
+    pub fn set_aside(&self) -> impl Iterator<Item = (Version, &'a Body)> {
+        let copies = self.blocks.iter().zip(&self.copies);
+        let copies = copies.filter(|(block, _)| **block == Block::SetAside);
+        copies.map(|(_, copy)| (page::label_of(copy).1, page::body_of(copy)))
+    }
+
+    /// Whether this is what the page's last write held.
+    pub fn is_marked(&self, version: Version, body: &Body) -> bool {
+        let mut block = Vec::new();
+        page::append_block(&mut block, self.page, version, body);
+        page::set_checksum(&mut block);
+        version > Version(0) && Mark::of(&block) == self.mark
+    }
+
+    /// The best copy, unless a later write has ended.
+    pub fn current(&self) -> Option<(Version, &'a Body)> {
+        self.best().filter(|(version, _)| *version >= self.floor())
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.blocks.iter().any(Block::is_damaged)
+    }
+
+    /// Whether the copies are all alike, and none is damaged.
+    pub fn is_unanimous(&self) -> bool {
+        self.copies.len() == 1 && !self.is_damaged()
+    }
+}

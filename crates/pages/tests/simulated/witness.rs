@@ -1,0 +1,187 @@
+//! No copy of a page that is online has its last write, and only the witness knows.
+
+use conclave_pages::testing::PATIENCE;
+use conclave_pages::{Error, Flaw};
+use conclave_simulator::{Drive, simulate};
+use conclave_storage::invert_checksum;
+use conclave_types::BLOCK_SIZE;
+
+use crate::damage::{PAGE, check, checkpoint, flaws, prepare, restart_all};
+use crate::last_copy::{resync_in_full, roles, stop};
+use crate::rig::Rig;
+use crate::scenarios::change;
+
+/// Where the sheet with the mark of `PAGE` is.
+fn sheet_on(drive: &Drive) -> Option<u64> {
+    let is_sheet =
+        |offset: &u64| drive.peek(*offset, BLOCK_SIZE)[4..16] == *b"wit1\0\0\0\0\0\0\0\0";
+    drive.used_blocks().into_iter().find(is_sheet)
+}
+
+fn sheets(rig: &Rig) -> Vec<(Drive, u64)> {
+    let drives = (1..=4).map(|disk| rig.cluster.drive(disk));
+    drives.filter_map(|drive| sheet_on(&drive).map(|offset| (drive, offset))).collect()
+}
+
+fn resealed(mut block: Vec<u8>, change: impl FnOnce(&mut [u8])) -> Vec<u8> {
+    change(&mut block);
+    let checksum = crc32c::crc32c(&block[4..]);
+    block[..4].copy_from_slice(&checksum.to_le_bytes());
+    block
+}
+
+/// Every way to the page gives `error`.
+async fn assert_refused(rig: &Rig, error: Error) {
+    assert_eq!(change(rig, 1, PAGE).await, Err(error.clone()));
+    let copy = rig.on(2, |pages, _| async move { pages.borrow(PAGE).await }).await;
+    assert_eq!(copy.map(|it| it.version()), Err(error.clone()));
+    let export = rig.on(3, |pages, _| async move { pages.export(PAGE.0..PAGE.0 + 1).await }).await;
+    assert_eq!(export.map(drop), Err(error));
+}
+
+#[test]
+fn a_write_that_the_only_online_copy_lost_is_waited_for() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        stop(&rig, good.disk).await;
+        match world.seed() / 2 % 2 {
+            0 => bad.drive.poke(bad.offset, &bad.old),
+            _ => bad.drive.poke(bad.offset, &[0; BLOCK_SIZE]),
+        }
+        assert_refused(&rig, Error::Unavailable).await;
+        resync_in_full(&rig, good.disk).await;
+        rig.verify_on(1).await;
+    });
+}
+
+/// The disk drops all that it is sent, the mark too. Afterwards both mirrors agree on the old page.
+#[test]
+fn a_resync_does_not_make_an_old_page_current() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, bad] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        let places = sheet_on(&bad.drive).into_iter().chain([bad.offset]);
+        let old = Vec::from_iter(places.map(|it| (it, bad.drive.peek(it, BLOCK_SIZE))));
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        old.iter().for_each(|(offset, block)| bad.drive.poke(*offset, block));
+        resync_in_full(&rig, away.disk).await;
+        assert!(away.block() == bad.block());
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        let report = check(&rig, true).await;
+        assert!(flaws(&report) == [(PAGE, Flaw::Outdated)] && !report.is_sound(), "{report:?}");
+        change(&rig, 1, PAGE.next()).await.unwrap();
+    });
+}
+
+/// One log has a change that the old copy has too, and the log with the next change has been cut.
+#[test]
+fn recovery_builds_no_page_that_is_older_than_its_mark() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        change(&rig, 3, PAGE).await.unwrap();
+        let old = bad.block();
+        // Nothing else can leave the logs so for long.
+        for (drive, offset) in sheets(&rig) {
+            let sheet = drive.peek(offset, BLOCK_SIZE).to_vec();
+            drive.poke(offset, &resealed(sheet, |it| it[24 + 12 * PAGE.0 as usize] = 4));
+        }
+        stop(&rig, good.disk).await;
+        rig.cluster.node(3).kill();
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Unavailable));
+        assert!(bad.block() == old);
+    });
+}
+
+#[test]
+fn a_page_that_has_gone_back_on_every_copy_is_mended_from_a_cache() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
+        let report = check(&rig, true).await;
+        assert!(flaws(&report) == [(PAGE, Flaw::Outdated)] && report.is_sound(), "{report:?}");
+        restart_all(&rig).await;
+        rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn a_lost_mark_takes_every_copy_of_its_page_until_the_scrub_makes_it_anew() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        let sheets = sheets(&rig);
+        assert_eq!(sheets.len(), 3);
+        sheets.iter().for_each(|(drive, offset)| drive.poke(*offset, &[0xa5; BLOCK_SIZE]));
+        rig.verify_on(1).await;
+        // Writing a neighbour does not make up the other marks.
+        change(&rig, 1, PAGE.next()).await.unwrap();
+        checkpoint(&rig).await;
+        restart_all(&rig).await;
+        stop(&rig, good.disk).await;
+        assert_refused(&rig, Error::Unavailable).await;
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+
+        rig.on(2, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
+        [good, bad].iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+    });
+}
+
+#[test]
+fn the_scrub_mends_a_copy_of_the_witness() {
+    simulate(0..3, |world| async move {
+        let (rig, _) = prepare(&world).await;
+        let sheets = sheets(&rig);
+        let (drive, offset) = &sheets[world.seed() as usize % 3];
+        drive.corrupt(*offset);
+        rig.on(2, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
+        let mended = drive.peek(*offset, BLOCK_SIZE);
+        assert!(sheets.iter().all(|(drive, offset)| drive.peek(*offset, BLOCK_SIZE) == mended));
+    });
+}
+
+/// The mirror lacks the last write, but a log still has its change. A page of an earlier database, at the
+/// same version, would not lead to that write.
+#[test]
+fn an_older_copy_that_is_set_aside_is_brought_up_to_date_from_the_logs() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([away, bad], is_foreign) = (roles(&rig, &mirrors), world.seed() / 2 % 2 == 1);
+        stop(&rig, away.disk).await;
+        change(&rig, 3, PAGE).await.unwrap();
+        // Its repair writes the page, and unlike a checkpoint cuts no log.
+        bad.drive.corrupt(bad.offset);
+        rig.on(3, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
+        assert_eq!(bad.block()[16], 3);
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        if is_foreign {
+            away.drive.poke(away.offset, &resealed(away.block(), |block| block[4000] ^= 1));
+        }
+        resync_in_full(&rig, away.disk).await;
+        match is_foreign {
+            true => assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE))),
+            false => rig.verify_on(1).await,
+        }
+    });
+}
+
+/// They may not be the last, but no page may be older.
+#[test]
+fn marks_that_are_set_aside_still_refuse_an_old_page() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        for (drive, offset) in sheets(&rig) {
+            drive.poke(offset, &invert_checksum(&drive.peek(offset, BLOCK_SIZE)));
+        }
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        check(&rig, true).await;
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+    });
+}
