@@ -6,7 +6,7 @@ use conclave_syntax::ast::{self, TransactionControl, TransactionModes};
 use conclave_value::{SqlError, Type, Value};
 
 use super::script::Ending;
-use super::step::{Arguments, Run, Step, result_fields};
+use super::step::{Arguments, Run, Sent, Step, result_fields};
 use crate::change::Changer;
 use crate::configuration::{Configuration, Isolation};
 use crate::define::Definer;
@@ -123,7 +123,7 @@ impl Block {
                     }
                     Some(
                         ast::Statement::Declare { is_held: false, .. } | ast::Statement::Lock(..),
-                    ) if !self.is_explicit && executor.work.statement == 1 => {
+                    ) if !self.is_block(run.sent, executor.work) => {
                         fail!(
                             NO_ACTIVE_SQL_TRANSACTION,
                             "this statement can only be used in transaction blocks"
@@ -171,10 +171,10 @@ impl Block {
         let statement = &run.prepared.statement;
         let verb = match &statement.tree {
             None => return executor.work.answers.put(&Response::EmptyQuery),
-            Some(Transaction(control)) => self.control(control, executor).await?,
+            Some(Transaction(control)) => self.control(control, run.sent, executor).await?,
             Some(Set { name, value, local }) => {
                 if *local {
-                    self.warn_if_implicit("SET LOCAL", executor)?;
+                    self.warn_outside_block("SET LOCAL", run.sent, executor)?;
                 }
                 if name == "role" && value.is_some() {
                     executor.work.read_catalog(executor.engine).await?;
@@ -206,7 +206,9 @@ impl Block {
                 executor.work.read_catalog(executor.engine).await?;
                 executor.begin_statement()?;
                 let formats = gives_rows.then_some(&run.formats);
-                return Responder::new(executor).fetch(name, *count, formats, run.describes).await;
+                return Responder::new(executor)
+                    .fetch(name, *count, formats, run.sent.describes())
+                    .await;
             }
             Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
             Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
@@ -224,6 +226,7 @@ impl Block {
     async fn control(
         &mut self,
         control: &TransactionControl,
+        sent: Sent,
         executor: &mut Executor<'_>,
     ) -> Flow<&'static str> {
         use TransactionControl::*;
@@ -270,7 +273,7 @@ impl Block {
                 "ROLLBACK"
             }
             SetModes(modes) => {
-                self.warn_if_implicit("SET TRANSACTION", executor)?;
+                self.warn_outside_block("SET TRANSACTION", sent, executor)?;
                 set_modes(*modes, executor)?;
                 "SET"
             }
@@ -319,8 +322,13 @@ impl Block {
             .ok_or_else(|| no_such_savepoint(name))?)
     }
 
-    fn warn_if_implicit(&self, what: &str, executor: &mut Executor) -> Flow<()> {
-        if self.is_explicit || executor.work.statement > 1 {
+    /// Whether the statement shares its transaction with others, so that what it sets up has a use.
+    fn is_block(&self, sent: Sent, work: &Work) -> bool {
+        self.is_explicit || sent == Sent::InBlock || work.statement > 1
+    }
+
+    fn warn_outside_block(&self, what: &str, sent: Sent, executor: &mut Executor) -> Flow<()> {
+        if self.is_block(sent, executor.work) {
             return Ok(());
         }
         executor.notice(
@@ -366,7 +374,7 @@ fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
         Some(name) => vec![vec![configuration.show(name)?.1]],
         None => configuration.all().map(|(name, value)| vec![name, value, ""]).collect(),
     };
-    if run.describes {
+    if run.sent.describes() {
         executor.work.answers.put(&Response::RowDescription(fields.clone(), Formats::default()))?;
     }
     let put = |row: Vec<&str>| {
@@ -398,7 +406,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     {
         Box::pin(Responder::new(executor).drain_portals()).await?;
     }
-    if let Some(fields) = run.describes.then(|| result_fields(plan)).flatten() {
+    if let Some(fields) = run.sent.describes().then(|| result_fields(plan)).flatten() {
         executor.work.answers.put(&Response::RowDescription(fields, Formats::default()))?;
     }
     match run.limit.filter(|_| plan.fields.is_some() && !matches!(plan.body, Body::CopyOut(..))) {

@@ -7,7 +7,7 @@ use conclave_syntax::{Lifter, ast};
 use conclave_types::{HashMap, codec};
 use conclave_value::{Result, SqlError, Type, client_text};
 
-use super::step::{Arguments, Prepared, Run, Step};
+use super::step::{Arguments, Prepared, Run, Sent, Step};
 use crate::statement::{Statement, Template};
 use crate::stop::{error, fail, unsupported};
 use crate::{Bind, Charge, Engine, Formats, Request, Target};
@@ -244,7 +244,7 @@ impl Names {
         };
         let run = Run {
             formats: portal.formats.clone(),
-            describes: false,
+            sent: Sent::AsPortal,
             limit: (limit > 0).then_some((portal.id, limit)),
             portal: Some(portal.id),
             ..Run::simple(portal.prepared.clone(), arguments)
@@ -258,8 +258,24 @@ impl Names {
         engine: Option<&Engine>,
         steps: &mut Vec<Step>,
     ) -> Result<()> {
-        let (source, first) = (client_text(text)?, steps.len());
+        let first = steps.len();
+        self.statements(text, engine, steps)?;
+        if let several @ [_, _, ..] = &mut steps[first..] {
+            for step in several {
+                let Step::Run(run) = step else { unreachable!("a query only runs statements") };
+                run.sent = Sent::InBlock;
+            }
+        }
+        Ok(())
+    }
 
+    fn statements(
+        &mut self,
+        text: &Bytes,
+        engine: Option<&Engine>,
+        steps: &mut Vec<Step>,
+    ) -> Result<()> {
+        let (source, first) = (client_text(text)?, steps.len());
         if self.lifter.lift(source)
             && self.lifted(text, engine, steps).is_ok()
             && steps.len() > first

@@ -7,6 +7,7 @@ use conclave_syntax::ast::{self, CopyDirection, TransactionControl};
 use conclave_value::{
     Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::bind::Binder;
 use crate::catalog::Catalog;
@@ -47,8 +48,7 @@ pub(super) struct Run {
     pub prepared: Arc<Prepared>,
     pub arguments: Arguments,
     pub formats: Formats,
-    /// The columns are described before the rows, as for a simple query.
-    pub describes: bool,
+    pub sent: Sent,
     /// The portal that keeps the rest, if only so many rows are wanted now.
     pub limit: Option<(u64, u32)>,
     /// The portal that it is executed through.
@@ -57,6 +57,22 @@ pub(super) struct Run {
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
     /// The time zone in which those arguments were read.
     pub zone: TimeZone,
+}
+
+/// How the client asked for a statement to be run.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Sent {
+    AsPortal,
+    AsQuery,
+    /// In a simple query with other statements, which makes them an implicit transaction block.
+    InBlock,
+}
+
+impl Sent {
+    /// Whether the columns are described before the rows.
+    pub fn describes(self) -> bool {
+        self != Self::AsPortal
+    }
 }
 
 pub(super) enum Arguments {
@@ -331,7 +347,7 @@ impl Run {
             prepared,
             arguments,
             formats: Formats::default(),
-            describes: true,
+            sent: Sent::AsQuery,
             limit: None,
             portal: None,
             bound: None,

@@ -107,3 +107,14 @@ begin read only; select 1; set local default_transaction_read_only = off; show t
 rollback
 begin read only; set transaction read write; create table written_after_all (); commit
 begin; savepoint a; set transaction read only; release a; show transaction_read_only; commit
+
+-- Several statements in one message are a block, from the first on.
+CREATE TABLE implicit_block (id int PRIMARY KEY)
+INSERT INTO implicit_block VALUES (1), (2)
+LOCK implicit_block; SELECT count(*) FROM implicit_block
+DECLARE c CURSOR FOR SELECT id FROM implicit_block ORDER BY id; FETCH 1 FROM c
+FETCH 1 FROM c
+SET LOCAL TIME ZONE 'Asia/Tokyo'; SHOW TimeZone
+SET TRANSACTION READ ONLY; DELETE FROM implicit_block
+LOCK implicit_block
+DECLARE c CURSOR FOR SELECT 1

@@ -219,11 +219,7 @@ fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
         };
         let run =
             Run::simple(Prepared::new(statement), Arguments::Values(call.arguments.into_owned()));
-        steps.push(Step::Run(Run {
-            formats: call.formats.into_owned(),
-            describes: call.describes,
-            ..run
-        }));
+        steps.push(Step::Run(Run { formats: call.formats.into_owned(), sent: call.sent, ..run }));
     }
     Some(steps)
 }

@@ -13,6 +13,7 @@ use crate::answers::{Hash, Seal};
 use crate::catalog::SchemaVersion;
 use crate::configuration::Isolation;
 use crate::execute::{Drawn, Draws};
+use crate::session::step::Sent;
 use crate::statement::Template;
 
 #[derive(Serialize, Deserialize)]
@@ -64,7 +65,7 @@ pub(super) struct Call<'a> {
     pub statement: Reference<'a>,
     pub arguments: Cow<'a, [Value]>,
     pub formats: Cow<'a, Formats>,
-    pub describes: bool,
+    pub sent: Sent,
 }
 
 #[derive(Serialize, Deserialize)]

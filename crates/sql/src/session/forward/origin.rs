@@ -188,7 +188,7 @@ impl Script {
                 },
                 arguments: run.bound.as_ref().map_or(&[][..], |(_, values)| values).into(),
                 formats: Cow::Borrowed(&run.formats),
-                describes: run.describes,
+                sent: run.sent,
             })
         });
         let (work, configuration) = (&self.work, self.work.initial_configuration());
