@@ -264,7 +264,9 @@ impl Stage<'_> {
             status.settled && !members.any(|it| victims.contains(&it.id.0))
         });
         self.forbid_victims();
-        victims.iter().for_each(|&victim| self.look_for_reason(&status, victim));
+        if self.crowd.load.is_strict {
+            victims.iter().for_each(|&victim| self.look_for_reason(&status, victim));
+        }
         let Episode { opened, evicted, .. } = *self.current();
         if let Some(survivor) = self.instances().find(|id| !victims.contains(id)) {
             self.settle_unknown(survivor, |it| {
