@@ -159,7 +159,13 @@ impl Round {
         Options {
             instances: self.instances,
             disks: if has(Fault::OldVoteMajority) { 4 } else { 6 },
-            failure_groups: if has(Fault::OldVoteMajority) { 3 } else { u16::MAX },
+            failure_groups: if has(Fault::OldVoteMajority) {
+                3
+            } else if self.has_any(Fault::OF_A_GROUP) {
+                4
+            } else {
+                u16::MAX
+            },
             cache: if self.placement == Placement::OnHub { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {

@@ -184,6 +184,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         Fault::RESHAPING,
         Fault::OF_A_LONE_COPY,
         Fault::OF_MIGRATIONS,
+        Fault::OF_A_GROUP,
         &[OldVoteMajority; 3],
         &[HundredsOfEpochs],
         &[HoldRows, Loiter],

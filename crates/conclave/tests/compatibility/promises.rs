@@ -1,5 +1,5 @@
 //! Judges, with real processes, for the lines of docs/promises.md that the audit's clients cannot see.
-//! None has an upper bound on time, and each cluster has one instance, which nobody can find slow.
+//! None has an upper bound on time. Where one instance will do there is no other, to find it slow.
 
 #![expect(clippy::disallowed_methods, reason = "real processes are timed in real time")]
 
@@ -234,6 +234,73 @@ fn after_six_wrong_passwords_one_a_second_is_judged() {
     let guess = || assert!(connect(&cluster, 1).start("bank", "x", "guess").has("FATAL 28P01"));
     std::thread::scope(|scope| (0..11).for_each(|_| drop(scope.spawn(guess))));
     assert!(began.elapsed() >= Duration::from_secs(4), "{:?}", began.elapsed());
+}
+
+/// P50. To PostgreSQL the statements of one message are a block, from the first on.
+#[test]
+#[should_panic(expected = "some answers differ from PostgreSQL's")]
+fn known_issue_a_message_may_begin_with_lock_or_declare() {
+    let mut comparison = crate::Comparison::start();
+    comparison.statement("CREATE TABLE t (id int)");
+    comparison.statement("LOCK t; SELECT count(*) FROM t");
+    comparison.statement("DECLARE c CURSOR FOR SELECT 1; FETCH ALL c");
+}
+
+/// P60.
+#[test]
+fn a_session_is_cancelled_and_ended_from_another_instance() {
+    let cluster = crate::start_cluster(false);
+    let mut overseer = Peer::log_in(&cluster, 1);
+    succeed(&mut overseer, "CREATE TABLE effects (id int)");
+    let mut sleeper = Peer::log_in(&cluster, 2);
+    for (signal, end) in [("cancel", "57014"), ("terminate", "57P01")] {
+        sleeper.send(&query("INSERT INTO effects VALUES (1); SELECT pg_sleep(3600)"));
+        let send = format!(
+            "SELECT pg_{signal}_backend(pid) FROM pg_stat_activity \
+             WHERE instance = 2 AND wait_event = 'PgSleep'"
+        );
+        let is_sent = || overseer.query(&send).has("row 't'").then_some(());
+        cluster.await_until("the sleeper is signalled", is_sent);
+        let answer = sleeper.exchange(&[]);
+        assert!(answer.to_string().contains(end), "{answer}");
+    }
+    assert!(sleeper.exchange(&[]).has("closed"));
+    assert!(overseer.query("SELECT count(*) FROM effects").has("row '0'"));
+}
+
+/// P68. Whatever must not be logged has `hush` in it.
+#[test]
+fn the_audit_log_has_what_it_should_and_nothing_else() {
+    let cluster = Testbed::start(PROGRAM, lone());
+    let mut administrator = Peer::log_in(&cluster, 1);
+    succeed(&mut administrator, "CREATE USER bank PASSWORD 'hush'");
+    succeed(&mut administrator, "CREATE TABLE ledger (note text PRIMARY KEY DEFAULT 'hush')");
+    succeed(&mut administrator, "BEGIN; CREATE TABLE abandoned (); ROLLBACK");
+    assert!(administrator.query("INSERT INTO ledger VALUES ('hush'), ('hush')").is_error());
+    assert!(connect(&cluster, 1).start("bank", "conclave", "hush hush").has("FATAL 28P01"));
+    let mut bank = connect(&cluster, 1);
+    assert!(bank.start("bank", "conclave", "hush").has("ready I"));
+    assert!(bank.query("SELECT FROM ledger WHERE note = 'hush'").has("ERROR 42501"));
+    succeed(&mut bank, "ALTER ROLE bank PASSWORD 'hushed'");
+    succeed(&mut administrator, "CREATE TABLE the_end ()");
+
+    let log = cluster.await_until("all is logged", || {
+        Some(cluster.log(Process::Instance(1))).filter(|log| log.contains("the_end"))
+    });
+    let of_bank = "user=\"bank\"";
+    for words in [
+        ["role bank", "user=\"conclave\""],
+        ["table", "ledger"],
+        ["wrong password", of_bank],
+        ["logged in", of_bank],
+        ["denied", of_bank],
+        ["role bank", of_bank],
+    ] {
+        let has_them =
+            |line: &str| line.contains("audit") && words.iter().all(|it| line.contains(it));
+        assert!(log.lines().any(has_them), "no line has {words:?}:\n{log}");
+    }
+    assert!(!log.contains("hush") && !log.contains("abandoned"), "{log}");
 }
 
 /// P74.

@@ -101,6 +101,13 @@ fn deletes_that_fit_the_cache_work() {
     simulate(0..2, |world| is_emptied_by(world, deletes));
 }
 
+#[test]
+#[should_panic(expected = "53100")]
+fn known_issue_a_delete_beyond_the_cache_works_on_full_disks() {
+    let delete = |_| vec!["DELETE FROM bulk WHERE tag >= 0".into()];
+    simulate(0..1, |world| is_emptied_by(world, delete));
+}
+
 /// Nearly all rows lie in runs, and the headroom is a small part of those.
 fn with_runs(world: &World) -> Settings {
     let mut settings = Settings::varied(world, 256);

@@ -39,6 +39,7 @@ mod runs;
 mod schema;
 mod shape;
 mod shelves;
+mod stalls;
 mod status;
 mod tickets;
 mod upkeep;

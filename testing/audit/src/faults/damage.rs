@@ -39,15 +39,17 @@ pub fn scrub(stage: &mut Stage, disk: u16) {
     sleep_up_to(2000);
     instances::kill(stage, &[stage.control()]);
     stage.await_whole();
-    mend(stage);
+    mend(stage, true);
 }
 
 /// The move must neither spread the damage, nor give up the only sound copy.
 pub fn replace_beside_rot(stage: &mut Stage, disk: u16) {
-    rot(stage, if chance(0.5) { disk } else { mirror_of(stage, disk) });
+    // The disk that goes takes its own rot with it.
+    let rot_stays = !chance(0.5);
+    rot(stage, if rot_stays { mirror_of(stage, disk) } else { disk });
     reshaping::replace(stage, disk, Mishap::None);
     stage.repeat();
-    mend(stage);
+    mend(stage, rot_stays);
     stage.repair();
 }
 
@@ -103,10 +105,10 @@ fn rot(stage: &Stage, disk: u16) {
     stage.await_whole();
 }
 
-fn mend(stage: &Stage) {
+fn mend(stage: &Stage, has_rot: bool) {
     let cluster = stage.cluster;
     cluster.succeed(["scrub", "--rate", "512MiB"]);
-    if cluster.status().scrub.is_none_or(|scrub| scrub.repaired_total == 0) {
+    if has_rot && cluster.status().scrub.is_none_or(|scrub| scrub.repaired_total == 0) {
         stage.crowd.object(Claim::Exercised, "the scrub found nothing to mend");
     }
     let check = cluster.run(["check"], &[]);

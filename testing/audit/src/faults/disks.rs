@@ -97,6 +97,42 @@ pub fn swap_while_down(stage: &mut Stage, disk: u16, returns: Return) {
     everything.into_iter().for_each(|process| stage.cluster.launch(process));
 }
 
+/// The disks of the last failure group, which is the largest.
+fn last_group(stage: &Stage) -> Vec<u16> {
+    let disks = stage.cluster.config().disks;
+    let last = disks.iter().map(|disk| disk.failure_group).max();
+    disks.iter().filter(|disk| Some(disk.failure_group) == last).map(|disk| disk.id.0).collect()
+}
+
+/// As when a rack burns. The hub's log must be recovered from the other groups.
+pub fn lose_group(stage: &mut Stage, hub: u16) {
+    let group = last_group(stage);
+    let mut rack = Vec::from_iter(group.iter().copied().map(Process::Disk));
+    rack.push(Process::Instance(hub));
+    stage.strike(&[hub], None);
+    stage.cluster.kill_all(&rack);
+    group.iter().for_each(|&disk| swap(stage, disk, Return::Blank));
+    stage.await_eviction();
+    outlast(stage, group[0]);
+    rack.into_iter().for_each(|process| stage.cluster.launch(process));
+}
+
+/// The old disks are started first, so that the instances hear them before any other.
+pub fn roll_back_group(stage: &mut Stage) {
+    let (cluster, group) = (stage.cluster, last_group(stage));
+    group.iter().for_each(|&disk| take_image(stage, disk));
+    sleep_up_to(5000);
+    stage.await_whole();
+    let is_old = |it: &Process| matches!(it, Process::Disk(disk) if group.contains(disk));
+    let (old, current): (Vec<_>, Vec<_>) = cluster.disks().into_iter().partition(is_old);
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    let everything = [old, cluster.instances(), current].concat();
+    cluster.kill_all(&everything);
+    group.iter().for_each(|&disk| swap(stage, disk, Return::Old));
+    stage.repair();
+    everything.into_iter().for_each(|process| cluster.launch(process));
+}
+
 /// Disk 2 misses some epochs, and then disk 1 forgets them. The two are a majority of the votes, and
 /// agree on the past, so the cluster must wait for the host of disks 3 and 4.
 pub fn start_with_old_vote_majority(stage: &mut Stage) {

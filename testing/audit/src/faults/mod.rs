@@ -173,6 +173,10 @@ pub enum Fault {
     KillAllDisks,
     BlankDisk,
     OldDisk,
+    /// The three disks of one failure group die together with the hub, and return blank
+    BlankFailureGroup,
+    /// They are rolled back while everything is down
+    OldFailureGroup,
     /// A vote disk is rolled back while everything is down
     OldDiskAtColdStart,
     BlankDiskAtColdStart,
@@ -272,6 +276,9 @@ impl Fault {
     /// These need frequent checkpoints.
     pub const OF_A_LONE_COPY: &[Self] =
         &[Self::LostWriteWithoutMirror, Self::ZerosWithoutMirror, Self::GarbageWithoutMirror];
+
+    /// These need a failure group of several disks.
+    pub const OF_A_GROUP: &[Self] = &[Self::BlankFailureGroup, Self::OldFailureGroup];
 
     /// These bring the trades that migrate into their round.
     pub const OF_MIGRATIONS: &[Self] = &[Self::KillInMigrations, Self::PauseInMigrations];
@@ -376,6 +383,8 @@ impl Fault {
             Self::OldDiskAmongRestarted => disks::kill_all(stage, vote_disk, Return::Old),
             Self::BlankDisk => disks::kill(stage, vote_disk, Return::Blank),
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
+            Self::BlankFailureGroup => disks::lose_group(stage, hub),
+            Self::OldFailureGroup => disks::roll_back_group(stage),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),
             Self::BlankDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Blank),
             Self::OldDiskWithoutMirror => logs::start_without_mirror(stage, plain_disk),
