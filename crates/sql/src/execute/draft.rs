@@ -17,7 +17,7 @@ use crate::Engine;
 use crate::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path, Rights, Table};
 use crate::configuration::Configuration;
 use crate::memory::size_of_values;
-use crate::plan::{Expression, Slot};
+use crate::plan::{Builtin, Expression, Operation, Slot, Task};
 use crate::stop::{Flow, Stop, not_serializable};
 
 /// The run that made it a draft, and its first as one.
@@ -149,6 +149,14 @@ pub(crate) struct Filler {
 impl Filler {
     pub fn is_volatile(&self) -> bool {
         self.values.iter().any(|(_, value)| value.is_volatile())
+    }
+
+    fn reads_clock(&self) -> bool {
+        let is_clock = |part: &Expression| {
+            matches!(&part.operation, Operation::Task(task)
+                if matches!(**task, Task::Builtin(Builtin::Clock)))
+        };
+        self.values.iter().any(|(_, value)| value.any(&is_clock))
     }
 }
 
@@ -306,12 +314,16 @@ impl Work {
         self.give_up_watches(watches_before, |it| matches!(it, Concern::Parent { .. }));
     }
 
-    /// A late row would be numbered after what is now done with one of the draft's own sequences.
+    /// A late row would be numbered after what is now done with the sequence, or seen of it.
     pub(super) fn note_sequence_in_draft(&mut self, tree: TreeId) {
         let may_draw = |it: &Rebuild| it.sequences.iter().any(|(_, own)| *own == tree);
-        if self.is_draft() && self.drawn.own.contains_key(&tree) {
-            self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if may_draw(it)));
-        }
+        self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if may_draw(it)));
+    }
+
+    /// A late row would be stamped with a time after the one that is now read.
+    pub(super) fn note_clock_in_draft(&mut self) {
+        let stamps = |it: &Rebuild| it.filler.as_ref().is_some_and(Filler::reads_clock);
+        self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if stamps(it)));
     }
 
     /// The tables that a draft has read and does not change, by the trees of their rows.

@@ -156,6 +156,7 @@ impl Executor<'_> {
     pub(super) async fn read_clock(&mut self) -> Flow<i64> {
         self.begin_draw().await?;
         self.work.tape.naps.note_clock();
+        self.work.note_clock_in_draft();
         let repeated = self.work.is_pinned().then(|| self.work.repeat_draw(Source::Clock, None));
         Ok(repeated.flatten().unwrap_or_else(|| {
             let now = timestamp_of(self.engine.runtime().wall_clock());

@@ -213,7 +213,7 @@ impl Executor<'_> {
     }
 
     /// The value that this session last drew from a sequence, or from any.
-    pub(super) fn current_value(&self, name: Option<&str>) -> Flow<i64> {
+    pub(super) fn current_value(&mut self, name: Option<&str>) -> Flow<i64> {
         let undefined = || {
             error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -228,7 +228,9 @@ impl Executor<'_> {
             }
         };
         self.authorize_any(sequence, &[Privilege::Usage, Privilege::Select])?;
-        Ok(self.recall(|drawn| drawn.value_of(sequence.id))?.ok_or_else(undefined)?)
+        let (id, tree) = (sequence.id, sequence.tree);
+        self.work.note_sequence_in_draft(tree);
+        Ok(self.recall(|drawn| drawn.value_of(id))?.ok_or_else(undefined)?)
     }
 
     pub(crate) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {

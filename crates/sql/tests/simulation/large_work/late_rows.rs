@@ -33,6 +33,38 @@ fn a_late_row_is_not_numbered_from_where_the_draft_has_moved_its_sequence() {
     });
 }
 
+/// Whoever goes on from the mark would otherwise take the late row for a newer one.
+#[test]
+fn a_late_row_is_not_filled_beyond_a_mark_that_the_draft_has_taken() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run("CREATE SEQUENCE shared").await;
+        let mut beyond = Vec::new();
+        for (kind, column, mark) in [
+            ("int", "serial", "currval('t_filled_seq')"),
+            ("int", "serial", "lastval()"),
+            ("int", "int DEFAULT nextval('shared')", "nextval('shared')"),
+            ("timestamptz", "timestamptz DEFAULT clock_timestamp()", "clock_timestamp()"),
+        ] {
+            a.run(&format!("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE m (mark {kind})"))
+                .await;
+            a.run(&fill("t", "g", 1, 100)).await;
+            a.run(&format!(
+                "BEGIN; ALTER TABLE t ADD filled {column}; INSERT INTO m SELECT {mark}"
+            ))
+            .await;
+            b.run("INSERT INTO t VALUES (0)").await;
+            a.run("COMMIT").await;
+            if b.run("SELECT count(*) FROM t, m WHERE filled > mark").await != "0" {
+                beyond.push(mark);
+            }
+            a.run("DROP TABLE t, m").await;
+        }
+        assert_eq!(beyond, [""; 0]);
+    });
+}
+
 /// The child saw the parent and the note as they were, so the draft's delete would have failed.
 fn refuses_a_late_child(draft: &'static str) {
     simulate(0..1, move |world| async move {
