@@ -20,4 +20,4 @@ the deadline has no test: computing takes no time in the simulator.
 **Cost.** An array holds five numbers of 131,000 digits, where it held 300. A routine that catches 32 data exceptions, or a row with 64 logarithms, runs
 at its origin and not on the hub.
 
-**Left.** One call of a function is bounded but never interrupted, and can take seconds: `known_issue_one_call_of_a_function_cannot_be_interrupted`.
+**Left.** One call of a function was never interrupted. That is [mended](bug-one-call-outlasts-a-cancel.md) too.

@@ -11,3 +11,19 @@ An independent review compared them with their earlier forms, and found each as 
 
 One new test, `a_role_never_runs_while_it_holds_a_table_that_it_only_reads`, passes without its fix: its payments spoil every run before that
 holds anything. It stays as a guard. `a_run_that_is_spoilt_in_its_last_round_keeps_no_table_that_it_only_reads` was added, and fails without the fix.
+
+## Those that 4868311 changed
+
+An independent review found each at least as strict as before.
+
+| test | change | verdict |
+|---|---|---|
+| `hostile::a_request_that_panics_stops_one_instance` | Its body is shared with two new tests. | The same statements and assertions. |
+| `simulation/connection.rs` | A role's engine is made from its identifier, at its first request. | No assertion changed, and the role is still charged from that request on. |
+| `holds::pay_beside` | It can attack through several instances. | With one it is the same. |
+| `a_role_that_may_only_insert_cannot_sleep_on_a_table` | A payment may wait 4 s, not 40; it ends after a wait of 1 s, not 10. | Stricter: the second figure only says that a hold was met. |
+| three former known issues | They are renamed, and must pass. That of sessions also tries both signals. | Stricter. |
+
+`known_issue_one_call_of_a_function_cannot_be_interrupted` has since been replaced. It asked that one call give its thread up, as a stand-in for
+seeing a cancel, since computing takes no time in the simulator. `hostile::no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second`
+runs its statement, on a larger value, with a real cancel and a real timeout.

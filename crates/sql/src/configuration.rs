@@ -15,6 +15,9 @@ use crate::{Severity, User};
 /// Of parameters with a dot in their names, which are the application's own.
 const CUSTOM_BYTES_MAX: usize = 64 << 10;
 
+/// Each name of a statement is looked up in all of them.
+const SCHEMAS_MAX: usize = 100;
+
 const SEARCH_PATH: &str = "search_path";
 const DEFAULT_PATH: &str = "\"$user\", public";
 
@@ -462,6 +465,12 @@ impl Configuration {
                 (is_level || lower.starts_with("debug")).then_some(lower)
             }
             "search_path" => {
+                if value.matches(',').count() >= SCHEMAS_MAX {
+                    fail!(
+                        PROGRAM_LIMIT_EXCEEDED,
+                        "a search path can have at most {SCHEMAS_MAX} schemas"
+                    );
+                }
                 self.path = self.parse_path(value);
                 Some(value.to_owned())
             }

@@ -79,9 +79,14 @@ impl Reservation {
     /// For what even a small transaction needs. It is refused only beyond the role's allowance.
     pub fn for_statement(bytes: usize, engine: &Engine) -> Result<Self> {
         let mut reservation = Self::new(engine);
-        let outcome = reservation.resize(bytes);
-        let own = reservation.budget.taken.lock().by_owner.get(&reservation.owner).copied();
-        if own.unwrap_or(0) <= ALLOWANCE { Ok(reservation) } else { outcome.map(|()| reservation) }
+        reservation.resize_for_statement(bytes).map(|()| reservation)
+    }
+
+    pub fn resize_for_statement(&mut self, bytes: usize) -> Result<()> {
+        self.resize(bytes).or_else(|error| {
+            let own = self.budget.taken.lock().by_owner.get(&self.owner).copied();
+            if own.unwrap_or(0) <= ALLOWANCE { Ok(()) } else { Err(error) }
+        })
     }
 
     /// Always takes effect. It fails if it has grown beyond the budget: the caller must then let go.

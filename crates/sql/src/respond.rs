@@ -109,6 +109,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     }
 
     pub fn put_row(&mut self, fields: &[Field], formats: &Formats, row: &[Value]) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
         let (body, context) = (&mut self.executor.work.value, &self.executor.work.context);
         body.clear();
         body.extend((row.len() as u16).to_be_bytes());
@@ -118,10 +119,13 @@ impl<'e, 'a> Responder<'e, 'a> {
                 continue;
             }
             let start = body.len();
-            match formats.of(position) {
-                Format::Text => value.write_text(context, body),
-                Format::Binary => value.write_binary(field.declared.base, body),
-            }
+            interrupts.run(|| {
+                body.truncate(start);
+                match formats.of(position) {
+                    Format::Text => value.write_text(context, body),
+                    Format::Binary => value.write_binary(field.declared.base, body),
+                }
+            })?;
             if body.len() > self.executor.engine.settings().operator_memory_bytes {
                 fail!(PROGRAM_LIMIT_EXCEEDED, "a row of the result is too long");
             }
@@ -151,7 +155,11 @@ impl<'e, 'a> Responder<'e, 'a> {
             self.put_copy_data(&mut data)?;
         }
         while self.next_output(query, &mut cursor, frame, &mut row).await? {
-            encoder.write_row(&row, &self.executor.work.context, &mut data);
+            let start = data.len();
+            self.executor.interrupts().run(|| {
+                data.truncate(start);
+                encoder.write_row(&row, &self.executor.work.context, &mut data)
+            })?;
             self.put_copy_data(&mut data)?;
             self.executor.relieve(plan.uses.scans).await?;
             count += 1;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_syntax::ast;
 use conclave_types::{HashMap, codec};
-use conclave_value::{Result, Type};
+use conclave_value::{Result, Type, fuel};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,10 @@ use crate::Engine;
 use crate::answers::{Hash, Hasher};
 use crate::bind::bind;
 use crate::catalog::Catalog;
+use crate::execute::Interrupts;
 use crate::memory::{GRAIN, Reservation};
 use crate::plan::Plan;
-use crate::stop::fail;
+use crate::stop::{Flow, fail};
 
 /// A longer statement is unlikely to come again, and its plan is large.
 const CACHED_TEXT_MAX: usize = 16 << 10;
@@ -108,14 +109,15 @@ impl Statement {
     }
 
     /// Charges the role that `engine` serves for the tree and the plan, unless someone has paid.
-    pub fn pay(&self, engine: &Engine) -> Result<()> {
+    pub fn pay(&self, engine: &Engine, interrupts: Interrupts) -> Flow<()> {
         if self.is_paid() {
             return Ok(());
         }
         let length = self.template.text.len();
         // A role that has used up its share must still be able to end a transaction, or to deallocate.
         if self.planned().is_some() || length > CONTROL_TEXT_MAX {
-            let plan = self.planned().and_then(|_| self.plan(&engine.latest_catalog()).ok());
+            let catalog = engine.latest_catalog();
+            let plan = interrupts.run(|| self.planned().and_then(|_| self.plan(&catalog).ok()))?;
             let small_plan = plan.as_ref().map_or(0, |plan| plan.memory_bytes.min(GRAIN));
             let tree = (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX);
             let payment = Reservation::for_statement(tree + small_plan, engine)?;
@@ -147,6 +149,8 @@ impl Statement {
             Type::Unknown,
         );
         let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types));
+        // What was stopped must not be kept.
+        fuel::burn(0)?;
         let plan = Arc::new(plan?.based_on(basis));
         if !catalog.is_private {
             *self.plan.write() = Some(plan.clone());

@@ -3,7 +3,7 @@
 use crate::functions::{checked_float, checked_size, mismatch};
 use crate::{
     Context, Interval, NoChoice, Numeric, Resolved, Result, SqlError, Type, Value, choose_overload,
-    json, row,
+    fuel, json, row,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,7 +217,9 @@ impl Accumulator {
         } else {
             let line =
                 |(at, it): (_, &'_ Value)| if at > 0 && it.items().is_some() { "\n " } else { "" };
-            let lines = items.iter().enumerate().map(|it| line(it).to_owned() + &text_of(it.1));
+            let lines = fuel::paced(items, fuel::ITEM)
+                .enumerate()
+                .map(|it| line(it).to_owned() + &text_of(it.1));
             json::array(lines, ", ")
         };
         json::parse(self.aggregate.result, &text)

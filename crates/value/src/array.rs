@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{invalid_binary, take_counted, take_integer, write_counted};
 use crate::functions::checked_size;
-use crate::{Context, Result, SqlError, SqlState, Type, Value};
+use crate::{Context, Result, SqlError, SqlState, Type, Value, fuel};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Array {
@@ -34,6 +34,7 @@ impl Array {
     pub(crate) fn collect(items: impl Iterator<Item = Result<Value>>) -> Result<Vec<Value>> {
         let mut bytes = 0;
         let admit = |item: Result<Value>| {
+            fuel::burn(fuel::ITEM)?;
             bytes = checked_size(bytes + item.as_ref().map_or(0, weight))?;
             item
         };
@@ -53,7 +54,7 @@ impl Array {
             output.extend(format!("[{}:{}]=", self.first, self.last()).bytes());
         }
         output.push(b'{');
-        for (position, item) in self.items.iter().enumerate() {
+        for (position, item) in fuel::paced(&self.items, fuel::ITEM).enumerate() {
             output.extend((position > 0).then_some(b','));
             let text = item.to_text(context);
             let is_special = |next| is_space(next) || "{},\"\\".contains(next);
@@ -85,7 +86,7 @@ impl Array {
         output.extend(
             header[..if has_dimension { 5 } else { 3 }].iter().flat_map(|it| it.to_be_bytes()),
         );
-        self.items.iter().for_each(|item| write_counted(item, element, output));
+        fuel::paced(&self.items, 0).for_each(|item| write_counted(item, element, output));
     }
 
     /// The subscript of the last element.
@@ -189,6 +190,7 @@ pub(crate) fn from_text(array: Type, text: &str, context: &Context) -> Result<Va
     let is_vector = !matches!(array, Type::Array(_));
     let mut bytes = 0;
     let mut add = |item| {
+        fuel::burn(fuel::ITEM)?;
         bytes = checked_size(bytes + weight(&item))?;
         items.push(item);
         Ok(())

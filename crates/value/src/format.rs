@@ -4,7 +4,7 @@ use std::io::Write;
 use std::num::IntErrorKind;
 
 use crate::{Blob, Context, Inet, Interval, Numeric, Result, SqlError, SqlState, Type, Value};
-use crate::{array, json, record, time, user};
+use crate::{array, fuel, json, record, time, user};
 
 /// Checks text from a client: UTF-8 without zero bytes.
 pub fn client_text(bytes: &[u8]) -> Result<&str> {
@@ -338,6 +338,7 @@ fn write_decimal((digits, scale): (i128, i32), limit: i32, output: &mut Vec<u8>)
 fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr>(
     float: F,
 ) -> (i128, i32) {
+    fuel::note(4 * fuel::ITEM);
     let split = |scientific: String| -> Option<(i128, i32)> {
         let (mantissa, exponent) = scientific.split_once('e')?;
         let digits: i128 = mantissa.replace('.', "").parse().ok()?;

@@ -6,7 +6,7 @@ use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::functions::checked_size;
-use crate::{Context, Numeric, Result, SqlError, SqlState, Type, Value, key};
+use crate::{Context, Numeric, Result, SqlError, SqlState, Type, Value, fuel, key};
 
 /// Everything here recurses, and reads a text once for each level.
 const DEPTH_MAX: usize = 64;
@@ -65,6 +65,7 @@ fn without_zeros(text: &str) -> Result<()> {
 impl<'a> Node<'a> {
     /// The text must be valid.
     pub fn of(text: &'a str) -> Result<Self> {
+        fuel::burn(fuel::ITEM + text.len())?;
         let text = text.trim_ascii();
         Ok(match text.as_bytes().first() {
             Some(b'n') => Self::Null,
@@ -110,7 +111,7 @@ pub(crate) fn object<T: AsRef<str>>(
     [colon, comma]: [&str; 2],
 ) -> String {
     let member = |(name, value): (String, T)| [&quote(&name), colon, value.as_ref()].concat();
-    format!("{{{}}}", join(members.into_iter().map(member), comma))
+    format!("{{{}}}", join(fuel::paced(members, fuel::ITEM).map(member), comma))
 }
 
 fn join<T: AsRef<str>>(items: impl IntoIterator<Item = T>, comma: &str) -> String {
@@ -183,11 +184,11 @@ pub(crate) fn sort_key(text: &str) -> Vec<u8> {
             Node::Bool(truth) => put(5, Value::Bool(truth)),
             Node::Array(items) => {
                 put(6, Value::Int(items.len() as i64));
-                items.into_iter().for_each(|item| add(item, output));
+                fuel::paced(items, 0).for_each(|item| add(item, output));
             }
             Node::Object(members) => {
                 put(7, Value::Int(members.len() as i64));
-                for (name, value) in members {
+                for (name, value) in fuel::paced(members, 0) {
                     key::encode(&Value::text(name), output);
                     add(value, output);
                 }
@@ -221,7 +222,9 @@ pub(crate) fn text_of(value: &Value, context: &Context) -> String {
             let lacks_minutes = moment.bytes().nth_back(2).is_some_and(|it| b"+-".contains(&it));
             format!("\"{moment}{}{era}\"", if lacks_minutes { ":00" } else { "" })
         }
-        Value::Array(items) => array(items.items.iter().map(|item| text_of(item, context)), ","),
+        Value::Array(items) => {
+            array(fuel::paced(&items.items, fuel::ITEM).map(|item| text_of(item, context)), ",")
+        }
         Value::Record(record) => {
             let member = |(at, value)| (record.name(at).to_string(), text_of(value, context));
             object(record.values.iter().enumerate().map(member), [":", ","])

@@ -12,6 +12,7 @@
 //! 4. A result depends only on the arguments and the [`Context`], never on the host. A transaction
 //!    can thus be run again, or on another instance, with the same outcome.
 //! 5. No input makes a decoder panic, and no function makes a value above [`VALUE_SIZE_MAX`].
+//! 6. Whatever may take much longer than to copy its arguments burns [`fuel`] as it goes, and so can be stopped.
 
 mod aggregate;
 mod array;
@@ -20,6 +21,7 @@ mod conform;
 pub mod copy;
 mod error;
 mod format;
+pub mod fuel;
 mod functions;
 mod inet;
 mod json;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ecow::{EcoString, EcoVec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Array, Inet, Interval, Labeled, Numeric, Record, json};
+use crate::{Array, Inet, Interval, Labeled, Numeric, Record, fuel, json};
 
 /// A string that is stored inline if short, and shared if not.
 pub type Text = EcoString;
@@ -190,7 +190,11 @@ impl Value {
 }
 
 pub(crate) fn unpadded(text: &str) -> &str {
-    text.trim_end_matches(' ')
+    let kept = text.trim_end_matches(' ');
+    if text.len() - kept.len() > fuel::ITEM {
+        fuel::note(text.len() - kept.len());
+    }
+    kept
 }
 
 /// Maps floats to integers in SQL's order, with one zero and one NaN.

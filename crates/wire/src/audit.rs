@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 /// What one line takes from its quota.
 const LINE_COST: Duration = Duration::from_millis(100);
+const ACCOUNTS_KEPT: usize = 1024;
 /// A message may quote what its client has sent.
 const MESSAGE_BYTES_MAX: usize = 160;
 
@@ -41,7 +42,8 @@ struct Quota {
     unlogged: u64,
 }
 
-/// Only users who have logged in get accounts, so the catalog's roles and their grants bound their number.
+/// Only users who have logged in get accounts. A routine can let one make ever new changes, such as of
+/// temporary tables, so an account that is as good as new is dropped when there are many.
 #[derive(Default)]
 pub(crate) struct Audit(Mutex<BTreeMap<Account, Quota>>);
 
@@ -77,6 +79,9 @@ impl Audit {
     /// If a line may be written, returns how many have been left out since the last, if any.
     fn charge(&self, now: Instant, account: Account) -> Option<Option<u64>> {
         let (mut accounts, limit) = (self.0.lock(), now + LINE_COST * account.burst());
+        if accounts.len().is_multiple_of(ACCOUNTS_KEPT) && !accounts.contains_key(&account) {
+            accounts.retain(|_, quota| quota.full_at > now || quota.unlogged > 0);
+        }
         let quota = accounts.entry(account).or_default();
         if quota.full_at >= limit {
             quota.unlogged += 1;
@@ -98,5 +103,15 @@ mod tests {
         assert_eq!((0..1500).filter_map(|_| deny(start, "bank")).count(), 1000);
         assert_eq!(deny(start, "other"), Some(None));
         assert_eq!(deny(start + LINE_COST, "bank"), Some(Some(500)));
+    }
+
+    #[test]
+    fn changes_that_are_never_repeated_are_forgotten() {
+        let audit = Audit::default();
+        for number in 0..5000 {
+            let account = Account::Changes("bank".into(), number.to_string());
+            audit.charge(Instant::default() + LINE_COST * number, account);
+        }
+        assert!(audit.0.lock().len() <= 1024);
     }
 }

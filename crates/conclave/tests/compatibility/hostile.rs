@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use conclave_runtime::Bug;
 use conclave_testbed::{Options, Process, Testbed};
@@ -185,4 +186,79 @@ fn no_small_request_takes_much_memory() {
         }
     }
     assert_eq!(greedy, [""; 0]);
+}
+
+/// Unlike the time on the clock, it does not grow with the machine's load.
+fn processor_time(cluster: &Testbed) -> Duration {
+    let path = format!("/proc/{}/stat", cluster.pid(Process::Instance(1)).unwrap());
+    let stat = std::fs::read_to_string(path).unwrap();
+    let ticks = stat.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
+    Duration::from_millis(10) * ticks.map(|it| it.parse::<u32>().unwrap()).sum::<u32>()
+}
+
+/// Each would keep its thread for between seconds and days.
+fn long_statements() -> Vec<String> {
+    let repeated = |item: &str, count| vec![item; count].join(",");
+    let slow_length = "length(translate(repeat('x', 16000000), 'x', 'y'))";
+    vec![
+        "SELECT a @> a FROM (SELECT to_jsonb(many) a FROM wide) list".into(),
+        "SELECT array_replace(many, long, '1') FROM wide".into(),
+        "SELECT array_position(many::text[]::char[], 'b'::char(10000000)) FROM wide".into(),
+        "SELECT max(ARRAY[CASE g WHEN 1 THEN long ELSE '1' END]) FROM wide, generate_series(1, 9999) g".into(),
+        format!("SELECT count(*) FROM wide WHERE long IN ({})", repeated("'1'", 3000)),
+        "SELECT jsonb_strip_nulls((repeat('[', 63) || repeat('1,', 5000000) || 1 || repeat(']', 63))::jsonb)".into(),
+        format!("SELECT concat({})", repeated("coalesce(g, '9e131071'::text::numeric(5))", 2000))
+            + " FROM generate_series(1, 1000000) g",
+        format!(
+            "DO $$ DECLARE {} BEGIN {} END $$",
+            String::from_iter((0..60000).map(|n| format!("v{n} int;"))),
+            "v0 := v0;".repeat(20000)
+        ),
+        format!(
+            "SELECT 1 IN ({}) FROM generate_series(1, 1) g GROUP BY {}",
+            repeated("g + 1599", 40000),
+            Vec::from_iter((0..1600).map(|n| format!("g + {n}"))).join(",")
+        ),
+        format!("CALL touch({slow_length});").repeat(100),
+        format!("PREPARE p({}) AS SELECT 1; EXECUTE p({})", repeated("int", 100), repeated(slow_length, 100)),
+    ]
+}
+
+#[test]
+fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
+    let options = Options { disks: 3, instances: 1, threads: Some(2), ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let setup = administrator.query(
+        "CREATE USER bank PASSWORD 'secret'; CREATE TABLE t (id int PRIMARY KEY);
+         CREATE PROCEDURE touch(n int) LANGUAGE sql SECURITY DEFINER AS 'DELETE FROM t WHERE id = n';
+         CREATE TABLE wide AS SELECT ('[' || repeat('1,', 50000) || '1]')::jsonb AS long,
+             array_agg(g::text::jsonb) AS many FROM generate_series(1, 20000) g;
+         GRANT SELECT ON wide TO bank",
+    );
+    assert!(!setup.is_error(), "{setup}");
+    let allowed = Duration::from_millis(100);
+    for statement in long_statements() {
+        for is_cancelled in [false, true] {
+            let mut bank = log_in_as_bank(&cluster, 1);
+            if !is_cancelled {
+                bank.query(&format!("SET statement_timeout = {}", allowed.as_millis()));
+            }
+            let before = processor_time(&cluster);
+            bank.send(&query(&statement));
+            let mut stopped_at = before + allowed;
+            if is_cancelled {
+                stopped_at = cluster.await_until("it computes", || {
+                    Some(processor_time(&cluster)).filter(|&now| now >= before + allowed)
+                });
+                let all =
+                    "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'bank'";
+                administrator.query(all);
+            }
+            let answer = bank.until(b'Z', &[]);
+            let overrun = processor_time(&cluster).saturating_sub(stopped_at);
+            assert!(answer.has("ERROR 57014"), "{statement:.60}: {}", answer.is_error());
+            assert!(overrun < Duration::from_secs(1), "{statement:.60}: {overrun:?}");
+        }
+    }
 }

@@ -253,6 +253,7 @@ impl BoundWindow {
 
 /// Makes an expression read the group's keys, and checks that it has one value for each group.
 fn restate(expression: &mut Expression, names: &Names, grouping: &mut Grouping) -> Result<()> {
+    conclave_value::fuel::burn(grouping.keys.len() + grouping.carried.len())?;
     let is_key = |slot| grouping.keys.iter().any(|(_, key)| key.as_slot() == Some(slot));
     if let Some(slot) = expression.as_slot() {
         let Some((relation, column)) = names.owner_of(slot) else { return Ok(()) };

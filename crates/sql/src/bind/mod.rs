@@ -19,6 +19,7 @@ use std::sync::Arc;
 use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
+use conclave_value::fuel::{self, Ration};
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 pub(crate) use self::call::is_built_in;
@@ -28,7 +29,9 @@ use self::scope::{CommonTable, Names, Scope};
 pub(crate) use self::trace::*;
 use crate::Field;
 use crate::catalog::{Catalog, Column, Object, Table, View};
-use crate::plan::{Body, Expression, Modify, Node, Plan, Query, Slot, Uses, optimize, prune};
+use crate::plan::{
+    Body, Expression, Modify, Node, Plan, Query, Slot, Uses, effort, optimize, prune,
+};
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
 
@@ -74,6 +77,8 @@ pub(crate) struct Binder<'a> {
     depth: usize,
     relation_count: usize,
     part_count: usize,
+    /// For the constants that it computes.
+    ration: Ration,
 }
 
 /// Binds a client's statement. `parameters` has one type for each, which may be unknown.
@@ -198,6 +203,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             relation_count: 0,
             part_count: 0,
+            ration: Ration::new(effort::FOLDING_FUEL),
         }
     }
 
@@ -209,6 +215,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn in_routine(catalog: &'a Catalog, variables: &'a Variables) -> Self {
+        fuel::note(variables.types().len());
         Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
     }
 
@@ -427,6 +434,7 @@ impl<'a> Binder<'a> {
     /// Whatever makes more of a plan than its text spells out must call this, before it goes on.
     fn count_parts(&mut self, count: usize) -> Result<()> {
         self.part_count += count;
+        fuel::burn(count * effort::BINDING_FUEL)?;
         if self.part_count > PARTS_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
         }

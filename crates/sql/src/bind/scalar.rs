@@ -325,13 +325,18 @@ impl Binder<'_> {
         Ok(folded.and_then(Result::ok).unwrap_or(call))
     }
 
-    /// Counts the constant that it makes, and makes none once the plan is too large.
+    /// Counts the constant that it makes, and makes none once the plan is too large or has taken too long.
     pub(super) fn fold(&mut self, expression: &Expression) -> Option<Result<Expression>> {
         let pads = matches!(&expression.operation, Operation::Cast(it) if it.padded_length() > PADDING_MAX);
         if pads || self.count_parts(0).is_err() {
             return None;
         }
-        let folded = fold(expression)?;
+        // Stored text is the administrator's, and its literals must all be read now.
+        let folded = if self.is_in_view {
+            fold(expression)?
+        } else {
+            self.ration.run(|| fold(expression))??
+        };
         let constant = folded.as_ref().ok().and_then(Expression::as_constant);
         self.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
         Some(folded)

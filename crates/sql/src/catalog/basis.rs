@@ -96,6 +96,7 @@ impl Catalog {
         let found = self.contents.names.get(name);
         self.note_name(name);
         if let Some(witness) = &self.witness {
+            conclave_value::fuel::note(crate::plan::effort::BINDING_FUEL);
             witness.lock().names.insert(name.to_owned(), found.cloned());
         }
         found.map(|named| &**named)

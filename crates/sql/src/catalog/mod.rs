@@ -442,13 +442,13 @@ impl Catalog {
         });
         let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
         Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
-            let program = match &compiled.subject {
+            let program = conclave_value::fuel::unstoppable(|| match &compiled.subject {
                 Subject::Routine(routine) => Program::of_routine(self, routine),
                 Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
                 Subject::Condition(table, position) => {
                     Program::of_condition(self, table, *position)
                 }
-            };
+            });
             compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
             program
         }))

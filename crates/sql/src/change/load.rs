@@ -14,7 +14,7 @@ use super::Changer;
 use super::modify::{Changes, Staged, Staging};
 use super::reuse::Recipe;
 use super::rewrite::touches_every_row;
-use super::write::{check_key_length, check_row};
+use super::write::check_key_length;
 use crate::activity::{Meter, Stage};
 use crate::catalog::{ForeignKey, Object, Path, Table};
 use crate::execute::{Built, Concern, Executor, Frame, RowStore, Space, TableReader, Title, Work};
@@ -320,14 +320,14 @@ impl Changer<'_, '_> {
         let mut count = staged.len() as u64;
         for position in 0..staged.len() {
             let row = staged.get(position).expect("it is there");
-            check_row(table, row, &self.executor.work.context)?;
+            self.check_row(table, row)?;
             loader.push(row, self.executor.work).await?;
             self.executor.tick().await?;
         }
         drop(staged);
         self.executor.set_loading(true);
         while self.next_change(modify, changes, frame).await? {
-            check_row(table, modify.new_row(frame), &self.executor.work.context)?;
+            self.check_row(table, modify.new_row(frame))?;
             loader.push(modify.new_row(frame), self.executor.work).await?;
             count += 1;
         }
@@ -366,7 +366,7 @@ impl Changer<'_, '_> {
         let verify = async {
             let mut reader = TableReader::whole(&proven);
             while let Some(row) = reader.next(self.executor).await? {
-                check_row(&proven, row, &self.executor.work.context)?;
+                self.check_row(&proven, row)?;
             }
             Ok(())
         };

@@ -8,7 +8,6 @@ use conclave_types::HashSet;
 use conclave_value::Value;
 
 use super::Changer;
-use super::write::check_row;
 use crate::catalog::{Path, Table, Trigger, encode_columns};
 use crate::execute::{Concern, Cursor, Frame, Outcome, Returned, RowStore};
 use crate::memory::Charge;
@@ -475,7 +474,7 @@ impl Changer<'_, '_> {
         clause: &OnConflict,
         frame: &mut Frame,
     ) -> Flow<Option<bool>> {
-        check_row(&modify.table, modify.new_row(frame), &self.executor.work.context)?;
+        self.check_row(&modify.table, modify.new_row(frame))?;
         let Some(key) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
             return Ok(Some(false));
         };

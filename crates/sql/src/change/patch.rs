@@ -10,7 +10,6 @@ use super::load::Loader;
 use super::modify::Changes;
 use super::parents::Parents;
 use super::watch::{decode_all, uses_once};
-use super::write::check_row;
 use crate::activity::Stage;
 use crate::catalog::{ForeignKey, Path, Table};
 use crate::execute::{Frame, RowStore, Space};
@@ -94,7 +93,7 @@ impl Changer<'_, '_> {
             }
             let old = (!modify.is_insert()).then(|| modify.before_image(frame));
             let new = (!is_delete).then(|| modify.new_row(frame));
-            new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
+            new.map(|row| self.check_row(table, row)).transpose()?;
             loader.replace(old, new, self.executor.work).await?;
             if let Some(rows) = &mut returned {
                 self.executor.add_row(&modify.returning, frame, rows).await?;

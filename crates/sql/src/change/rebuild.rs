@@ -15,7 +15,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Changer;
 use super::load::Loader;
 use super::watch::decode_all;
-use super::write::check_row;
 use crate::Engine;
 use crate::catalog::{Catalog, Path, Table};
 use crate::execute::{Concern, Filler, Frame, Rebuild, TableReader};
@@ -117,7 +116,7 @@ impl Changer<'_, '_> {
             row.clear();
             row.extend_from_slice(before);
             self.convert((old, rebuild), &mut row, Some(&mut frame)).await?;
-            check_row(&proven, &row, &self.executor.work.context)?;
+            self.check_row(&proven, &row)?;
             loader.push(&row, self.executor.work).await?;
         }
         loader.finish(self.executor).await
@@ -213,7 +212,7 @@ impl Changer<'_, '_> {
         }
         for row in &mut after {
             self.convert((old, rebuild), row, Some(&mut frame)).await?;
-            check_row(&proven, row, &self.executor.work.context)?;
+            self.check_row(&proven, row)?;
         }
         let is_exact = repeats || rebuild.filler.is_none();
         let of_path = |&path: &Path| {

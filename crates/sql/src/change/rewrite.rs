@@ -8,7 +8,6 @@ use conclave_transaction::{self as transaction, Allowance, Direction, FreshTree,
 use super::Changer;
 use super::load::Loader;
 use super::modify::Changes;
-use super::write::check_row;
 use crate::execute::{Frame, RowStore, TableReader};
 use crate::plan::{Action, Modify, Node};
 use crate::stop::{Flow, fail};
@@ -46,7 +45,7 @@ impl Changer<'_, '_> {
             table.encode_key(modify.before_image(frame), &mut key);
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
-                check_row(table, modify.new_row(frame), &self.executor.work.context)?;
+                self.check_row(table, modify.new_row(frame))?;
                 loader.push(modify.new_row(frame), self.executor.work).await?;
             }
             count += 1;

@@ -88,6 +88,11 @@ fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
 }
 
 impl Changer<'_, '_> {
+    pub(super) fn check_row(&self, table: &Table, row: &[Value]) -> Flow<()> {
+        let context = &self.executor.work.context;
+        Ok(self.executor.interrupts().run(|| check_row(table, row, context))??)
+    }
+
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         self.executor.await_access(table).await?;
         if !self.executor.work.written.contains(&table.tree) {
@@ -112,7 +117,7 @@ impl Changer<'_, '_> {
         if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
             new.into_iter().for_each(fail_as_requested);
         }
-        new.map(|row| check_row(table, row, &self.executor.work.context)).transpose()?;
+        new.map(|row| self.check_row(table, row)).transpose()?;
         new.or(old).inspect(|row| self.executor.work.note_row(table, row));
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
         let mut key = take(&mut self.executor.work.key);

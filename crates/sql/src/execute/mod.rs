@@ -14,6 +14,7 @@ mod draft;
 mod effects;
 mod hold;
 mod in_use;
+mod interrupts;
 mod order;
 mod oversight;
 mod pack;
@@ -31,13 +32,13 @@ mod work;
 
 use std::future::{Ready, pending, ready};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use conclave_profile::Wait;
 use conclave_runtime::Instant;
 use conclave_transaction::{Allowance, Savepoint, TreeId};
-use conclave_value::{SqlError, SqlState, Value};
+use conclave_value::{SqlError, SqlState, Value, fuel};
 use futures::future::{BoxFuture, Either};
 
 pub(crate) use self::access::Patience;
@@ -48,6 +49,7 @@ pub(crate) use self::authority::{Authority, Principal};
 pub(crate) use self::bars::LastingBars;
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
+pub(crate) use self::interrupts::Interrupts;
 pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
 pub(crate) use self::query::{Cursor, Producer, Returned, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};
@@ -122,8 +124,8 @@ pub(crate) struct Executor<'a> {
     is_loading: bool,
     /// The sessions of the cluster, with the statement that asked and when.
     pub survey: Option<(u32, Instant, Arc<[Report]>)>,
-    /// It runs a part of another's query, which notices cancellation for it.
-    is_worker: bool,
+    /// Present if it runs a part of another's query, which notices cancellation for it.
+    query: Option<&'a Weak<()>>,
     /// That query's.
     worker_meter: Option<Arc<Meter>>,
     counts: Option<Box<Counts>>,
@@ -231,6 +233,8 @@ impl<'a> Executor<'a> {
         origin: Option<Origin<'a>>,
         caller: Caller,
     ) -> Self {
+        // What this thread has burnt so far was another's.
+        fuel::take();
         Self {
             caller,
             engine,
@@ -245,7 +249,7 @@ impl<'a> Executor<'a> {
             as_of: None,
             is_loading: false,
             survey: None,
-            is_worker: false,
+            query: None,
             worker_meter: None,
             counts: None,
             ticks: 0,
@@ -268,8 +272,12 @@ impl<'a> Executor<'a> {
         self.origin.as_mut().ok_or(Stop::Declined)
     }
 
+    fn is_worker(&self) -> bool {
+        self.query.is_some()
+    }
+
     fn is_forwarded(&self) -> bool {
-        self.origin.is_none() && !self.is_worker
+        self.origin.is_none() && !self.is_worker()
     }
 
     pub fn identity(&self) -> Flow<&'a Identity> {
@@ -382,6 +390,7 @@ impl<'a> Executor<'a> {
             }
             Ok(value) => Either::Left(ready(Ok(value))),
             Err(Halt::Error(error)) => Either::Left(ready(Err(self.stop_for(error)))),
+            Err(Halt::Interrupted) => Either::Left(ready(Err(self.interrupts().stop()))),
             Err(Halt::Needs(..)) => Either::Right(self.value_with_tasks(expression, frame)),
         }
     }
@@ -394,11 +403,19 @@ impl<'a> Executor<'a> {
         performed: &[(&Task, Value)],
     ) -> std::result::Result<Value, Halt<'e>> {
         let (context, is_forwarded) = (&self.work.context, self.is_forwarded());
-        let effort = Effort::starting_at(self.effort_since_tick, is_forwarded);
-        let evaluator = Evaluator { slots: &frame.slots, context, performed, effort };
-        let outcome = evaluator.evaluate(expression);
-        let added = evaluator.effort.bytes() - self.effort_since_tick;
-        self.effort_since_weighing += added;
+        let mut added = 0;
+        let mut attempt = || {
+            let effort = Effort::starting_at(self.effort_since_tick, is_forwarded);
+            let evaluator = Evaluator { slots: &frame.slots, context, performed, effort };
+            let outcome = evaluator.evaluate(expression);
+            added = evaluator.effort.bytes() - self.effort_since_tick;
+            outcome
+        };
+        let outcome = match fuel::within(EFFORT_PER_PAUSE, &mut attempt) {
+            Some(outcome) => outcome,
+            None => self.interrupts().run_watched(&mut attempt).unwrap_or(Err(Halt::Interrupted)),
+        };
+        self.effort_since_weighing += added.max(fuel::take());
         // A routine may catch the error, and must then be able to go on.
         self.effort_since_tick =
             if let Err(Halt::Error(_)) = outcome { 0 } else { self.effort_since_tick + added };
@@ -409,7 +426,7 @@ impl<'a> Executor<'a> {
     #[cold]
     fn stop_for(&self, error: SqlError) -> Stop {
         match self.origin {
-            None if !self.is_worker && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+            None if !self.is_worker() && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
                 Stop::Declined
             }
             _ => {
@@ -448,11 +465,15 @@ impl<'a> Executor<'a> {
     fn value_now(&mut self, expression: &Expression, frame: &mut Frame) -> Flow<Value> {
         let value = self.evaluate(expression, frame, &[]).map_err(|halt| match halt {
             Halt::Error(error) => self.stop_for(error),
+            Halt::Interrupted => self.interrupts().stop(),
             Halt::Needs(..) => unreachable!("it has no task"),
         })?;
         if self.effort_since_weighing > GRAIN {
             self.charge_for(frame, value.memory_size())?;
             self.note_copied(self.effort_since_pause);
+            if self.effort_since_pause > EFFORT_PER_PAUSE {
+                self.interrupts().check()?;
+            }
         }
         Ok(value)
     }
@@ -485,6 +506,7 @@ impl<'a> Executor<'a> {
                 match self.evaluate(expression, frame, &performed) {
                     Ok(value) => return Ok(value),
                     Err(Halt::Error(error)) => return Err(self.stop_for(error)),
+                    Err(Halt::Interrupted) => return Err(self.interrupts().stop()),
                     Err(Halt::Needs(task, operands)) => {
                         performed.push((task, self.perform(task, operands, frame).await?));
                     }
@@ -521,6 +543,7 @@ impl<'a> Executor<'a> {
     /// Every loop calls this for each turn, so that none keeps its thread or outlives its welcome.
     #[inline]
     pub fn tick(&mut self) -> MostlyReady<'_, ()> {
+        self.note_copied(fuel::take());
         self.ticks = self.ticks.wrapping_add(1);
         (self.effort_since_tick, self.made_since_tick) = (0, 0);
         if self.ticks == TICKS_OF_SHORT_REQUEST {
@@ -535,6 +558,7 @@ impl<'a> Executor<'a> {
     /// The same, unless there would be more to do than to count.
     #[inline]
     fn try_tick(&mut self) -> bool {
+        self.note_copied(fuel::take());
         let ticks = self.ticks.wrapping_add(1);
         let is_plain = !ticks.is_multiple_of(TICKS_PER_PAUSE) && ticks != TICKS_OF_SHORT_REQUEST;
         if is_plain {
@@ -545,7 +569,7 @@ impl<'a> Executor<'a> {
 
     pub async fn pause(&mut self) -> Flow<()> {
         self.effort_since_pause = 0;
-        if self.is_worker {
+        if self.is_worker() {
             self.engine.runtime().yield_now().await;
             return Ok(());
         }
@@ -596,7 +620,7 @@ impl<'a> Executor<'a> {
     pub async fn await_workers<F: Future>(&mut self, future: F) -> Flow<F::Output> {
         let mut future = pin!(future);
         let output = loop {
-            if self.is_worker {
+            if self.is_worker() {
                 break future.await;
             }
             let identity = self.identity()?;

@@ -1,6 +1,6 @@
 //! Turns the current row into the key and the payload of a record.
 
-use conclave_value::key;
+use conclave_value::{Value, key};
 
 use super::{Executor, Frame, TICKS_OF_SHORT_REQUEST, TICKS_PER_PAUSE};
 use crate::plan::{Expression, Slot, SortKey};
@@ -36,6 +36,25 @@ impl Executor<'_> {
         self.note_copied(payload.len());
     }
 
+    /// Adds to `output`. The key of a value that has parts can take long to make.
+    #[inline]
+    fn encode_with(
+        &self,
+        value: &Value,
+        output: &mut Vec<u8>,
+        encode: impl Fn(&Value, &mut Vec<u8>),
+    ) -> Flow<()> {
+        if !matches!(value, Value::Jsonb(_) | Value::Array(_) | Value::Record(_)) {
+            encode(value, output);
+            return Ok(());
+        }
+        let start = output.len();
+        self.interrupts().run(|| {
+            output.truncate(start);
+            encode(value, output)
+        })
+    }
+
     /// For expressions without tasks.
     #[inline]
     pub(super) fn encode_key_now(
@@ -47,8 +66,11 @@ impl Executor<'_> {
         output.clear();
         for expression in expressions {
             match expression.as_slot() {
-                Some(slot) => key::encode(&frame.slots[slot], output),
-                None => key::encode(&self.value_now(expression, frame)?, output),
+                Some(slot) => self.encode_with(&frame.slots[slot], output, key::encode)?,
+                None => {
+                    let value = self.value_now(expression, frame)?;
+                    self.encode_with(&value, output, key::encode)?
+                }
             }
         }
         self.note_copied(output.len());
@@ -75,7 +97,7 @@ impl Executor<'_> {
                 }
             };
             has_null |= value.is_null();
-            key::encode(value, output);
+            self.encode_with(value, output, key::encode)?;
         }
         self.note_copied(output.len());
         Ok(has_null)
@@ -90,10 +112,12 @@ impl Executor<'_> {
     ) -> Flow<()> {
         output.clear();
         for key in keys {
+            let encode = |value: &Value, output: &mut _| spill::encode_sort_key(key, value, output);
             match key.expression.as_slot() {
-                Some(slot) => spill::encode_sort_key(key, &frame.slots[slot], output),
+                Some(slot) => self.encode_with(&frame.slots[slot], output, encode)?,
                 None => {
-                    spill::encode_sort_key(key, &self.value(&key.expression, frame).await?, output)
+                    let value = self.value(&key.expression, frame).await?;
+                    self.encode_with(&value, output, encode)?
                 }
             }
         }

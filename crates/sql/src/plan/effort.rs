@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use conclave_value::{Function, Result, VALUE_SIZE_MAX, Value};
+use conclave_value::{Function, Result, VALUE_SIZE_MAX, Value, fuel};
 
 use crate::stop::fail;
 
@@ -17,6 +17,15 @@ const BYTES_MAX: usize = 16 * VALUE_SIZE_MAX;
 
 /// A hub knows nothing of how much the sender's role has asked for, so it does only what is quick.
 const FORWARDED_BYTES_MAX: usize = 1 << 20;
+
+/// The fuel for what is computed ahead for one statement, which nothing interrupts: by its binder, by
+/// its planner, and to predict its rows.
+pub(crate) const FOLDING_FUEL: usize = 64 << 20;
+pub(super) const ESTIMATING_FUEL: usize = 16 << 20;
+pub(crate) const PREDICTING_FUEL: usize = 4 << 20;
+
+/// What it takes to bind one expression.
+pub(crate) const BINDING_FUEL: usize = 128;
 
 /// These make large values from short ones.
 const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
@@ -50,10 +59,11 @@ impl Effort {
     pub fn count_comparison(&self, value: &Value) -> Result<()> {
         match value {
             Value::Jsonb(_) | Value::Array(_) | Value::Record(_) | Value::Numeric(_) => {
-                self.count(value)
+                self.count(value)?
             }
-            _ => Ok(()),
+            _ => {}
         }
+        fuel::burn(0)
     }
 
     #[inline]
@@ -95,7 +105,7 @@ impl Effort {
                 "one row's expressions handle more than {BYTES_MAX} bytes"
             );
         }
-        Ok(())
+        fuel::burn(bytes)
     }
 }
 

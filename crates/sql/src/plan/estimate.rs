@@ -7,6 +7,7 @@ use std::cell::RefCell;
 
 use conclave_transaction::TreeId;
 use conclave_types::{HashMap, HashSet};
+use conclave_value::fuel::Ration;
 use conclave_value::{Comparison, Context, Value};
 
 use super::*;
@@ -45,6 +46,7 @@ pub(crate) struct Sizes {
     outer: Vec<Slot>,
     slots: RefCell<Vec<Value>>,
     context: Context,
+    ration: Ration,
     /// For a condition, whether each row of its table's sample meets it.
     trials: RefCell<Vec<(Expression, Vec<bool>)>>,
     subqueries: RefCell<HashMap<usize, Estimate>>,
@@ -106,6 +108,7 @@ impl Sizes {
             outer: query.outer.clone(),
             slots,
             context,
+            ration: Ration::new(effort::ESTIMATING_FUEL),
             trials: RefCell::default(),
             subqueries: RefCell::default(),
             parallel_rows,
@@ -116,7 +119,11 @@ impl Sizes {
     pub(super) fn value_of(&self, expression: &Expression) -> Option<Value> {
         let is_fixed =
             !expression.reads(|slot| self.written.contains(&slot) || self.outer.contains(&slot));
-        is_fixed.then(|| expression.evaluate(&self.slots.borrow(), &self.context).ok())?
+        is_fixed.then(|| self.evaluate(expression))?
+    }
+
+    fn evaluate(&self, expression: &Expression) -> Option<Value> {
+        self.ration.run(|| expression.evaluate(&self.slots.borrow(), &self.context))?.ok()
     }
 
     /// With more rows, `NOT IN` had better be a join, which can spill, than a set.
@@ -239,7 +246,8 @@ impl Sizes {
             columns.iter().for_each(|&column| slots[scan.base + column] = row[column].clone());
             condition.evaluate(&slots, &self.context).is_ok_and(|value| value.is_true())
         };
-        trials.push((condition.clone(), sample.rows.iter().map(meets).collect()));
+        let verdicts = self.ration.run(|| sample.rows.iter().map(meets).collect())?;
+        trials.push((condition.clone(), verdicts));
         trials.last().map(|(_, meets)| meets.clone())
     }
 
@@ -346,8 +354,7 @@ impl Sizes {
     fn number(&self, expression: &Expression) -> Option<f64> {
         let is_plain = !expression.any(&|part| matches!(part.operation, Operation::Function(_)))
             && !expression.reads(|slot| self.written.contains(&slot));
-        let value = is_plain.then(|| expression.evaluate(&self.slots.borrow(), &self.context))?;
-        Some(value.ok()?.as_int()? as f64)
+        Some(is_plain.then(|| self.evaluate(expression))??.as_int()? as f64)
     }
 
     fn series_length(&self, series: &Series) -> Option<f64> {

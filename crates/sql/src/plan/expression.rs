@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type, Value};
+use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type, Value, fuel};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -14,6 +14,9 @@ use super::effort::{Effort, is_long};
 use super::{Node, Query, Slot};
 use crate::catalog::{Domain, RoutineId, Table};
 use crate::system::SystemFunction;
+
+/// In one test.
+const SLOW_COMPARISONS_MAX: usize = 8;
 
 #[derive(Clone, Serialize)]
 pub(crate) struct Expression {
@@ -331,8 +334,13 @@ impl Expression {
         }
     }
 
-    /// Whether it only compares slots and constants, so that [`Self::test`] can judge it.
+    /// Whether [`Self::test`] can judge it, and soon: nothing interrupts that.
     pub fn is_test(&self) -> bool {
+        self.only_compares() && self.slow_comparisons() <= SLOW_COMPARISONS_MAX
+    }
+
+    /// Whether it only compares slots and constants.
+    fn only_compares(&self) -> bool {
         // What has no fixed size may be long, and then the evaluator must count it.
         let is_short = |it: &Self| match &it.operation {
             Operation::Constant(value) => !super::effort::is_long(value),
@@ -351,9 +359,28 @@ impl Expression {
                 && operands.iter().filter(|it| !is_short(it) && !is_fixed(it)).count() <= 1
         };
         match &self.operation {
-            Operation::And | Operation::Or => self.operands.iter().all(Self::is_test),
+            Operation::And | Operation::Or => self.operands.iter().all(Self::only_compares),
             Operation::In | Operation::IsNull => are_plain(&self.operands),
             _ => self.as_comparison().is_some() && are_plain(&self.operands),
+        }
+    }
+
+    /// How many comparisons it makes with a value that each may have to read whole.
+    fn slow_comparisons(&self) -> usize {
+        let weight = |it: &Self| match it.base() {
+            _ if it.as_slot().is_none() => 0,
+            Type::Char | Type::Numeric => 1,
+            base if base == Type::Jsonb || base.is_row() || base.element().is_some() => {
+                SLOW_COMPARISONS_MAX + 1
+            }
+            _ => 0,
+        };
+        match &self.operation {
+            Operation::And | Operation::Or => {
+                self.operands.iter().map(Self::slow_comparisons).sum()
+            }
+            Operation::IsNull => 0,
+            _ => self.operands.iter().map(weight).max().unwrap_or(0) * (self.operands.len() - 1),
         }
     }
 
@@ -386,7 +413,7 @@ impl Expression {
         let evaluator = Evaluator { slots, context, performed: &[], effort: Effort::default() };
         evaluator.evaluate(self).map_err(|halt| match halt {
             Halt::Error(error) => error,
-            Halt::Needs(..) => SqlError::unsupported("a subquery or a volatile function here"),
+            _ => SqlError::unsupported("a subquery or a volatile function here"),
         })
     }
 }
@@ -409,6 +436,8 @@ pub(crate) enum Halt<'e> {
     Error(SqlError),
     /// The task must be performed, on these operands.
     Needs(&'e Task, &'e [Expression]),
+    /// Its executor has stopped it.
+    Interrupted,
 }
 
 impl From<SqlError> for Halt<'_> {
@@ -437,6 +466,7 @@ impl Evaluator<'_> {
     }
 
     fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        fuel::burn(0)?;
         let operands = expression.operands.as_slice();
         let operand = |position: usize| self.evaluate(&operands[position]);
         Ok(match &expression.operation {
@@ -525,6 +555,7 @@ impl Evaluator<'_> {
             {
                 let mut result = Value::Bool(*all);
                 for item in items {
+                    fuel::burn(1)?;
                     let pair = [left.clone(), item.clone()];
                     self.effort.count(left).and(self.effort.count_matching(test, &pair))?;
                     match test.call(&pair, self.context)?.as_bool() {

@@ -7,6 +7,7 @@
 //! is not understood is left out.
 
 use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
+use conclave_value::fuel::Ration;
 use conclave_value::{Context, Value, key};
 
 use smallvec::SmallVec;
@@ -89,15 +90,15 @@ impl Plan {
         if !rights.cover_all(needs) || self.uses.forbidden.is_some() {
             return false;
         }
-        let evaluate = |expression: &Expression| expression.evaluate(arguments, context).ok();
+        let ration = Ration::new(effort::PREDICTING_FUEL);
+        let evaluate = |it: &Expression| ration.run(|| it.evaluate(arguments, context))?.ok();
         let holds =
             |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
         for touch in touches.iter().filter(|touch| touch.guards.iter().all(holds)) {
             buffer.clear();
             let mut ends = SmallVec::<[usize; 4]>::new();
             for value in touch.key.iter().map_while(evaluate) {
-                key::encode(&value, buffer);
-                ends.push(buffer.len());
+                ends.extend(ration.run(|| key::encode(&value, buffer)).map(|()| buffer.len()));
             }
             if ends.len() < touch.key.len() || buffer.len() > KEY_LENGTH_MAX {
                 continue;

@@ -1,12 +1,13 @@
 //! Compiles PL/pgSQL's control structures into jumps.
 
 use conclave_syntax::ast::{self, Expr, LoopKind, RaiseLevel, Statement, Step};
-use conclave_value::{Coercion, Result, SqlState, Type, Value};
+use conclave_value::{Coercion, Result, SqlState, Type, Value, fuel};
 
 use super::compile::{Compiler, checked, or_fail};
 use super::variables::{Kind, Scalar};
 use super::{DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::Field;
+use crate::plan::effort::BINDING_FUEL;
 use crate::plan::{Expression, Operation, Slot};
 use crate::stop::error;
 
@@ -77,7 +78,7 @@ impl Compiler<'_> {
     fn block(&mut self, block: &ast::Block) {
         let level = self.variables.level();
         self.enclosures.push(Enclosure { label: block.label.clone(), ..Enclosure::default() });
-        for declaration in &block.declarations {
+        for declaration in fuel::paced(&block.declarations, BINDING_FUEL) {
             self.declare(declaration, block.label.as_deref());
         }
         if block.handlers.is_empty() {
@@ -113,7 +114,7 @@ impl Compiler<'_> {
     }
 
     fn steps(&mut self, steps: &[Step]) {
-        steps.iter().for_each(|step| self.step(step));
+        fuel::paced(steps, BINDING_FUEL).for_each(|step| self.step(step));
     }
 
     fn step(&mut self, step: &Step) {

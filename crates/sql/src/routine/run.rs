@@ -162,7 +162,7 @@ pub(crate) fn call<'s>(
 }
 
 pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
-    let program = Program::of_source(executor.catalog(), source);
+    let program = executor.interrupts().run(|| Program::of_source(executor.catalog(), source))?;
     let mut charge = Charge::default();
     charge.resize_for_role(
         program.memory_bytes + program.slot_count * size_of::<Value>(),
@@ -351,7 +351,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         let (mut result, mut fields, routine) =
             (RowStore::default(), Vec::new(), &program.source.routine);
         for statement in conclave_syntax::parse(text)? {
-            let plan = crate::bind::bind(self.executor.catalog(), &statement.tree, &types)?;
+            self.executor.tick().await?;
+            let bind = || crate::bind::bind(self.executor.catalog(), &statement.tree, &types);
+            let plan = self.executor.interrupts().run(bind)??;
             plan.pay(self.executor.engine)?;
             if plan.writes() && !routine.volatile {
                 fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");

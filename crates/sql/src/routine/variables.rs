@@ -1,7 +1,7 @@
 //! The variables that are in scope at a point of a routine.
 
 use conclave_types::HashMap;
-use conclave_value::{DeclaredType, Result, SqlError, Type, Value};
+use conclave_value::{DeclaredType, Result, SqlError, Type, Value, fuel};
 use parking_lot::Mutex;
 
 use crate::plan::{Expression, Operation, Slot};
@@ -188,6 +188,7 @@ impl Variables {
     }
 
     pub(super) fn find(&self, label: Option<&str>, name: &str) -> Option<&Kind> {
+        fuel::note(self.entries.len());
         let mut entries = self.entries.iter().rev();
         let entry = entries.find(|entry| {
             entry.name == name && label.is_none_or(|_| entry.label.as_deref() == label)
@@ -196,6 +197,7 @@ impl Variables {
     }
 
     pub(super) fn reshape(&mut self, record: Record) {
+        fuel::note(self.entries.len());
         for entry in &mut self.entries {
             if matches!(&entry.kind, Kind::Record(own) if own.slot == record.slot) {
                 entry.kind = Kind::Record(record.clone());

@@ -6,7 +6,7 @@ use conclave_syntax::ast::{self, TransactionControl, TransactionModes};
 use conclave_value::{SqlError, Type, Value};
 
 use super::script::Ending;
-use super::step::{Arguments, Run, Sent, Step, result_fields};
+use super::step::{Arguments, Run, Sent, Step, Surroundings, result_fields};
 use crate::change::Changer;
 use crate::configuration::{Configuration, Isolation};
 use crate::define::Definer;
@@ -157,7 +157,7 @@ impl Block {
             framing => {
                 if let Some(prepared) = framing.to_be_planned() {
                     Box::pin(executor.work.read_catalog(executor.engine)).await?;
-                    prepared.pay(executor.catalog(), executor.engine)?;
+                    prepared.pay(executor)?;
                 }
                 framing
                     .frame(executor.catalog())?
@@ -213,7 +213,7 @@ impl Block {
             Some(Show(name)) => show(name.as_deref(), run, executor).map(|()| "SHOW")?,
             Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
                 executor.work.read_catalog(executor.engine).await?;
-                prepared.pay(executor.catalog(), executor.engine)?;
+                prepared.pay(executor)?;
                 Step::Parse(prepared.clone()).frame(executor.catalog()).map(|_| "PREPARE")?
             }
             Some(Deallocate(None)) => "DEALLOCATE ALL",
@@ -391,8 +391,9 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     executor.work.read_catalog(executor.engine).await?;
     executor.begin_statement()?;
     executor.heed_revocations().await?;
-    let work = &mut *executor.work;
-    run.bind(&work.catalog, &work.context)?;
+    let (engine, interrupts) = (executor.engine, executor.interrupts());
+    let Work { catalog, context, .. } = &*executor.work;
+    run.bind(Surroundings { engine, catalog, context, interrupts })?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     run.prepared.statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
     let shows_rows = executor.queues && plan.may_show_stored_rows();
@@ -447,7 +448,8 @@ fn plan_of_portal(
     if !plan.uses.locks_rows || query.node.is_single() || query.node.is_limited_to_one() {
         return Ok(None);
     }
-    let own = crate::bind::bind_cursor(executor.catalog(), tree, &plan.parameters)?;
+    let bind = || crate::bind::bind_cursor(executor.catalog(), tree, &plan.parameters);
+    let own = executor.interrupts().run(bind)??;
     own.pay(executor.engine)?;
     Ok(Some(Arc::new(own)))
 }

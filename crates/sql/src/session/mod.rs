@@ -21,7 +21,7 @@ use std::time::Duration;
 use conclave_profile::Stopwatch;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
 use conclave_transaction::AccessSet;
-use conclave_value::{SqlError, timestamp_of};
+use conclave_value::{SqlError, fuel, timestamp_of};
 
 pub use self::cancel::Canceller;
 pub(crate) use self::forward::{BatchTurns, serve};
@@ -34,7 +34,10 @@ use crate::activity::{Activity, Listing, Pid};
 use crate::catalog::RoleId;
 use crate::configuration::Configuration;
 use crate::deadline::{Deadline, Pace};
-use crate::execute::{AdvisoryLocks, Drawn, Excuses, HeldCursors, Origin, Tenancy, Work};
+use crate::execute::{
+    AdvisoryLocks, Drawn, Excuses, HeldCursors, Interrupts, Origin, Tenancy, Work,
+};
+use crate::plan::effort::PREDICTING_FUEL;
 use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -263,7 +266,10 @@ impl Session {
         }
         let limited = engine.filter(|engine| engine.role().is_some());
         let opens_block = Step::leave_block_open(&steps);
-        let is_paid = limited.is_none_or(|engine| self.pay(engine, &mut steps));
+        let is_paid = match limited {
+            Some(engine) => self.pay(engine, &mut steps).await,
+            None => true,
+        };
         if self.is_skipping && !has_sync {
             return Ok(());
         }
@@ -305,18 +311,40 @@ impl Session {
 
     /// Charges a role for its statements and their names. The first that it cannot afford fails.
     /// Returns whether it could afford all.
-    fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) -> bool {
-        let names = self.names.weigh(engine).map_err(|error| (0, error));
-        let pay =
-            |(position, step): (_, &Step)| step.pay(engine).map_err(|error| (position, error));
-        if let Err((position, error)) =
-            names.and_then(|()| steps.iter().enumerate().try_for_each(pay))
-        {
-            steps.truncate(position);
-            steps.push(Step::Fail(error));
-            return false;
+    async fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) -> bool {
+        let (position, error) = match self.names.weigh(engine) {
+            Err(error) => (0, error),
+            Ok(()) => match self.pay_for_statements(engine, steps).await {
+                Ok(()) => return true,
+                Err((position, stop)) => (position, stop.into_error()),
+            },
+        };
+        steps.truncate(position);
+        steps.push(Step::Fail(error));
+        false
+    }
+
+    /// A statement is planned to be weighed, and there may be thousands.
+    async fn pay_for_statements(
+        &mut self,
+        engine: &Engine,
+        steps: &[Step],
+    ) -> Result<(), (usize, Stop)> {
+        let (identity, runtime, mut burnt) = (&self.identity, engine.runtime(), 0);
+        let timeout = self.current_configuration().statement_timeout;
+        fuel::take();
+        for (position, step) in steps.iter().enumerate() {
+            let deadline = timeout.map(|limit| runtime.now() + limit);
+            let interrupts = Interrupts::Session { identity, runtime, deadline };
+            step.pay(engine, interrupts).map_err(|stop| (position, stop))?;
+            burnt += fuel::take();
+            if burnt > PREDICTING_FUEL {
+                runtime.yield_now().await;
+                identity.canceller.reason().map_or(Ok(()), |error| Err((0, error.into())))?;
+                burnt = 0;
+            }
         }
-        true
+        Ok(())
     }
 
     /// Runs the steps until one fails. If the batch `closes`, an implicit transaction commits.

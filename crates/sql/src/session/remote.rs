@@ -117,7 +117,7 @@ impl Script {
         let may_travel = work.step_bytes <= STEP_BYTES_MAX
             && !work.configuration.is_read_only
             && !work.transaction.is_on_snapshot()
-            && self.predict(self.first, access_set);
+            && self.predict(engine, self.first, access_set);
         if may_travel {
             if is_away && self.work.is_interactive && self.new_steps().iter().all(Step::is_framing)
             {
@@ -157,7 +157,7 @@ impl Script {
     ) -> Flow<Option<Ended>> {
         let mut is_predicted = self.site.is_remote();
         for _ in 0..SCHEMAS_MAX {
-            if !std::mem::take(&mut is_predicted) && !self.predict(0, access_set) {
+            if !std::mem::take(&mut is_predicted) && !self.predict(engine, 0, access_set) {
                 break;
             }
             if let Some(ended) = self.forward(engine, identity, hub, access_set).await? {

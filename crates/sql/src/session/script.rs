@@ -9,18 +9,19 @@ use std::sync::Arc;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
-use conclave_value::{SqlError, SqlState};
+use conclave_value::{SqlError, SqlState, fuel};
 
 use super::Identity;
 use super::command::Block;
 use super::forward::{ForwardedRequest, send_batch};
 use super::remote::RemoteSession;
-use super::step::Step;
+use super::step::{Step, Surroundings};
 use crate::answers::Seal;
 use crate::catalog::{Hold, Table};
 use crate::change::Changer;
-use crate::execute::{Executor, Origin, Patience, Work};
+use crate::execute::{Executor, Interrupts, Origin, Patience, Work};
 use crate::plan::Body;
+use crate::plan::effort::PREDICTING_FUEL;
 use crate::stop::{Flow, Stop, snapshot_too_old};
 use crate::{Client, Engine, Response, routine};
 
@@ -201,7 +202,7 @@ impl Script {
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
         if may_leave && will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             for _ in 0..SCHEMAS_MAX {
-                let is_forwardable = self.predict(0, access_set);
+                let is_forwardable = self.predict(engine, 0, access_set);
                 let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
                 let Some(hub) = hub else { break };
                 if let Some(ended) = self.forward(engine, origin.identity, hub, access_set).await? {
@@ -230,7 +231,7 @@ impl Script {
 
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
     /// could run them.
-    pub fn predict(&mut self, start: usize, access_set: &mut AccessSet) -> bool {
+    pub fn predict(&mut self, engine: &Engine, start: usize, access_set: &mut AccessSet) -> bool {
         use TransactionControl::{Begin, Commit, SetModes, Start};
         let work = &mut self.work;
         // The earlier steps would be bound to other tables than they have used.
@@ -243,7 +244,15 @@ impl Script {
             (work.is_replayable && !work.wants_snapshot, true, false);
         // A plan that a role has yet to pay for ends the prediction, which would keep them all.
         let is_charged = work.configuration.role.is_some();
+        let (catalog, context, interrupts) = (&*work.catalog, &work.context, Interrupts::Nothing);
+        let (around, mut burnt) = (Surroundings { engine, catalog, context, interrupts }, 0);
+        fuel::take();
         for step in &mut self.steps[start..] {
+            // Nothing interrupts this.
+            burnt += fuel::take();
+            if burnt > PREDICTING_FUEL {
+                return false;
+            }
             let is_simple_control = match step.control() {
                 // A report of several statements needs a snapshot that lasts.
                 Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
@@ -257,7 +266,7 @@ impl Script {
                     if run.prepared.statement.planned().is_some() && !work.catalog.is_private =>
                 {
                     let takes_all_rows = run.limit.is_none();
-                    let Ok((plan, arguments)) = run.bind(&work.catalog, &work.context) else {
+                    let Ok((plan, arguments)) = run.bind(around) else {
                         return false;
                     };
                     if is_charged && plan.is_unpaid() {

@@ -5,16 +5,23 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use conclave_syntax::ast::{self, CopyDirection, TransactionControl};
 use conclave_value::{
-    Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text,
+    Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text, fuel,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::bind::Binder;
 use crate::catalog::Catalog;
-use crate::plan::{Body, Plan};
+use crate::execute::{Executor, Interrupts};
+use crate::memory::Reservation;
+use crate::plan::{Body, Expression, Plan};
 use crate::statement::Statement;
-use crate::stop::{error, fail};
+use crate::stop::{Flow, Stop, error, fail};
 use crate::{Client, Engine, Field, Format, Formats, Response};
+
+/// A short text can stand for a large value, so the length of a message does not bound its arguments.
+const ARGUMENT_BYTES_MAX: usize = 256 << 20;
+/// So much is not charged for. A batch may have thousands of statements, so it is less than a grain.
+const ARGUMENT_BYTES_FREE: usize = 512;
 
 pub(super) enum Step {
     /// Checks that a statement can be bound.
@@ -57,6 +64,17 @@ pub(super) struct Run {
     pub bound: Option<(Arc<Plan>, Vec<Value>)>,
     /// The time zone in which those arguments were read.
     pub zone: TimeZone,
+    /// A role's, for those arguments.
+    pub payment: Option<Box<Reservation>>,
+}
+
+/// What a statement's arguments are read with.
+#[derive(Clone, Copy)]
+pub(super) struct Surroundings<'a> {
+    pub engine: &'a Engine,
+    pub catalog: &'a Catalog,
+    pub context: &'a Context,
+    pub interrupts: Interrupts<'a>,
 }
 
 /// How the client asked for a statement to be run.
@@ -239,12 +257,12 @@ impl Step {
     }
 
     /// Charges a role for the statement that this uses or names.
-    pub fn pay(&self, engine: &Engine) -> Result<()> {
+    pub fn pay(&self, engine: &Engine, interrupts: Interrupts) -> Flow<()> {
         match self {
             Self::Parse(prepared)
             | Self::Run(
                 Run { arguments: Arguments::Naming(prepared), .. } | Run { prepared, .. },
-            ) => prepared.statement.pay(engine),
+            ) => prepared.statement.pay(engine, interrupts),
             _ => Ok(()),
         }
     }
@@ -286,15 +304,17 @@ impl Prepared {
 
     /// Whether the statement can be prepared and described by this catalog, with no more to pay.
     pub fn fits(&self, catalog: &Catalog, is_charged: bool) -> bool {
-        self.plan(catalog).is_ok_and(|plan| !(is_charged && plan.is_unpaid()))
+        let plan = Interrupts::Nothing.run(|| self.plan(catalog));
+        matches!(plan, Ok(Ok(plan)) if !(is_charged && plan.is_unpaid()))
     }
 
-    /// Charges a role for the plan that this catalog gives.
-    pub fn pay(&self, catalog: &Catalog, engine: &Engine) -> Result<()> {
-        if engine.role().is_none() || self.statement.planned().is_none() {
+    /// Makes the plan that the executor's catalog gives, and charges a role for it.
+    pub fn pay(&self, executor: &Executor) -> Flow<()> {
+        if self.statement.planned().is_none() {
             return Ok(());
         }
-        self.statement.pay_for(&*self.statement.plan(catalog)?, engine)
+        let plan = executor.interrupts().run(|| self.statement.plan(executor.catalog()))??;
+        Ok(self.statement.pay_for(&plan, executor.engine)?)
     }
 
     /// What stands for it in this catalog, if a change of schema would give its parameters other types
@@ -352,20 +372,22 @@ impl Run {
             portal: None,
             bound: None,
             zone: TimeZone::UTC,
+            payment: None,
         }
     }
 
     /// Makes `bound` fit this catalog and context.
-    pub fn bind(&mut self, catalog: &Catalog, context: &Context) -> Result<(&Arc<Plan>, &[Value])> {
+    pub fn bind(&mut self, around: Surroundings) -> Flow<(&Arc<Plan>, &[Value])> {
+        let Surroundings { catalog, context, interrupts, .. } = around;
         let may_keep = self.zone.name() == context.zone.name();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
-            if let Some(pinned) = self.prepared.stand_in(catalog) {
-                self.prepared = pinned.clone();
+            if let Some(pinned) = interrupts.run(|| self.prepared.stand_in(catalog).cloned())? {
+                self.prepared = pinned;
             }
-            self.bound = Some(match self.bind_afresh(catalog, context) {
-                Err(_) if matches!(self.arguments, Arguments::Lifted { .. }) => {
-                    self.bind_unlifted(catalog, context)?
+            self.bound = Some(match self.bind_afresh(around) {
+                Err(Stop::Error(_)) if matches!(self.arguments, Arguments::Lifted { .. }) => {
+                    self.bind_unlifted(around)?
                 }
                 bound => bound?,
             });
@@ -376,28 +398,26 @@ impl Run {
     }
 
     /// The statement as it was written is always right, and its errors have their true positions.
-    fn bind_unlifted(
-        &mut self,
-        catalog: &Catalog,
-        context: &Context,
-    ) -> Result<(Arc<Plan>, Vec<Value>)> {
+    fn bind_unlifted(&mut self, around: Surroundings) -> Flow<(Arc<Plan>, Vec<Value>)> {
         if let Arguments::Lifted { text, position, .. } = &self.arguments {
             let parsed = conclave_syntax::parse(client_text(text)?)?.swap_remove(*position);
             (self.prepared, self.arguments) =
                 (Prepared::new(Statement::of(parsed, Vec::new())), Arguments::Values(Vec::new()));
         }
-        self.bind_afresh(catalog, context)
+        self.bind_afresh(around)
     }
 
-    fn bind_afresh(&self, catalog: &Catalog, context: &Context) -> Result<(Arc<Plan>, Vec<Value>)> {
-        let (plan, count) = match &self.arguments {
-            Arguments::Wire(values, _) => (self.prepared.plan(catalog)?, values.len()),
-            Arguments::Expressions(exprs) => (self.prepared.plan(catalog)?, exprs.len()),
+    fn bind_afresh(&mut self, around: Surroundings) -> Flow<(Arc<Plan>, Vec<Value>)> {
+        let Surroundings { catalog, interrupts, .. } = around;
+        let (plan, count) = interrupts.run(|| match &self.arguments {
+            Arguments::Wire(values, _) => (self.prepared.plan(catalog), values.len()),
+            Arguments::Expressions(exprs) => (self.prepared.plan(catalog), exprs.len()),
             Arguments::Lifted { literals: values, .. } | Arguments::Values(values) => {
-                (self.prepared.statement.plan(catalog)?, values.len())
+                (self.prepared.statement.plan(catalog), values.len())
             }
             Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
-        };
+        })?;
+        let plan = plan?;
         let required = plan.parameters.len();
         match &self.arguments {
             _ if count == required => {}
@@ -415,18 +435,51 @@ impl Run {
         if !self.formats.fits(plan.fields.as_ref().map_or(self.formats.0.len(), Vec::len)) {
             fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of result formats");
         }
-        let mut values = Vec::with_capacity(count);
-        for (position, &base) in plan.parameters.iter().enumerate() {
-            values.push(self.argument(position, base, catalog, context)?);
+        let mut expressions = Vec::new();
+        if let Arguments::Expressions(exprs) = &self.arguments {
+            expressions = interrupts.run(|| {
+                let mut binder = Binder::new(catalog, Vec::new());
+                exprs.iter().map(|it| binder.value(it, None)).collect::<Result<_>>()
+            })??;
         }
+        self.payment = None;
+        let read = || self.read_arguments(&plan.parameters, &expressions, around);
+        let (values, payment) = interrupts.run(read)??;
+        self.payment = payment;
         Ok((plan, values))
+    }
+
+    /// Each is paid for before the next is made.
+    fn read_arguments(
+        &self,
+        types: &[Type],
+        expressions: &[Expression],
+        Surroundings { engine, context, .. }: Surroundings,
+    ) -> Result<(Vec<Value>, Option<Box<Reservation>>)> {
+        let (mut values, mut bytes, mut payment) = (Vec::with_capacity(types.len()), 0, None);
+        for (position, &base) in types.iter().enumerate() {
+            let value = self.argument(position, base, expressions, context)?;
+            fuel::burn(value.memory_size())?;
+            bytes += value.memory_size();
+            if bytes > ARGUMENT_BYTES_MAX {
+                fail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "the arguments of a statement take more than {ARGUMENT_BYTES_MAX} bytes"
+                );
+            } else if bytes > ARGUMENT_BYTES_FREE && engine.role().is_some() {
+                let payment = payment.get_or_insert_with(|| Box::new(Reservation::new(engine)));
+                payment.resize_for_statement(bytes)?;
+            }
+            values.push(value);
+        }
+        Ok((values, payment))
     }
 
     fn argument(
         &self,
         position: usize,
         base: Type,
-        catalog: &Catalog,
+        expressions: &[Expression],
         context: &Context,
     ) -> Result<Value> {
         match &self.arguments {
@@ -440,7 +493,7 @@ impl Run {
                 other => Ok(other.clone()),
             },
             Arguments::Expressions(exprs) => {
-                let value = Binder::new(catalog, Vec::new()).value(&exprs[position], None)?;
+                let value = &expressions[position];
                 let is_literal =
                     matches!(exprs[position].kind, ast::ExprKind::Literal(_, Type::Unknown));
                 let found = if is_literal { Type::Unknown } else { value.base() };

@@ -3,7 +3,7 @@
 use conclave_syntax::ast::Privilege;
 use conclave_value::{
     DeclaredType, NoChoice, Result, Shape, SqlError, SqlState, Text, Type, UserType, Value,
-    choose_overload,
+    choose_overload, fuel,
 };
 
 use super::Field;
@@ -14,6 +14,10 @@ use crate::catalog::{Grants, Object};
 use crate::execute::Executor;
 use crate::plan::Expression;
 use crate::stop::{Flow, fail};
+
+const PRIVILEGES_BYTES_MAX: usize = 4096;
+/// To find an object by its name or its identifier may take a look at all.
+const LOOKUP_FUEL: usize = 4096;
 
 /// Its result is null if its first argument is.
 pub(crate) struct SystemFunction {
@@ -193,10 +197,13 @@ fn try_to_refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<
     })
 }
 
-fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Vec<Value>> {
-    let each =
-        |it: &[Value]| if it[0].is_null() { Ok(Value::Null) } else { refer(executor, kind, it) };
-    arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
+fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Flow<Vec<Value>> {
+    let each = |it: &[Value]| {
+        fuel::burn(LOOKUP_FUEL)?;
+        if it[0].is_null() { Ok(Value::Null) } else { refer(executor, kind, it) }
+    };
+    let items = arguments[0].items().unwrap_or_default();
+    Ok(executor.interrupts().run(|| items.chunks(1).map(each).collect::<Result<_>>())??)
 }
 
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
@@ -215,9 +222,12 @@ fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Op
     };
     let role = role.filter(|name| !executor.catalog().role(name).is_some_and(|it| it.is_superuser));
     let oid = identify(executor, kind, arguments)?;
+    if text(&arguments[1..]).len() > PRIVILEGES_BYTES_MAX {
+        fail!(INVALID_PARAMETER_VALUE, "the list of privileges is too long");
+    }
     let wanted = |privilege: &&Privilege| {
-        let mut named = text(&arguments[1..]).split(',');
-        named.any(|name| name.trim().eq_ignore_ascii_case(&format!("{privilege:?}")))
+        let (mut named, own) = (text(&arguments[1..]).split(','), format!("{privilege:?}"));
+        named.any(|name| name.trim().eq_ignore_ascii_case(&own))
     };
     let Some(grants) = lookup(executor).object(oid).and_then(Object::grants) else {
         if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {

@@ -23,6 +23,9 @@ fn what_cannot_pause_is_bounded() {
             (format!("SELECT 1 IN ({})", repeated("1e40000", 1000)), "54001"),
             (format!("SELECT FROM generate_series(1, 1) g ORDER BY {terms}"), "54011"),
             (format!("SELECT ARRAY[{sums}] FROM generate_series(1, 1) g"), "54011"),
+            (format!("SET search_path = {}", repeated("a", 1000)), "54000"),
+            ("SELECT has_table_privilege('pg_class', repeat(',', 99999))".to_owned(), "22023"),
+            ("SELECT to_char(now(), repeat('-', 1000000))".to_owned(), "54000"),
             (format!("SELECT greatest({divisions}) > 0 FROM generate_series(1, 1) g"), "54000"),
             (
                 "SELECT cardinality(array_remove(a, j))
@@ -117,16 +120,29 @@ fn a_loop_of_conversions_gives_its_thread_up() {
     });
 }
 
-/// With larger values the same call takes seconds, until a bound of its own ends it.
+/// To compare a short value with a long one can take as long as to read that.
 #[test]
-#[should_panic(expected = "one call has kept its thread")]
-fn known_issue_one_call_of_a_function_cannot_be_interrupted() {
+fn a_loop_of_comparisons_gives_its_thread_up() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 1).await;
         let mut client = connect(&cluster, 1).await;
-        let statement =
-            "SELECT a @> a FROM (SELECT jsonb_agg(g) a FROM generate_series(1, 1000) g) list";
-        let turns = turns_of(client.run(statement)).await;
-        assert!(turns > 100, "one call has kept its thread for half a million comparisons");
+        let long = "('[' || repeat('1,', 20000) || '1]')::jsonb";
+        let statement = format!(
+            "SELECT cardinality(max(ARRAY[CASE g WHEN 1 THEN {long} ELSE '1' END]))
+             FROM generate_series(1, 100) g"
+        );
+        assert!(turns_of(client.run(&statement)).await > 50);
+    });
+}
+
+/// The binder leaves to the executor what it has no fuel for.
+#[test]
+fn constants_that_take_long_are_not_computed_while_planning() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut client = connect(&cluster, 1).await;
+        let matches = repeated(&format!("'{}' ~ 'a{{200}}b'", "a".repeat(250)), 600);
+        let statement = format!("SELECT true IN ({matches}), '7'::int + 1, ARRAY['x'] = '{{x}}'");
+        assert_eq!(client.run(&statement).await, "f|8|t");
     });
 }

@@ -301,3 +301,30 @@ fn a_request_that_is_held_back_is_not_taken_for_one_that_a_failure_has_blocked()
         assert_eq!(insert.await.err(), None);
     });
 }
+
+#[test]
+fn arguments_are_paid_for_as_they_are_made() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database| {
+            let settings =
+                conclave_sql::Settings { client_memory_bytes: 16 << 20, ..Default::default() };
+            Engine::start(runtime, conclave_routing::Router::small(&database), settings)
+        };
+        let cluster =
+            conclave_transaction::testing::start(&world, 1, Default::default(), open).await;
+        let mut administrator = connect(&cluster, 1).await;
+        administrator.run("CREATE USER bank").await;
+        let mut bank = Connection::new(cluster.next_life(1).await.layers, "bank", false);
+        let prepare = format!("PREPARE p({}) AS SELECT 1", ["text"; 20].join(","));
+        let execute = |length: usize| {
+            format!("EXECUTE p({});", vec![format!("repeat('x', {length})"); 20].join(","))
+        };
+        bank.run(&prepare).await;
+        assert_eq!(bank.refusal(&execute(1 << 20)).await, "53200");
+        assert_eq!(bank.refusal(&execute(1 << 16).repeat(10)).await, "53200");
+        assert_eq!(bank.run(&execute(1 << 16)).await, "1");
+
+        administrator.run(&prepare).await;
+        assert_eq!(administrator.refusal(&execute(16_000_000)).await, "54000");
+    });
+}

@@ -1,5 +1,7 @@
 //! PL/pgSQL.
 
+use std::collections::BTreeSet;
+
 use conclave_value::{Result, SqlError, SqlState, Value};
 
 use super::Parser;
@@ -55,10 +57,10 @@ impl Parser<'_> {
 
     fn block(&mut self, label: Option<String>) -> Result<Block> {
         self.enclosed(&label.clone(), false, |parser| {
-            let mut declarations = Vec::new();
+            let (mut declarations, mut names) = (Vec::new(), BTreeSet::new());
             while parser.eat("declare") {
                 while !parser.at_any("begin declare") {
-                    declarations.push(parser.declaration(&declarations)?);
+                    declarations.push(parser.declaration(&mut names)?);
                 }
             }
             parser.expect("begin")?;
@@ -74,9 +76,9 @@ impl Parser<'_> {
         })
     }
 
-    fn declaration(&mut self, earlier: &[Declaration]) -> Result<Declaration> {
+    fn declaration(&mut self, earlier: &mut BTreeSet<String>) -> Result<Declaration> {
         let name = self.name()?;
-        if earlier.iter().any(|declaration| declaration.name == name) {
+        if !earlier.insert(name.clone()) {
             return Err(self.invalid(format!("duplicate declaration of \"{name}\"")));
         }
         self.refuse(&["alias for", "cursor", "scroll", "no scroll"])?;

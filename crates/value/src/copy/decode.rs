@@ -76,6 +76,11 @@ impl CopyDecoder {
         Ok(())
     }
 
+    /// How much of the data it has yet to decode.
+    pub fn pending_bytes(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
     /// No more data will come. Call `next_row` again: the last line may lack its newline.
     pub fn finish(&mut self) {
         self.input_ended = true;

@@ -51,16 +51,19 @@ static LENIENT: &[Function] = &[
     lenient(&["array_remove"], &[AnyArray, AnyElement], AnyArray, |it, _| {
         like(
             &it[0],
-            or_null!(it[0].items()).iter().filter(|item| **item != it[1]).cloned().collect(),
+            fuel::paced(or_null!(it[0].items()), 1)
+                .filter(|item| **item != it[1])
+                .cloned()
+                .collect(),
         )
     }),
     lenient(&["array_replace"], &[AnyArray, AnyElement, AnyElement], AnyArray, |it, _| {
         let replace = |item: &Value| if *item == it[1] { &it[2] } else { item }.clone();
-        like(&it[0], or_null!(it[0].items()).iter().map(replace).collect())
+        like(&it[0], fuel::paced(or_null!(it[0].items()), 1).map(replace).collect())
     }),
     lenient(&["array_position"], &[AnyArray, AnyElement], Int4, |it, _| {
         let Value::Array(array) = &it[0] else { return Ok(Value::Null) };
-        let position = or_null!(array.items.iter().position(|item| *item == it[1]));
+        let position = or_null!(fuel::paced(&array.items, 1).position(|item| *item == it[1]));
         Ok(Value::Int(i64::from(array.first) + position as i64))
     }),
     Function::missing(&["array_position"], &[AnyArray, AnyElement, Int4]),
@@ -142,10 +145,18 @@ fn assign(arguments: &[Value]) -> Result<Value> {
     like(array, items)
 }
 
-/// For each element of `b`, whether `a` has it. A null is in no array.
+/// For each element of `b`, whether `a` has it. A null is in no array. Keys are compared, since to compare
+/// a short value with a long one may take as long as to read that.
 fn shared<'a>(a: &'a Array, b: &'a Array) -> impl Iterator<Item = bool> {
-    let set: BTreeSet<_> = a.items.iter().collect();
-    b.items.iter().map(move |item| !item.is_null() && set.contains(item))
+    let key_of = |item| {
+        let mut key = Vec::new();
+        crate::key::encode(item, &mut key);
+        key
+    };
+    let mut set = BTreeSet::new();
+    set.extend(fuel::paced(&a.items, fuel::ITEM).map(key_of));
+    fuel::paced(&b.items, fuel::ITEM)
+        .map(move |item| !item.is_null() && set.contains(&key_of(item)))
 }
 
 fn join(array: &Array, separator: &str, null: Option<&str>, context: &Context) -> Result<String> {
@@ -154,7 +165,7 @@ fn join(array: &Array, separator: &str, null: Option<&str>, context: &Context) -
         false => Some(item.to_text(context)),
     };
     checked_size((separator.len() + null.map_or(0, str::len)) * array.items.len())?;
-    Ok(array.items.iter().filter_map(text).collect::<Vec<_>>().join(separator))
+    Ok(fuel::paced(&array.items, fuel::ITEM).filter_map(text).collect::<Vec<_>>().join(separator))
 }
 
 fn split(arguments: &[Value]) -> Result<Value> {

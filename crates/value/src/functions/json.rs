@@ -215,17 +215,18 @@ fn names(json: &str) -> Result<Vec<String>> {
         |item| if let Ok(Node::String(string)) = Node::of(item) { Some(string) } else { None };
     Ok(match Node::of(json)? {
         Node::Object(members) => members.into_iter().map(|(name, _)| name).collect(),
-        Node::Array(items) => items.into_iter().filter_map(string).collect(),
+        Node::Array(items) => fuel::paced(items, 0).filter_map(string).collect(),
         _ => string(json).into_iter().collect(),
     })
 }
 
 fn present(arguments: &[Value]) -> Result<Vec<bool>> {
-    let names: std::collections::BTreeSet<_> = names(text(&arguments[0]))?.into_iter().collect();
+    let (own, mut names) = (names(text(&arguments[0]))?, std::collections::BTreeSet::new());
+    names.extend(fuel::paced(own, fuel::ITEM));
     Ok(path(&arguments[1]).iter().filter_map(Value::as_str).map(|it| names.contains(it)).collect())
 }
 
-/// Nothing interrupts this, and it may be quadratic, so the bytes that it looks at are counted.
+/// This cannot pause, and may be quadratic, so the bytes that it looks at are counted.
 fn contains(a: &str, b: &str, is_top: bool, effort: &mut usize) -> Result<bool> {
     *effort += a.len() + b.len() + 32;
     if *effort > 8 * VALUE_SIZE_MAX {
@@ -270,7 +271,7 @@ fn without(json: &str, names: &[Value]) -> Result<String> {
     let is_kept =
         |item: &&str| !matches!(Node::of(item), Ok(Node::String(it)) if names.contains(&*it));
     match Node::of(json)? {
-        Node::Array(items) => Ok(json::array(items.into_iter().filter(is_kept), ",")),
+        Node::Array(items) => Ok(json::array(fuel::paced(items, 0).filter(is_kept), ",")),
         Node::Object(all) => {
             Ok(json::object(all.into_iter().filter(|it| !names.contains(&*it.0)), TIGHT))
         }
@@ -377,7 +378,7 @@ fn build_object(base: Type, values: &[Value], context: &Context) -> Result<Value
 
 fn each_element(whole: &Value, as_text: bool) -> Result<Value> {
     let parts = elements(text(whole))?.into_iter().map(|part| part_of(whole, part, as_text));
-    Value::array(parts.collect::<Result<_>>()?)
+    Value::array(crate::Array::collect(parts)?)
 }
 
 fn each_member(whole: &Value, as_text: bool) -> Result<Value> {
@@ -385,7 +386,7 @@ fn each_member(whole: &Value, as_text: bool) -> Result<Value> {
     let row = |(name, part)| {
         Value::record(names.clone(), vec![Value::text(name), part_of(whole, part, as_text)?])
     };
-    Value::array(members(text(whole))?.into_iter().map(row).collect::<Result<_>>()?)
+    Value::array(crate::Array::collect(members(text(whole))?.into_iter().map(row))?)
 }
 
 fn each_name(whole: &Value) -> Result<Value> {

@@ -48,7 +48,7 @@ pub(crate) use number::checked_float;
 
 use crate::{
     Context, NoChoice, Resolved, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX, Value,
-    choose_overload,
+    choose_overload, fuel,
 };
 
 /// A built-in operator or function. None is volatile: `random`, `nextval`, `clock_timestamp` and

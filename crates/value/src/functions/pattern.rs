@@ -20,7 +20,7 @@ static LIKE: &[Function] = overloads! {
 static MISSING: &[Function] =
     &[Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea])];
 
-/// One match cannot be cancelled, so it must not be able to occupy a thread for long.
+/// One match cannot pause, so it must not be able to occupy a thread for long.
 const STEPS_MAX: usize = 4 * VALUE_SIZE_MAX;
 
 fn invalid_escape(message: &str) -> SqlError {
@@ -31,7 +31,10 @@ fn invalid_escape(message: &str) -> SqlError {
 fn like(text: &str, pattern: &str) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut retry = None;
-    for _ in 0..STEPS_MAX {
+    for step in 1..=STEPS_MAX {
+        if step % fuel::ITEM == 0 {
+            fuel::burn(fuel::ITEM)?;
+        }
         let Some(next) = text.clone().next() else {
             return Ok(pattern.all(|wanted| wanted == '%'));
         };

@@ -33,9 +33,14 @@ static MISSING: &[Function] = {
     ]
 };
 
-/// With the next, this bounds the time of one match, which cannot be cancelled.
-const COMPILED_BYTES_MAX: usize = 64 << 10;
+/// The sizes that a compiled pattern is tried in, since the matcher does not tell its size.
+const COMPILED_BYTES: [usize; 4] = [2 << 10, 8 << 10, 24 << 10, 64 << 10];
+const PATTERN_BYTES_MAX: usize = 64 << 10;
 const TEXT_BYTES_MAX: usize = 256 << 10;
+/// Nothing can stop a match, which may try each state of the pattern on each byte of the text. So its
+/// fuel is burnt beforehand, and is bounded.
+const COMPILED_BYTES_PER_UNIT: usize = 8;
+const FUEL_MAX: usize = 64 << 20;
 
 /// What a pattern was found to contain.
 #[derive(Default)]
@@ -97,16 +102,21 @@ fn repetition_length(text: &[u8]) -> Option<usize> {
 }
 
 fn compile(text: &str, pattern: &str, ignores_case: bool) -> Option<(Regex, Survey)> {
-    let survey = survey(pattern.as_bytes()).filter(|_| text.len() <= TEXT_BYTES_MAX)?;
+    let is_short = text.len() <= TEXT_BYTES_MAX && pattern.len() <= PATTERN_BYTES_MAX;
+    let survey = is_short.then(|| survey(pattern.as_bytes()))??;
     if (survey.has_classes || ignores_case) && !(text.is_ascii() && pattern.is_ascii()) {
         return None;
     }
-    let regex = RegexBuilder::new(pattern)
-        .case_insensitive(ignores_case)
-        .dot_matches_new_line(true)
-        .size_limit(COMPILED_BYTES_MAX)
-        .build();
-    Some((regex.ok()?, survey))
+    let mut builder = RegexBuilder::new(pattern);
+    builder.case_insensitive(ignores_case).dot_matches_new_line(true);
+    let fuel_for = |bytes| bytes / COMPILED_BYTES_PER_UNIT * text.len();
+    let build = |bytes| {
+        fuel::note(bytes + COMPILED_BYTES_PER_UNIT * pattern.len());
+        Some((builder.size_limit(bytes).build().ok()?, bytes))
+    };
+    let mut sizes = COMPILED_BYTES.into_iter().filter(|&bytes| fuel_for(bytes) <= FUEL_MAX);
+    let (regex, bytes) = sizes.find_map(build)?;
+    fuel::note(fuel_for(bytes)).then_some((regex, survey))
 }
 
 fn is_match(text: &str, pattern: &str, ignores_case: bool) -> Result<bool> {

@@ -75,6 +75,8 @@ fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
         }
         .ok_or_else(|| unsupported_template(template))?;
         pieces.push(piece);
+        checked_size(size_of_val(&pieces[..]))?;
+        fuel::burn(fuel::ITEM)?;
         rest = &rest[length..];
     }
     Ok(pieces)
@@ -294,6 +296,7 @@ fn format(values: &[Value], context: &Context) -> Result<Value> {
             _ => return Err(SqlError::invalid_parameter("unrecognized format() type specifier")),
         };
         checked_size(text.len())?;
+        fuel::burn(fuel::ITEM)?;
         rest = &specifier[1..];
     }
     kind::Text::pack(text + rest)

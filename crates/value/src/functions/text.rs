@@ -10,6 +10,9 @@ use super::*;
 use crate::format::{parse_escaped, parse_hex, write_hex};
 use crate::value::unpadded;
 
+/// The fuel for finding one character in a set.
+const LOOKUP: usize = 8;
+
 pub(super) static TABLES: &[&[Function]] = &[TEXT, BYTES, OTHERS];
 
 static TEXT: &[Function] = overloads! {
@@ -179,8 +182,9 @@ fn overlay(text: &str, new: &str, from: i64, count: i64) -> Result<String> {
 }
 
 fn member_of(set: &str) -> impl Fn(char) -> bool {
-    let set: std::collections::BTreeSet<char> = set.chars().collect();
-    move |character| set.contains(&character)
+    let mut members = std::collections::BTreeSet::new();
+    members.extend(fuel::paced(set.chars(), LOOKUP));
+    move |character| fuel::note(LOOKUP) && members.contains(&character)
 }
 
 fn pad(text: &str, length: i64, fill: &str, on_left: bool) -> Result<String> {
@@ -206,10 +210,10 @@ fn replace(text: &str, old: &str, new: &str) -> Result<String> {
 fn translate(text: &str, old: &str, new: &str) -> String {
     let mut replacements = std::collections::BTreeMap::new();
     let mut new = new.chars();
-    for character in old.chars() {
+    for character in fuel::paced(old.chars(), LOOKUP) {
         replacements.entry(character).or_insert(new.next());
     }
-    text.chars()
+    fuel::paced(text.chars(), LOOKUP)
         .filter_map(|character| replacements.get(&character).copied().unwrap_or(Some(character)))
         .collect()
 }
@@ -267,7 +271,7 @@ fn encode(bytes: &[u8], format: &str) -> Result<String> {
     match &*format.to_ascii_lowercase() {
         "hex" => Ok(hex(bytes)),
         "base64" => Ok(bytes.chunks(BYTES_PER_LINE).map(line).collect()),
-        "escape" => Ok(bytes.iter().map(escape).collect()),
+        "escape" => Ok(fuel::paced(bytes, LOOKUP).map(escape).collect()),
         _ => Err(unknown_encoding(format)),
     }
 }

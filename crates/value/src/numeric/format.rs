@@ -134,7 +134,7 @@ impl fmt::Display for Numeric {
         let scale = self.scale() as usize;
         let digits = match self.small_coefficient() {
             Some(small) => format!("{:01$}", small.unsigned_abs(), scale + 1),
-            None => format!("{:0>1$}", self.coefficient().magnitude().to_string(), scale + 1),
+            None => format!("{:0>1$}", self.wide_digits(), scale + 1),
         };
         let (whole, fraction) = digits.split_at(digits.len() - scale);
         let sign = if self.is_negative() { "-" } else { "" };

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub(crate) use arithmetic::Rounding;
 
-use crate::{Result, SqlError};
+use crate::{Result, SqlError, fuel};
 
 /// PostgreSQL's limits on the digits before and after the point.
 const INTEGER_DIGITS_MAX: i64 = 131_072;
@@ -118,6 +118,7 @@ impl Numeric {
 
     /// The coefficient at a scale no less than this number's own.
     fn coefficient_at(&self, scale: u32) -> BigInt {
+        fuel::note(self.heap_size());
         &*self.coefficient() * power_of_ten(scale - self.scale())
     }
 
@@ -138,10 +139,16 @@ impl Numeric {
         }
     }
 
+    /// Those of its coefficient.
+    fn wide_digits(&self) -> String {
+        note_digits(self.coefficient().bits() as usize);
+        self.coefficient().magnitude().to_string()
+    }
+
     pub(crate) fn scientific(&self) -> Scientific {
         let mut digits = match self.small_coefficient() {
             Some(small) => itoa::Buffer::new().format(small.unsigned_abs()).into(),
-            None => self.coefficient().magnitude().to_string().into_bytes(),
+            None => self.wide_digits().into_bytes(),
         };
         let exponent = digits.len() as i64 - i64::from(self.scale());
         while digits.pop_if(|digit| *digit == b'0').is_some() {}
@@ -169,13 +176,20 @@ impl Numeric {
                 scale as u16,
             ));
         }
+        note_digits(number.digits.len());
         let magnitude =
             BigInt::parse_bytes(&number.digits, 10).ok_or_else(overflow)? * power_of_ten(zeros);
         Self::from_big(if number.negative { -magnitude } else { magnitude }, scale as u32)
     }
 }
 
+/// The work on a wide number grows with the square of its length.
+fn note_digits(count: usize) {
+    fuel::note(count + count * count / 4096);
+}
+
 fn power_of_ten(exponent: u32) -> BigInt {
+    note_digits(exponent as usize);
     BigInt::from(10).pow(exponent)
 }
 

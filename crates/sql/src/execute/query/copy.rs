@@ -44,7 +44,7 @@ pub(super) async fn next_of_copy(
         let spilled = executor.work.tape.copy_data(executor.work.statement).spilled.reader();
         CopyState { decoder, spilled, row: Vec::new(), position: 0, is_finished: false }
     });
-    while !state.decoder.next_row(&mut state.row, &executor.work.context)? {
+    while !decode_row(executor, state)? {
         if state.is_finished {
             return Ok(false);
         }
@@ -52,6 +52,13 @@ pub(super) async fn next_of_copy(
     }
     copy.slots.clone().zip(state.row.drain(..)).for_each(|(slot, value)| frame.slots[slot] = value);
     Ok(true)
+}
+
+/// A row cannot be decoded twice, so it is watched from the start if it may be long.
+fn decode_row(executor: &Executor<'_>, state: &mut CopyState) -> Flow<bool> {
+    let may_be_long = state.decoder.pending_bytes() > 4 * FEED_BYTES;
+    let mut decode = || state.decoder.next_row(&mut state.row, &executor.work.context);
+    Ok(if may_be_long { executor.interrupts().run_watched(&mut decode)? } else { decode() }?)
 }
 
 /// Gives the decoder more: what an earlier run received, or else what the client sends next.

@@ -197,7 +197,9 @@ impl Groups {
                 ))
                 .await?;
             }
-            frame.slots[call.slot] = state.accumulator.result(&executor.work.context)?;
+            frame.slots[call.slot] = executor
+                .interrupts()
+                .run(|| state.accumulator.result(&executor.work.context))??;
         }
         Ok(true)
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Accumulator, Context, Type};
+use conclave_value::{Accumulator, Type};
 
 use super::Cursor;
 use super::group::{accumulate, add_at_once, group_key};
@@ -147,7 +147,7 @@ impl GroupTable {
     pub(super) fn give(
         &mut self,
         grouping: &Grouping,
-        context: &Context,
+        executor: &Executor,
         frame: &mut Frame,
     ) -> Flow<bool> {
         if self.given == self.keys.len() {
@@ -156,7 +156,8 @@ impl GroupTable {
         unpack(&self.kept_slots, self.keys.get(self.given).payload, &mut frame.slots);
         let accumulators = &self.accumulators[self.given * grouping.calls.len()..];
         for (call, accumulator) in grouping.calls.iter().zip(accumulators) {
-            frame.slots[call.slot] = accumulator.result(context)?;
+            frame.slots[call.slot] =
+                executor.interrupts().run(|| accumulator.result(&executor.work.context))??;
         }
         self.given += 1;
         Ok(true)
@@ -269,7 +270,7 @@ pub(super) async fn next_hashed(
     frame: &mut Frame,
 ) -> Flow<bool> {
     if let Cursor::Hashed(table) = cursor {
-        return table.give(grouping, &executor.work.context, frame);
+        return table.give(grouping, executor, frame);
     }
     let Cursor::Partial(partial) = std::mem::take(cursor) else {
         unreachable!("a cursor of another node")

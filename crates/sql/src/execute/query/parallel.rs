@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -167,12 +167,12 @@ pub(super) async fn consume<S: Sink>(
     }
     let count = executor.engine.worker_count().min(parts.len());
     let (shared, mut parts) = (Arc::new(plan.clone()), parts.into_iter());
-    let _copy = executor.note_copy(S::input(&shared), S::input(plan));
+    let (_copy, query) = (executor.note_copy(S::input(&shared), S::input(plan)), Arc::new(()));
     let start = |number| {
         let share = parts.len() / (count - number);
         let own = Vec::from_iter(parts.by_ref().take(share));
         let (plan, mut sink) = (shared.clone(), new_sink());
-        let mut worker = Worker::new(executor, frame);
+        let mut worker = Worker::new(executor, frame, &query);
         on_worker(executor.engine, async move {
             for mut part in own {
                 let (mut executor, frame) = worker.executor();
@@ -197,23 +197,25 @@ struct Worker {
     authority: crate::execute::Authority,
     analysis: Option<Arc<Analysis>>,
     meter: Option<Arc<Meter>>,
+    /// Dropping a task does not end a call of a function in it, but the end of this does.
+    query: Weak<()>,
 }
 
 impl Worker {
-    fn new(executor: &Executor, frame: &mut Frame) -> Self {
+    fn new(executor: &Executor, frame: &mut Frame, query: &Arc<()>) -> Self {
         let Work { transaction, catalog, configuration, context, .. } = &*executor.work;
         let mut work =
             Work::new(transaction.fork(), catalog.clone(), configuration.clone(), context.now);
         work.context = context.clone();
         let (engine, analysis) = (executor.engine.clone(), executor.analysis());
         let (meter, authority) = (executor.meter().cloned(), executor.authority.clone());
-        let caller = executor.caller;
-        Self { engine, work, frame: frame.fork(), caller, authority, analysis, meter }
+        let (caller, query) = (executor.caller, Arc::downgrade(query));
+        Self { engine, work, frame: frame.fork(), caller, authority, analysis, meter, query }
     }
 
     fn executor(&mut self) -> (Executor<'_>, &mut Frame) {
         let mut executor = Executor::new(&self.engine, &mut self.work, None, self.caller);
-        (executor.is_worker, executor.authority) = (true, self.authority.clone());
+        (executor.query, executor.authority) = (Some(&self.query), self.authority.clone());
         executor.worker_meter = self.meter.clone();
         executor.analyze(self.analysis.clone());
         (executor, &mut self.frame)
@@ -259,6 +261,7 @@ pub(crate) struct Gather {
     parts: VecDeque<mpsc::Receiver<Flow<Spool>>>,
     current: Replay,
     _workers: Vec<Task<()>>,
+    _query: Arc<()>,
     _copy: Option<PlanCopy>,
 }
 
@@ -279,11 +282,11 @@ pub(super) async fn gather(
     let (senders, receivers): (Vec<_>, _) =
         parts.iter().map(|_| mpsc::channel(MESSAGES_MAX)).unzip();
     let parts = Arc::new(Mutex::new(VecDeque::from_iter(parts.into_iter().zip(senders))));
-    let _copy = executor.note_copy(&shared, node);
+    let (_copy, query) = (executor.note_copy(&shared, node), Arc::new(()));
     let start = |_| {
         let (node, slots, parts, pool) =
             (shared.clone(), slots.clone(), parts.clone(), pool.clone());
-        let mut worker = Worker::new(executor, frame);
+        let mut worker = Worker::new(executor, frame, &query);
         spawn(
             executor.engine,
             Box::pin(async move {
@@ -308,7 +311,13 @@ pub(super) async fn gather(
     };
     let _workers = (0..count).map(start).collect();
     let current = Replay::new(Spool::default(), slots);
-    Ok(Cursor::Gather(Box::new(Gather { parts: receivers, current, _workers, _copy })))
+    Ok(Cursor::Gather(Box::new(Gather {
+        parts: receivers,
+        current,
+        _workers,
+        _query: query,
+        _copy,
+    })))
 }
 
 async fn some_rows(

@@ -56,7 +56,7 @@ impl Cursor {
             }
             (Self::Hash(state), Node::Join(join)) => state.try_next((node, join), executor, frame),
             (Self::Hashed(table), Node::Aggregate(grouping)) => {
-                Ok(executor.try_tick() && table.give(grouping, &executor.work.context, frame)?)
+                Ok(executor.try_tick() && table.give(grouping, executor, frame)?)
             }
             (Self::Adaptive(state), Node::Adaptive(query)) => {
                 state.try_next(query, executor, frame)

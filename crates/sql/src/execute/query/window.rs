@@ -203,7 +203,7 @@ async fn aggregate_rows(
             accumulator.add(arguments)?;
         }
     }
-    let result = accumulator.result(&executor.work.context)?;
+    let result = executor.interrupts().run(|| accumulator.result(&executor.work.context))??;
     state.running = Some((accumulator, rows));
     Ok(result)
 }

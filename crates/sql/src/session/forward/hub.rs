@@ -101,7 +101,7 @@ pub(crate) async fn serve(engine: Option<Engine>, forwarded: Forwarded) -> Optio
     if name.is_none()
         && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.catalog.version)
     {
-        script.predict(0, &mut access_set);
+        script.predict(&engine, 0, &mut access_set);
     }
     let outcome = until(&engine, deadline, pin!(script.run(&engine, None, &access_set))).await;
     let was_blocked =
