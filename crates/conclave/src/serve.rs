@@ -174,6 +174,7 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut settings = Settings::of(&deployment.config, own);
+        machine_memory().inspect(|&bytes| settings.fit_into(bytes));
         settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
         settings.cluster.give_up_damaged_log_ends = arguments.give_up_damaged_log_ends;
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
@@ -227,4 +228,16 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
 pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// In bytes: what the machine has, or what this process's control group or one above it may have.
+fn machine_memory() -> Option<u64> {
+    let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap_or_default();
+    let total = read("/proc/meminfo".as_ref());
+    let total: u64 = total.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
+    let groups = read("/proc/self/cgroup".as_ref());
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/");
+    let own = std::path::PathBuf::from(format!("/sys/fs/cgroup{own}"));
+    let limits = own.ancestors().filter_map(|it| read(&it.join("memory.max")).trim().parse().ok());
+    limits.chain([total << 10]).min()
 }

@@ -250,7 +250,8 @@ impl Transaction {
         });
     }
 
-    pub(crate) fn let_go(&mut self) {
+    /// Keeps nobody off its leaves any longer.
+    pub fn let_go(&mut self) {
         self.claim.release();
         self.turn = None;
     }

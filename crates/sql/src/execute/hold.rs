@@ -339,6 +339,25 @@ impl Executor<'_> {
         self.try_hold(&trees, Exclusion::Writers).await.map(|_| true)
     }
 
+    /// For a run that has lost after so long. The next will have a turn, which is like a short hold.
+    pub async fn rest_before_turn(&mut self, run_time: Duration) -> Flow<()> {
+        let Work { catalog, transaction, .. } = &*self.work;
+        let is_contested =
+            |it: &&Arc<Table>| it.trees().any(|it| Some(it) == transaction.changed_tree());
+        let is_lent = |it: &Arc<Table>| self.work.title_to(it) < Title::Full;
+        let contested = catalog.tables().find(is_contested);
+        let needs_rest = contested
+            .is_some_and(|it| self.work.written.contains(&it.tree) && is_lent(it))
+            && !self.work.tape.has_holds();
+        let Some(role) = self.work.restricted_role().filter(|_| needs_rest) else { return Ok(()) };
+        let (engine, limit) = (self.engine, self.engine.database().settings().turn_limit);
+        engine.runtime().probe("sql: a role rested before a turn");
+        self.work.transaction.let_go();
+        self.rest(role).await?;
+        engine.rests().reserve(role, engine.runtime().now(), run_time.min(limit));
+        Ok(())
+    }
+
     /// Before a draft runs again, it keeps other drafts from spoiling it once more. Otherwise large work
     /// would soon have to keep all writers out, only to get past other large work.
     pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
@@ -395,7 +414,9 @@ impl Executor<'_> {
     /// Another of the role's sessions may earn it a further rest meanwhile.
     async fn rest(&mut self, role: Oid) -> Flow<()> {
         loop {
-            match rest_of(self.engine, role).await {
+            let elsewhere = rest_of(self.engine, role).await;
+            // Another session of this instance may have begun its turn while the members were asked.
+            match elsewhere.max(self.engine.rests().left_of(role, self.engine.runtime().now())) {
                 Duration::ZERO => return Ok(()),
                 left => self.sleep(left).await?,
             }

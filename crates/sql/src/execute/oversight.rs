@@ -8,6 +8,9 @@
 //! draw out, up to a longer limit: one call of each routine whose owner could hold the tables, and the last
 //! round of its own inserts. The longer limit also holds for a role that may insert while it keeps only queries or
 //! other large work waiting, as a summary of busy tables has to.
+//!
+//! A slow transaction that keeps losing takes a *turn* on its rows, which stops their writers as a hold does. So it
+//! waits for the same rests, and earns them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -66,6 +69,11 @@ impl Rests {
         let mut rests = self.0.lock();
         rests.retain(|_, until| *until > now);
         rests.get(&role).map_or(Duration::ZERO, |&until| until - now)
+    }
+
+    /// For a run that is about to keep writers out for so long.
+    pub(super) fn reserve(&self, role: Oid, now: Instant, span: Duration) {
+        self.add(role, now, span * (1 + REST_PER_HOLD));
     }
 
     fn add(&self, role: Oid, now: Instant, span: Duration) {

@@ -5,7 +5,9 @@
 //! has seen (see [`crate::answers`]), and fails with 40001 if it does not.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::Member;
@@ -28,6 +30,9 @@ use crate::{Client, Engine, Response, routine};
 /// A hub declines work that was planned for an older schema. It is planned and sent again, so many
 /// times at most: run here, all such work at once would pull the hot pages away from the hub.
 pub(super) const SCHEMAS_MAX: usize = 8;
+
+/// A role's turns for quicker runs compete with others' as any load does.
+const SLOW_RUN: Duration = Duration::from_millis(50);
 
 pub(super) struct Script {
     pub work: Work,
@@ -341,6 +346,7 @@ impl Script {
         let mut start = self.first_to_run(engine);
         let mut was_too_old = false;
         loop {
+            let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
             let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
             let is_long = match outcome {
@@ -354,10 +360,7 @@ impl Script {
                     continue;
                 }
                 Err(Stop::Conflict) if self.work.is_replayable => {
-                    self.work.is_long_writer(engine)
-                        || self.work.spare_other_tables()
-                        || self.is_starving(origin.as_ref())
-                            && !Box::pin(self.relieve(engine, origin.as_mut())).await?
+                    Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
                 }
                 Err(Stop::Conflict | Stop::Diverged) if was_too_old => {
                     return Err(Stop::Lost(snapshot_too_old()));
@@ -398,6 +401,31 @@ impl Script {
             }
             (start, self.block) = (0, Block::default());
         }
+    }
+
+    /// After a conflict, takes the measures that this layer has against the next. A role's run `began` then.
+    async fn needs_draft(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+        began: Option<Instant>,
+    ) -> Flow<bool> {
+        if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
+            return Ok(true);
+        } else if self.is_starving(origin.as_deref()) {
+            return Ok(!self.relieve(engine, origin).await?);
+        }
+        let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
+        if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
+            && run_time >= SLOW_RUN
+            && self.work.transaction.keeps_losing()
+        {
+            self.phase = Phase::Running;
+            let mut executor =
+                Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
+            executor.rest_before_turn(run_time).await?;
+        }
+        Ok(false)
     }
 
     /// A short request that loses for long is blocked by a failure, and must not stop all others.

@@ -310,3 +310,17 @@ fn a_role_rests_after_its_holds_on_all_instances() {
         });
     }
 }
+
+/// It is too small to be a draft. Looking at the locks takes time as computing would, and keeps the turn.
+#[test]
+fn a_role_cannot_keep_writers_out_by_one_turn_after_another() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let payer = ledger(&cluster).await;
+        let engines = vec![cluster.next_life(1).await.layers; 3];
+        let attack = "CALL pay(); FOR i IN 1..300 LOOP
+            PERFORM FROM wide WHERE id = i; PERFORM count(*) FROM pg_locks; END LOOP;";
+        let (_, count) = pay_beside_through(&world, payer, &engines, attack).await;
+        assert!(count > 1000, "{count} payments");
+    });
+}
