@@ -16,6 +16,8 @@ use crate::socket::{End, HEADER_BYTES, Message, Socket};
 const BATCH_REQUESTS_IDLE: usize = 32;
 /// Bounds a batch of tiny messages, whose requests are much larger than their bytes.
 const BATCH_REQUESTS_MAX: usize = 8192;
+/// To receive more takes far longer than a payment does, however soon it is answered.
+const LARGE_BATCH_BYTES: usize = 16 << 10;
 
 pub(crate) async fn serve(
     runtime: Runtime,
@@ -72,12 +74,23 @@ impl Connection {
         let (mut next, pace) = (Next::ReadMore, self.session.pace());
         // Of requests that have waited behind one that a failure blocked.
         let mut overdue_bytes = 0_usize;
+        let throttle = self.registration.role.as_ref().map(|(_, throttle)| throttle.clone());
         while next != Next::RunAndClose {
             self.write_out().await?;
             self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
             let bytes;
-            (next, bytes) = self.read_batch().await?;
+            (next, bytes) = match &throttle {
+                None => self.read_batch().await?,
+                Some(throttle) => {
+                    let (read, time) = throttle.time(self.read_batch()).await;
+                    read.inspect(|(_, bytes)| {
+                        if *bytes > LARGE_BATCH_BYTES {
+                            throttle.charge(time)
+                        }
+                    })?
+                }
+            };
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {

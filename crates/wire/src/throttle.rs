@@ -1,12 +1,12 @@
 //! Keeps any one role, and all who have yet to log in, from taking the threads of the others.
 //!
 //! Each statement gives way now and then, but the scheduler is fair to connections, and a role may
-//! have thousands. So the time of its long requests is added up. While they want more than their
-//! share, all that role's work passes through a gate, and runs beside the worker threads. Nothing
-//! is refused, so no answer depends on the clock.
+//! have thousands. So the time of its long requests, and of receiving its large ones, is added up.
+//! While they want more than their share, all that role's work passes through a gate, and runs
+//! beside the worker threads. Nothing is refused, so no answer depends on the clock.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
@@ -99,6 +99,18 @@ impl Throttle {
         }
     }
 
+    /// Receives a role's messages, and returns also the time that this has computed for.
+    pub async fn time<T>(&self, receive: impl Future<Output = T>) -> (T, Duration) {
+        let (mut receive, mut spent) = (pin!(receive), Duration::ZERO);
+        let received = poll_fn(|context| {
+            let began = self.runtime.now();
+            let outcome = receive.as_mut().poll(context);
+            spent += self.runtime.now() - began;
+            outcome
+        });
+        (received.await, spent)
+    }
+
     async fn through_gate<F: Future>(&self, pace: Option<&Pace>, slice: F) -> F::Output {
         let places = async { (self.approach.acquire().await, self.gate.places.acquire().await) };
         let _places = match pace {
@@ -108,7 +120,7 @@ impl Throttle {
         self.runtime.aside(slice).await
     }
 
-    fn charge(&self, time: Duration) {
+    pub fn charge(&self, time: Duration) {
         let mut account = self.account.lock();
         let now = self.runtime.now();
         // The share is less than the gate lets through, so that a role which fills it stays there.
