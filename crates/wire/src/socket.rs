@@ -139,6 +139,7 @@ impl Socket {
             && let Some(filled) = self.fill(self.input.len() + 1).now_or_never()
         {
             filled?;
+            self.pay(0)?;
         }
         Ok(())
     }
@@ -179,6 +180,8 @@ impl Socket {
 
     /// Charges a role for all that the connection holds, and for `coming` bytes more.
     fn pay(&mut self, coming: usize) -> Result<(), SqlError> {
+        // What has been read ahead begins with what is coming.
+        let coming = coming.max(self.input.len().saturating_sub(READ_BYTES_MAX));
         let held = self.received_bytes + self.output.capacity();
         match &self.payer {
             Some(engine) => self.charge.resize(held + coming, engine),

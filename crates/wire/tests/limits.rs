@@ -19,8 +19,17 @@ const STALL: Duration = Duration::from_secs(5);
 
 /// Returns also a runtime for clients.
 async fn start(world: &World) -> (Server, Runtime) {
-    let open = async |runtime, database| {
-        Engine::start(runtime, Router::small(&database), Default::default())
+    start_with(world, 1000, conclave_sql::Settings::default().client_memory_bytes).await
+}
+
+async fn start_with(
+    world: &World,
+    batch_bytes_max: usize,
+    client_memory_bytes: usize,
+) -> (Server, Runtime) {
+    let open = move |runtime, database| async move {
+        let settings = conclave_sql::Settings { client_memory_bytes, ..Default::default() };
+        Engine::start(runtime, Router::small(&database), settings)
     };
     let life = testing::start(world, 1, conclave_transaction::Settings::small(), open)
         .await
@@ -33,7 +42,7 @@ async fn start(world: &World) -> (Server, Runtime) {
         stall_timeout: STALL,
         farewell: STALL,
         message_bytes_max: 4000,
-        batch_bytes_max: 1000,
+        batch_bytes_max,
         large_messages_bytes_max: 4000,
     };
     let config = Config {
@@ -130,6 +139,24 @@ fn idlers_cannot_keep_others_from_logging_in() {
         for idler in &mut idlers {
             assert_eq!(world.within(2 * STALL, expect(idler, b'Z')).await.unwrap_err(), "closed");
         }
+    });
+}
+
+/// A session that waits for a lock reads on, to see whether its client has gone.
+#[test]
+fn a_role_pays_for_what_is_read_ahead_while_it_waits() {
+    simulate(0..1, async |world| {
+        let (server, runtime) = start_with(&world, 128 << 10, 512 << 10).await;
+        let mut holder = log_in(&runtime).await.unwrap();
+        let lock = message(b"Q", b"select pg_advisory_lock(1)\0");
+        for request in [&message(b"Q", b"create user bank password 'secret'\0"), &lock] {
+            ask(&mut holder, request, b'Z').await.unwrap();
+        }
+        let mut bank = log_in_as(&runtime, "bank").await.unwrap();
+        let requests = [lock, query_of_length(1000).repeat(900)].concat();
+        _ = runtime.timeout(STALL, bank.write_all(&requests)).await;
+        world.sleep(STALL).await;
+        assert_eq!(server.gauges().connections(), 1);
     });
 }
 

@@ -87,8 +87,8 @@ fn a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change() {
     let (mut bank, began) = (log_in_as_bank(&cluster, 1), std::time::Instant::now());
     // Lines that follow each other in one transaction are written once anyway.
     let changes = "ALTER ROLE bank PASSWORD NULL; TRUNCATE own;".repeat(50);
-    let passwords = "BEGIN; ALTER ROLE bank PASSWORD NULL; COMMIT;".repeat(300);
-    for text in [passwords, changes] {
+    let truncations = "BEGIN; TRUNCATE own; COMMIT;".repeat(300);
+    for text in [truncations, changes] {
         assert!(!bank.query(&text).has("ERROR"));
     }
     let allowed = 21 + began.elapsed().as_millis() as usize / 100;
@@ -98,8 +98,9 @@ fn a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change() {
     });
     let of_bank =
         |what| log.lines().filter(|it| it.contains("user=\"bank\"") && it.contains(what)).count();
-    assert!((20..=allowed).contains(&of_bank("changed role")), "{} lines", of_bank("changed role"));
-    assert!(of_bank("changed table") > 0);
+    let lines = of_bank("changed table");
+    assert!((20..=allowed).contains(&lines), "{lines} lines");
+    assert!((1..=allowed).contains(&of_bank("changed role")));
 }
 
 /// What a stranger is shown after the first message of SCRAM.

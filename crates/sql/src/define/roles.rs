@@ -50,6 +50,9 @@ impl Definer<'_, '_> {
         {
             self.require_administrator()?;
         }
+        if self.executor.rights().are_limited() {
+            self.executor.rest_before_own_change().await?;
+        }
         let Some(role) = self.catalog().role(name) else {
             fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
         };

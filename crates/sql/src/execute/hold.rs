@@ -24,6 +24,8 @@ use crate::activity::{Blockage, rest_of};
 use crate::catalog::{Catalog, Edit, Exclusion, Hold, Object, Oid, Table, write_change};
 use crate::stop::{Flow, Stop, fail};
 
+/// With its rest, this lets a role change its password once a second.
+const OWN_CHANGE_SPAN: Duration = Duration::from_millis(200);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 
@@ -341,20 +343,29 @@ impl Executor<'_> {
 
     /// For a run that has lost after so long. The next will have a turn, which is like a short hold.
     pub async fn rest_before_turn(&mut self, run_time: Duration) -> Flow<()> {
-        let Work { catalog, transaction, .. } = &*self.work;
-        let is_contested =
-            |it: &&Arc<Table>| it.trees().any(|it| Some(it) == transaction.changed_tree());
-        let is_lent = |it: &Arc<Table>| self.work.title_to(it) < Title::Full;
-        let contested = catalog.tables().find(is_contested);
-        let needs_rest = contested
-            .is_some_and(|it| self.work.written.contains(&it.tree) && is_lent(it))
-            && !self.work.tape.has_holds();
+        let Work { catalog, transaction, written, tape, .. } = &*self.work;
+        let is_lent =
+            |it: &Arc<Table>| written.contains(&it.tree) && self.work.title_to(it) < Title::Full;
+        // A run that has only waited for a hold was not slow.
+        let needs_rest = transaction.changed_tree().is_some()
+            && !tape.has_holds()
+            && catalog.tables().any(is_lent);
         let Some(role) = self.work.restricted_role().filter(|_| needs_rest) else { return Ok(()) };
         let (engine, limit) = (self.engine, self.engine.database().settings().turn_limit);
         engine.runtime().probe("sql: a role rested before a turn");
         self.work.transaction.let_go();
         self.rest(role).await?;
         engine.rests().reserve(role, engine.runtime().now(), run_time.min(limit));
+        Ok(())
+    }
+
+    /// Any role may change its own password, and each change of the catalog makes all transactions start again.
+    pub async fn rest_before_own_change(&mut self) -> Flow<()> {
+        let is_first = !self.catalog().is_private && !self.work.answers.is_replaying();
+        let Some(role) = self.work.restricted_role().filter(|_| is_first) else { return Ok(()) };
+        self.work.transaction.confirm_midway().await?;
+        self.rest(role).await?;
+        self.engine.rests().reserve(role, self.engine.runtime().now(), OWN_CHANGE_SPAN);
         Ok(())
     }
 

@@ -328,3 +328,19 @@ fn arguments_are_paid_for_as_they_are_made() {
         assert_eq!(administrator.refusal(&execute(16_000_000)).await, "54000");
     });
 }
+
+/// Each change makes every transaction of the cluster start again.
+#[test]
+fn a_role_changes_its_password_once_a_second_through_all_instances() {
+    simulate(0..1, |world| async move {
+        let (cluster, _administrator, second) = with_bank(&world, "").await;
+        let mut banks = [Connection::new(cluster.next_life(1).await.layers, "bank", false), second];
+        let began = world.elapsed();
+        banks[0].run("ALTER ROLE bank PASSWORD NULL").await;
+        assert!((world.elapsed() - began).as_millis() < 500);
+        for turn in 1..=10 {
+            banks[turn % 2].run("ALTER ROLE bank PASSWORD NULL").await;
+        }
+        assert!((9..=11).contains(&(world.elapsed() - began).as_secs()));
+    });
+}
