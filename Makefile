@@ -42,6 +42,7 @@ simulate: compiler
 	cargo test --profile sweep --locked --package conclave-instance --test simulation -- \
 		--exact every_promise_is_kept batches::batches_have_a_serial_order \
 		one_bad_disk::nothing_is_lost_and_no_answer_is_wrong \
+		one_bad_disk::writes_that_are_lost_while_the_mirror_is_away_give_no_wrong_answer \
 		intake::jobs_and_their_rivals_have_a_serial_order \
 		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture
 

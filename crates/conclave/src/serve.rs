@@ -41,8 +41,9 @@ pub struct InstanceArguments {
     /// it only if no disk was put back from a copy: the last commits could then be lost unnoticed.
     #[arg(long)]
     give_up_missing_disks: bool,
-    /// After a stop of all instances, let a log end where every copy of it is damaged. Whatever was
-    /// committed there is lost, perhaps only in part, so prefer a backup.
+    /// After a stop of all instances, let a log end where every copy of it is damaged, and use an old
+    /// copy of a damaged directory. Whatever was committed there is lost, perhaps only in part, so
+    /// prefer a backup.
     #[arg(long)]
     give_up_damaged_log_ends: bool,
     #[command(flatten)]

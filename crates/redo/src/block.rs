@@ -15,7 +15,8 @@
 //! lives; it lies at that number modulo the size of the ring, or of a hedge log. The payloads, joined, are a series of
 //! records, each a `u32` length and that many bytes.
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
+use conclave_storage::{invert_checksum, is_set_aside};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -122,6 +123,11 @@ pub(crate) fn encode<T: Serialize>(
     block.resize(BLOCK_SIZE, 0);
     stamp(&mut block, kind, node);
     block
+}
+
+/// A block as it was before a resync set it aside. It may not be the latest in its place.
+pub(crate) fn revived(block: &Bytes) -> Bytes {
+    if is_set_aside(block) { invert_checksum(block).into() } else { block.clone() }
 }
 
 pub(crate) fn filler(node: NodeId) -> Vec<u8> {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{self, Header};
 use crate::log::Log;
-use crate::ring::Track;
+use crate::ring::{Track, node_of_file};
 use crate::{Error, Redo, registrar};
 
 /// The most places that are read at once.
@@ -56,6 +56,18 @@ impl Redo {
             flaws.damaged += u64::from(registrar::check(membership, node, repair).await?);
         }
         Ok(flaws)
+    }
+
+    /// What a resync has set aside would stop a later recovery, but its writers may know better until
+    /// they die. So it is not left to the scrub.
+    pub(crate) async fn mend_after_resyncs(self) {
+        while let Ok(name) = self.0.group.next_file_in_doubt().await {
+            let Some(node) = node_of_file(&name) else { continue };
+            self.0.runtime.probe("redo: a ring is mended after a resync");
+            if let Err(error) = self.check(node, 0..u64::MAX, true).await {
+                tracing::warn!(%node, %error, "cannot mend a redo log after a resync");
+            }
+        }
     }
 
     pub(crate) fn serve_checks(&self) {
@@ -145,8 +157,9 @@ impl Log {
     fn judge(&self, place: Place, copies: Vec<Bytes>, is_complete: bool) -> Verdict {
         let label =
             |copy: &Bytes| Header::read(copy, self.me.node).map(|it| (it.number, it.member));
+        let revived = Vec::from_iter(copies.iter().map(block::revived));
         if let Some(number) = place.needed {
-            let right = copies.iter().find(|copy| label(copy) == Some((number, self.me)));
+            let right = revived.iter().find(|copy| label(copy) == Some((number, self.me)));
             let is_damaged = copies.iter().any(|copy| Some(copy) != right);
             return Verdict { is_damaged, remedy: right.filter(|_| is_damaged).cloned() };
         }
@@ -159,7 +172,7 @@ impl Log {
             return Verdict::default();
         }
         let newest =
-            copies.iter().filter(|copy| label(copy).is_some()).max_by_key(|copy| label(copy));
+            revived.iter().filter(|copy| label(copy).is_some()).max_by_key(|copy| label(copy));
         Verdict {
             is_damaged: copies.iter().any(|copy| !is_sound(copy) && !is_zeros(copy)),
             remedy: Some(newest.cloned().unwrap_or_else(|| block::filler(self.me.node).into())),

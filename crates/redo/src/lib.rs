@@ -205,6 +205,7 @@ impl Redo {
         let rings = Mutex::new([(me, ring)].into_iter().collect());
         let redo = Self(Arc::new(Shared { runtime, membership, group, log, rings }));
         redo.serve_checks();
+        redo.0.runtime.spawn(redo.clone().mend_after_resyncs());
         if !earlier.is_empty() {
             let redo = redo.clone();
             redo.0.runtime.clone().spawn(async move { redo.await_retirements().await });

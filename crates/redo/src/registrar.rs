@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use crate::block::Kind;
-use crate::ring::{Register, Ring};
+use crate::ring::{Register, Ring, SetAside};
 use crate::seal::{self, DamagedEnd};
 use crate::{Error, Life, LogSpan, Lsn};
 
@@ -162,7 +162,11 @@ pub(crate) async fn create_ring(
 
 /// Answers requests, should this member be or become the control node.
 pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGroup) {
+    // The operator's word counts only for the takeover with which this member begins.
+    let gives_up = membership.settings().give_up_damaged_log_ends
+        && membership.view().control == membership.me();
     let registrar = Arc::new(Registrar {
+        old_directories: if gives_up { SetAside::Accept } else { SetAside::Refuse },
         runtime: runtime.clone(),
         membership: membership.clone(),
         group: group.clone(),
@@ -186,6 +190,8 @@ struct Registrar {
     runtime: Runtime,
     membership: Membership,
     group: DiskGroup,
+    /// One may lack a whole log, so only the operator can accept it.
+    old_directories: SetAside,
     shelves: OnceCell<parking_lot::Mutex<BTreeMap<NodeId, Shelf>>>,
 }
 
@@ -338,7 +344,8 @@ impl Registrar {
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
         loop {
             let view = self.membership.view();
-            let (mut directory, equal) = ring.read_register::<Directory>().await?;
+            let (mut directory, equal) =
+                ring.read_register::<Directory>(self.old_directories).await?;
             let is_inherited = directory.written_in < view.founded;
             if is_inherited && !self.seal_after_cold_start(&ring, &mut directory, &view).await? {
                 continue;

@@ -50,6 +50,13 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Default {
     fn order(&self) -> [u64; 2];
 }
 
+/// What to make of a register whose only sound copies are set aside, and so may be old.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SetAside {
+    Refuse,
+    Accept,
+}
+
 /// How far the node's latest life to cut its log has done so.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CutMark {
@@ -197,19 +204,29 @@ impl Ring {
     }
 
     /// The newest value on any copy, and whether all copies surely hold it.
-    pub(crate) async fn read_register<R: Register>(&self) -> Result<(R, bool), Error> {
+    pub(crate) async fn read_register<R: Register>(
+        &self,
+        set_aside: SetAside,
+    ) -> Result<(R, bool), Error> {
         let copies =
             self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
         let foreign = copies.current.iter().find_map(|copy| block::unknown_format(copy, R::KIND));
         if let Some(format) = foreign {
             return Err(Error::UnknownFormat { node: self.node, format });
         }
-        let values =
-            copies.current.iter().filter_map(|copy| block::decode::<R>(R::KIND, self.node, copy));
-        match values.max_by_key(R::order) {
-            Some(value) => Ok((value, copies.agree())),
-            None => Err(self.damage(format!("no copy of its {:?} block is sound", R::KIND))),
+        let newest = |view: fn(&Bytes) -> Bytes| {
+            let decode = |copy| block::decode::<R>(R::KIND, self.node, &view(copy));
+            copies.current.iter().filter_map(decode).max_by_key(R::order)
+        };
+        if let Some(value) = newest(Bytes::clone) {
+            return Ok((value, copies.agree()));
         }
+        let advice = match newest(block::revived) {
+            Some(value) if set_aside == SetAside::Accept => return Ok((value, false)),
+            Some(_) => ", but for one that may be old; see --give-up-damaged-log-ends",
+            None => "",
+        };
+        Err(self.damage(format!("no copy of its {:?} block is sound{advice}", R::KIND)))
     }
 
     pub(crate) async fn write_register<R: Register>(&self, value: &R) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use conclave_types::Member;
 use futures::future::try_join_all;
 
 use crate::block::{self, Header};
-use crate::ring::{CutMark, Found, Ring, Track};
+use crate::ring::{CutMark, Found, Ring, SetAside, Track};
 use crate::{Error, LogSpan, Lsn};
 
 /// How many blocks each round of the search looks at. Three rounds cover 32 GiB.
@@ -25,7 +25,8 @@ pub(crate) async fn find_span(
     start: Lsn,
     damaged_end: DamagedEnd,
 ) -> Result<LogSpan, Error> {
-    let (mark, _) = ring.read_register::<CutMark>().await?;
+    // An old mark gives a longer log, or else shows that its start has been overwritten.
+    let (mark, _) = ring.read_register::<CutMark>(SetAside::Accept).await?;
     let start =
         if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };

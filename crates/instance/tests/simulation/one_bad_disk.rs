@@ -17,6 +17,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
+use crate::files::inside;
 use crate::run::{MILLISECOND, PATIENCE, Run, SECOND, Trouble, scenario_with};
 use crate::shape::Shape;
 
@@ -27,6 +28,8 @@ enum Damage {
     Zeros,
     BadSectors,
     LostWrites,
+    /// Those of pages alone.
+    LostPages,
     OlderCopy,
     /// Of a cluster with the same name, secrets and layout.
     AnotherCluster,
@@ -105,6 +108,7 @@ impl BadDisk {
             let is_last = !elsewhere.contains(&block);
             match damage {
                 _ if is_last && spares_last_copies => continue,
+                Damage::LostPages if block[4..8] != 1u32.to_le_bytes() => continue,
                 Damage::FlippedBits => drive.corrupt(offset),
                 Damage::Garbage => drive.poke(offset, &[0xa5; BLOCK_SIZE]),
                 Damage::Zeros => drive.poke(offset, &[0; BLOCK_SIZE]),
@@ -141,6 +145,34 @@ impl BadDisk {
                 }
             }
         }
+    }
+
+    /// It loses writes that only its mirror has kept, and every cache is lost before that returns.
+    async fn lose_writes_without_mirror(&self) {
+        let (run, world, id) = (&self.run, &self.run.world, DiskId(self.id));
+        for _ in 0..2 {
+            self.images.lock().push(self.drive.snapshot());
+            run.rush(200 * MILLISECOND);
+            run.sleep_up_to(2 * SECOND).await;
+            inside(run.any_stack().await, |it| async move { it.pages.checkpoint().await }).await;
+        }
+        let view = self.view.lock().clone();
+        let Some(pair) = view.mirror_sets.iter().find(|set| set.contains(&id)) else { return };
+        let mirror = *pair.iter().find(|disk| **disk != id).unwrap();
+        run.cluster.disk(mirror.0).kill();
+        world.until(PATIENCE, || !self.view.lock().is_online(mirror)).await;
+        run.expect(Trouble::Corruption);
+        // With only two copies of the logs and of the witness, nothing online could tell of their loss.
+        let damage = if view.log_copies > 2 { Damage::LostWrites } else { Damage::LostPages };
+        (0..3).for_each(|_| drop(self.damage_blocks(damage, true)));
+        // One by one they stay in service, whereas a cold start may wait for the mirror.
+        let pause = *world.choose(&[MILLISECOND, 3 * SECOND, 3 * SECOND]);
+        for node in run.cluster.nodes() {
+            node.restart();
+            run.sleep_up_to(pause).await;
+        }
+        run.rush(200 * MILLISECOND);
+        run.sleep_up_to(6 * SECOND).await;
     }
 
     /// Its server starts on other contents. If the cluster needs the right ones, it must wait for them.
@@ -228,4 +260,19 @@ async fn scenario(world: World) {
 #[test]
 fn nothing_is_lost_and_no_answer_is_wrong() {
     simulate(0..21, scenario);
+}
+
+#[test]
+fn writes_that_are_lost_while_the_mirror_is_away_give_no_wrong_answer() {
+    simulate(0..6, |world| async move {
+        let mut shape = Shape::draw(&world);
+        (shape.layout.instances, shape.backs_up) = (shape.layout.instances.min(3), false);
+        let strike = async |faults: &Faults| {
+            // The operator would give up the mirror.
+            faults.run().is_reshaping.wait_until(|is_reshaping| !is_reshaping).await;
+            BadDisk::choose(faults.run()).await.lose_writes_without_mirror().await;
+        };
+        scenario_with(world, shape, strike).await;
+    })
+    .assert_reached(&["pages: the witness refused an old page"]);
 }

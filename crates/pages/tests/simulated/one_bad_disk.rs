@@ -44,12 +44,12 @@ impl Damage {
     }
 }
 
-/// Begins to replace any one disk.
-async fn begin_move(rig: &Rig) {
+/// Begins to replace one of the `disks`.
+async fn begin_move(rig: &Rig, disks: &[DiskId]) {
     rig.cluster.start_disk(11);
     let (id, capacity_bytes) = (DiskId(11), rig.cluster.shape.disk_capacity);
     let add = Some(NewDisk { id, address: disk_address(11), failure_group: 11, capacity_bytes });
-    let remove = Some(DiskId(rig.world.random_in(1..5) as u16));
+    let remove = Some(disks[rig.world.random_in(1..1 + disks.len() as u64) as usize - 1]);
     let request = Reshape { add, remove, ..Reshape::default() };
     rig.on(1, |pages, _| async move { pages.group().reshape(request).await.unwrap() }).await;
 }
@@ -95,7 +95,7 @@ async fn scenario_with(world: World, damage: Damage, has_move: bool) {
         if damage == Damage::FlippedBits { cluster.disks() } else { vec![cluster.disk(bad)] };
     let machines = [cluster.nodes(), disks].concat();
     if has_move {
-        begin_move(&rig).await;
+        begin_move(&rig, &[1, 2, 3, 4].map(DiskId)).await;
         world.sleep(world.random_duration(SECOND / 100..SECOND)).await;
     }
     restart_at_random(&world, &machines).await;
@@ -177,10 +177,14 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
         damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
         machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
     }
+    if world.chance(0.3) {
+        begin_move(&rig, view.mirror_sets.iter().find(|other| *other != pair).unwrap()).await;
+    }
     world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
     machines.extend(world.chance(0.5).then(|| cluster.disk(away.0)));
     restart_at_random(&world, &machines).await;
     world.heal_and_demand(PATIENCE, rig.settled()).await;
+    await_move(&rig).await;
     rig.stop_clients().await;
     rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     cluster.nodes().iter().for_each(|node| drop(node.restart()));

@@ -15,7 +15,7 @@ async fn assert_next_start_finds_damage(cluster: &Cluster) {
     assert!(matches!(logs, Err(Error::Corrupt { .. })), "{logs:?}");
 }
 
-async fn stop_disk_2(cluster: &Cluster) {
+pub async fn stop_disk_2(cluster: &Cluster) {
     let membership = cluster.next_life(1).await.membership;
     cluster.disk(2).kill();
     let is_offline = || membership.view().disks[&DiskId(2)].state == DiskState::Offline;

@@ -13,7 +13,7 @@ use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
-use crate::blocks::{Quality, UNREADABLE, invert_checksum, is_same_write};
+use crate::blocks::{Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside};
 use crate::metadata::sums::Sums;
 use crate::{BlockFormat, Copies, Error, Location};
 
@@ -167,12 +167,16 @@ impl Disks {
             verifier.remedy(index, (found, &sources), is_suspect)
         };
         let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
+        let runs = differing_runs(&found, &wanted);
+        if runs.iter().cloned().flatten().any(|index| is_set_aside(&wanted[index])) {
+            self.set_aside.update(|files| files.insert((disk, verifier.file.to_owned())));
+        }
         let write = |run: Range<usize>| {
             let offset = offset + (run.start * BLOCK_SIZE) as u64;
             let payload = payload_of(wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
-        let writes = Vec::from_iter(differing_runs(&found, &wanted).into_iter().map(write));
+        let writes = Vec::from_iter(runs.into_iter().map(write));
         let written: Result<(), _> = join_all(writes).await.into_iter().collect();
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
