@@ -108,7 +108,7 @@ impl BadDisk {
             let is_last = !elsewhere.contains(&block);
             match damage {
                 _ if is_last && spares_last_copies => continue,
-                Damage::LostPages if block[4..8] != 1u32.to_le_bytes() => continue,
+                Damage::LostPages if !is_page(&block) => continue,
                 Damage::FlippedBits => drive.corrupt(offset),
                 Damage::Garbage => drive.poke(offset, &[0xa5; BLOCK_SIZE]),
                 Damage::Zeros => drive.poke(offset, &[0; BLOCK_SIZE]),
@@ -209,6 +209,10 @@ impl BadDisk {
             self.drive.restore(if is_waited_for { right } else { Snapshot::default() });
         }
     }
+}
+
+fn is_page(block: &[u8]) -> bool {
+    block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
 fn blocks_of(drive: Drive) -> impl Iterator<Item = (u64, Bytes)> {

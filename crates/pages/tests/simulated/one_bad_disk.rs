@@ -133,13 +133,17 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
     });
 }
 
+fn is_page(block: &[u8]) -> bool {
+    block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
+}
+
 /// The pages whose latest version is on `bad` alone.
 fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
     let labels = |disk: u16| {
         let drive = rig.cluster.drive(disk);
         let blocks = drive.used_blocks().into_iter().map(move |it| drive.peek(it, BLOCK_SIZE));
         blocks
-            .filter(|block| block[4..8] == 1u32.to_le_bytes())
+            .filter(|block| is_page(block))
             .map(|block| [8, 16].map(|at| u64::from_le_bytes(*block[at..].first_chunk().unwrap())))
     };
     let elsewhere = BTreeSet::from_iter((1..=4).filter(|disk| *disk != bad).flat_map(labels));
@@ -173,7 +177,7 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
         damage.strike(&world, &cluster.drive(bad.0), earlier);
     } else {
         // With a third disk away, a log may be written to the bad one alone, and be lost with it.
-        let is_page_or_sheet = |it: &[u8]| it[4..8] == 1u32.to_le_bytes() || it[4..8] == *b"wit1";
+        let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit1";
         damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
         machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
     }
