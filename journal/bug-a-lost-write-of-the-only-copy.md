@@ -11,6 +11,9 @@ the control node has recorded it there, and every read, rebuild, backup and scru
 A copy that a resync has set aside is used again if it is the recorded write, or if a recovery's logs lead from it to that. If a block of the witness is lost, its pages need every copy until they are written or scrubbed.
 A plain file's checksums are its witness, and now have as many copies as a log too. A lost write of a run always failed its checksum.
 
+**A bug of the fix.** A recovery that gave a page up left a copy that was set aside as it was, and cut its redo. A copy of the witness that returned later could then vouch
+for that copy, without its last changes. The mark is now raised first (`a_mark_that_returns_late_…`).
+
 **Rejected.** Recording only while a mirror is away misses a write that was lost before it left. Keeping the redo has no bound. A third copy of
 the pages takes half as much space again, does nothing for two failure groups, and does not notice when all copies go back.
 

@@ -127,6 +127,13 @@ impl DataFile {
         Ok(())
     }
 
+    /// Gives up a page's redo as far as `version`, but keeps its copies. No earlier mark can vouch for them then.
+    pub async fn forsake(&self, page: PageId, version: Version) -> Result<(), Error> {
+        self.witness.record(&vec![(page, Mark::lost(version))]).await?;
+        self.context.observe(|| Event::Stored { page, version: Version(u64::MAX) });
+        Ok(())
+    }
+
     /// Lets a disk that comes back without the writes so far be recognised.
     pub async fn raise_stamp(&self) -> Result<(), Error> {
         self.group.raise_stamp().await?;

@@ -279,10 +279,14 @@ impl Loader {
         }
         tracing::error!(%page, %error, "a page cannot be read");
         self.context.runtime.probe("pages: a page has no sound copy");
-        if matches!(job, Job::Rebuild(_)) && !self.is_only_set_aside(page).await {
-            // Its redo is about to go, and then an old copy would pass for the current one.
-            let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
-            self.file.condemn(&remains).await?;
+        // Its redo is about to go, and then an old copy would pass for the current one.
+        if let Job::Rebuild(redo) = &job {
+            if self.is_only_set_aside(page).await {
+                self.file.forsake(page, redo.last_version()).await?;
+            } else {
+                let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
+                self.file.condemn(&remains).await?;
+            }
         }
         self.locks.finish_load(page, Err(error));
         Ok(())

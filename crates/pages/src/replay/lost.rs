@@ -94,6 +94,12 @@ impl LostRedo {
         })
     }
 
+    pub fn last_version(&self) -> Version {
+        let copy = self.standby_copy.as_ref().and_then(|it| it.copy.as_ref());
+        let versions = self.changes().map(|it| it.version).chain(copy.map(|it| it.version));
+        versions.max().unwrap_or(Version(0))
+    }
+
     /// Brings `copy` up to date. Returns false if a change that it lacks is missing.
     pub fn replay(&self, apply: Apply, copy: &mut PageCopy) -> bool {
         self.replay_up_to(Version(u64::MAX), apply, copy)

@@ -39,8 +39,8 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
-    /// Stands for one that was on a sheet with no sound copy, and was at least at `version`.
-    fn lost(version: Version) -> Self {
+    /// Says only that the page has reached `version`, as when its sheet had no sound copy.
+    pub fn lost(version: Version) -> Self {
         Self { version, checksum: u32::MAX }
     }
 

@@ -185,3 +185,24 @@ fn marks_that_are_set_aside_still_refuse_an_old_page() {
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
     });
 }
+
+/// The page is given up while no sheet can vouch for its copy, and its redo goes. Then a sheet returns.
+#[test]
+fn a_mark_that_returns_late_does_not_bring_back_a_page_without_its_last_changes() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([good, bad], sheets) = (roles(&rig, &mirrors), sheets(&rig));
+        change(&rig, 3, PAGE).await.unwrap();
+        good.drive.poke(good.offset, &invert_checksum(&good.block()));
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        let (drive, offset) = &sheets[0];
+        let sheet = drive.peek(*offset, BLOCK_SIZE);
+        sheets.iter().for_each(|(drive, offset)| drive.poke(*offset, &[0xa5; BLOCK_SIZE]));
+        rig.cluster.node(3).restart();
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        rig.cluster.whole().await;
+        checkpoint(&rig).await;
+        drive.poke(*offset, &sheet);
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+    });
+}
