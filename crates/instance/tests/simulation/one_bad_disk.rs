@@ -124,29 +124,6 @@ impl BadDisk {
         last_copies
     }
 
-    async fn rot(&self, damage: Damage) {
-        let (run, world) = (&self.run, &self.run.world);
-        // Only damage that cannot be taken for a later write, and that has not moved, can be undone.
-        let can_be_undone =
-            !matches!(damage, Damage::Zeros | Damage::LostWrites) && world.seed() % 3 != 1;
-        let spares_last_copies = !can_be_undone || world.chance(0.5);
-        let strike = async {
-            run.sleep_up_to(12 * SECOND).await;
-            run.expect(Trouble::Corruption);
-            self.damage_blocks(damage, spares_last_copies)
-        };
-        let ((), last_copies) = tokio::join!(biased; self.restart_machines(), strike);
-        if !last_copies.is_empty() {
-            run.sleep_up_to(5 * SECOND).await;
-            run.cluster.nodes().iter().for_each(Process::kill);
-            for (offset, [bad, good]) in last_copies {
-                if self.drive.peek(offset, BLOCK_SIZE) == bad {
-                    self.drive.poke(offset, &good);
-                }
-            }
-        }
-    }
-
     /// It loses writes that only its mirror has kept, and every cache is lost before that returns.
     async fn lose_writes_without_mirror(&self) {
         let (run, world, id) = (&self.run, &self.run.world, DiskId(self.id));
@@ -175,6 +152,39 @@ impl BadDisk {
         run.sleep_up_to(6 * SECOND).await;
     }
 
+    async fn rot(&self, damage: Damage) {
+        let (run, world) = (&self.run, &self.run.world);
+        // Only damage that cannot be taken for a later write, and that has not moved, can be undone.
+        let can_be_undone =
+            !matches!(damage, Damage::Zeros | Damage::LostWrites) && world.seed() % 3 != 1;
+        let spares_last_copies = !can_be_undone || world.chance(0.5);
+        let strike = async {
+            run.sleep_up_to(12 * SECOND).await;
+            run.expect(Trouble::Corruption);
+            self.damage_blocks(damage, spares_last_copies)
+        };
+        let ((), last_copies) = tokio::join!(biased; self.restart_machines(), strike);
+        if !last_copies.is_empty() {
+            run.sleep_up_to(5 * SECOND).await;
+            run.cluster.nodes().iter().for_each(Process::kill);
+            for (offset, [bad, good]) in last_copies {
+                if self.drive.peek(offset, BLOCK_SIZE) == bad {
+                    self.drive.poke(offset, &good);
+                }
+            }
+        }
+    }
+
+    /// Without one of so few vote disks, another that has restarted cannot show that it is current.
+    async fn lacks_a_witness(&self, view: &View) -> bool {
+        let config = self.run.cluster.deployment.cluster_config(&self.run.shape.settings.cluster);
+        let seen = conclave_cluster::observe(&self.run.runtime, &config).await.unwrap();
+        let has_restarted = |id: DiskId| matches!(seen.disks.get(&id), Some(Ok(header)) if header.boot != view.disks[&id].boot);
+        view.vote_disks().count() <= 3
+            && view.disks[&DiskId(self.id)].vote
+            && view.vote_disks().any(|id| id.0 != self.id && has_restarted(id))
+    }
+
     /// Its server starts on other contents. If the cluster needs the right ones, it must wait for them.
     async fn swap(&self, stranger: Option<Snapshot>) {
         let (run, world, server) = (&self.run, &self.run.world, self.run.cluster.disk(self.id));
@@ -201,7 +211,8 @@ impl BadDisk {
         let (id, view) = (DiskId(self.id), self.view.lock().clone());
         let is_waited_for = view.is_online(id) && Some(view.disks[&id].boot) == boot;
         if is_waited_for {
-            assert!(run.expects(Trouble::GoodCopyAway), "one bad disk stops the cluster");
+            let is_right = run.expects(Trouble::GoodCopyAway) || self.lacks_a_witness(&view).await;
+            assert!(is_right, "one bad disk stops the cluster");
             run.runtime.probe("test: the cluster waited for the right contents");
         }
         if is_waited_for || stranger.is_some() {
