@@ -238,8 +238,7 @@ fn after_six_wrong_passwords_one_a_second_is_judged() {
 
 /// P50. To PostgreSQL the statements of one message are a block, from the first on.
 #[test]
-#[should_panic(expected = "some answers differ from PostgreSQL's")]
-fn known_issue_a_message_may_begin_with_lock_or_declare() {
+fn a_message_may_begin_with_lock_or_declare() {
     let mut comparison = crate::Comparison::start();
     comparison.statement("CREATE TABLE t (id int)");
     comparison.statement("LOCK t; SELECT count(*) FROM t");
