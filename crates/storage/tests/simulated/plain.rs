@@ -70,18 +70,20 @@ fn rot_or_a_lost_write_on_the_only_online_copy_is_an_error() {
     });
 }
 
-/// The files' checksums fall on the same pair of disks as their data for some, and not for others.
+/// By the file's size, its checksums fall on the same pair of disks as its first block, or on the other.
 #[test]
 fn a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error() {
     simulate(0..4, |world| async move {
-        let cluster = Cluster::small(&world, 1, 3).await;
-        let file = cluster.group(1).await.create("file", BLOCK, Options::plain()).await.unwrap();
+        let cluster = Cluster::small(&world, 1, 4).await;
+        let group = cluster.group(1).await;
+        let size = (1 + world.seed() / 2 % 2) * group.extent_size();
+        let file = group.create("file", size, Options::plain()).await.unwrap();
         file.write(0, sealed_block(1), Priority::Read).await.unwrap();
         let has_block = |disk: &u16| {
             let drive = cluster.drive(*disk);
             drive.used_blocks().iter().any(|at| drive.peek(*at, BLOCK_SIZE) == sealed_block(1))
         };
-        let mut holders = Vec::from_iter((1..=3).filter(has_block));
+        let mut holders = Vec::from_iter((1..=4).filter(has_block));
         holders.rotate_left(world.seed() as usize % 2);
         let (away, drive) = (holders[0], cluster.drive(holders[1]));
         let is_of_file =
