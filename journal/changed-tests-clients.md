@@ -26,7 +26,7 @@ An independent review found each at least as strict as before.
 
 `known_issue_one_call_of_a_function_cannot_be_interrupted` has since been replaced. It asked that one call give its thread up, as a stand-in for
 seeing a cancel, since computing takes no time in the simulator. `hostile::no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second`
-runs its statement, on a larger value, with a real cancel and a real timeout.
+runs its statement, on a larger value, with a real timeout, and ten others also with a real cancel.
 
 `hostile::a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change` now floods the log with 300 `TRUNCATE`s and looks for the change of
 a password, where it did the reverse: a role can now change its password only once a second. The counts are the same, and the second has an upper bound too.

@@ -7,8 +7,8 @@
 //! A timer for each request would cost more than looking at all of them a few times a second. The
 //! same look counts those that are blocked, for the operator.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime, Watched};
@@ -28,12 +28,19 @@ pub(crate) struct Deadline {
     began: AtomicU64,
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
+    long_calls: OnceLock<Arc<AtomicUsize>>,
 }
 
 /// Lets whoever runs a session hold its requests back.
 pub struct Pace(pub(crate) Arc<Deadline>);
 
 impl Pace {
+    /// Has the session counted there while it does long work that cannot pause. That takes a thread of
+    /// its own, so whoever runs sessions must let no more begin than it can afford.
+    pub fn count_long_calls_in(&self, count: Arc<AtomicUsize>) {
+        self.0.long_calls.get_or_init(|| count);
+    }
+
     /// For a wait during which the session is not polled. That is no sign of a failure, so it does not
     /// count towards the request's deadline.
     pub async fn hold_back<T>(&self, runtime: &Runtime, wait: impl Future<Output = T>) -> T {
@@ -84,6 +91,13 @@ impl Deadline {
     pub fn behind_another(&self) -> impl Drop + '_ {
         self.is_behind_another.store(true, Ordering::Relaxed);
         scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
+    }
+
+    /// It lasts until the result is dropped.
+    pub fn begin_long_call(&self) -> Option<impl Drop + '_> {
+        let count = self.long_calls.get()?;
+        count.fetch_add(1, Ordering::Relaxed);
+        Some(scopeguard::guard(count, |it| _ = it.fetch_sub(1, Ordering::Relaxed)))
     }
 
     pub fn is_held_back(&self) -> bool {

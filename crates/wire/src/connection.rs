@@ -75,6 +75,7 @@ impl Connection {
         // Of requests that have waited behind one that a failure blocked.
         let mut overdue_bytes = 0_usize;
         let throttle = self.registration.role.as_ref().map(|(_, throttle)| throttle.clone());
+        throttle.iter().for_each(|it| pace.count_long_calls_in(it.long_calls.clone()));
         while next != Next::RunAndClose {
             self.write_out().await?;
             self.socket.release(self.session.keeps_messages());

@@ -8,7 +8,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub(crate) struct Throttle {
     /// How much time a request may take before it counts.
     grace: Duration,
     is_held_back: AtomicBool,
+    /// Its time is known only when it ends, so the role is held back while there is one.
+    pub long_calls: Arc<AtomicUsize>,
     account: Mutex<Account>,
 }
 
@@ -62,6 +64,7 @@ impl Throttle {
             approach: Semaphore::new(gate.width),
             grace,
             is_held_back: AtomicBool::new(false),
+            long_calls: Arc::default(),
             account: Mutex::new(Account {
                 debt: Duration::ZERO,
                 settled_at: now,
@@ -83,7 +86,8 @@ impl Throttle {
                 let began = self.runtime.now();
                 Poll::Ready((request.as_mut().poll(context), self.runtime.now() - began))
             });
-            let is_held_back = self.is_held_back.load(Ordering::Relaxed);
+            let is_held_back = self.is_held_back.load(Ordering::Relaxed)
+                || self.long_calls.load(Ordering::Relaxed) > 0;
             let (outcome, time) = match is_held_back {
                 true => Box::pin(self.through_gate(pace, slice)).await,
                 false => slice.await,

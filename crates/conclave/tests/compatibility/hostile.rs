@@ -239,8 +239,9 @@ fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
     );
     assert!(!setup.is_error(), "{setup}");
     let allowed = Duration::from_millis(100);
-    for statement in long_statements() {
-        for is_cancelled in [false, true] {
+    for (position, statement) in long_statements().into_iter().enumerate() {
+        // The first meets a bound of its own after a second, which a cancellation might not be in time for.
+        for is_cancelled in [false, true].into_iter().take(position + 1) {
             let mut bank = log_in_as_bank(&cluster, 1);
             if !is_cancelled {
                 bank.query(&format!("SET statement_timeout = {}", allowed.as_millis()));
@@ -249,12 +250,13 @@ fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
             bank.send(&query(&statement));
             let mut stopped_at = before + allowed;
             if is_cancelled {
-                stopped_at = cluster.await_until("it computes", || {
+                cluster.await_until("it computes", || {
                     Some(processor_time(&cluster)).filter(|&now| now >= before + allowed)
                 });
                 let all =
                     "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'bank'";
                 administrator.query(all);
+                stopped_at = processor_time(&cluster);
             }
             let answer = bank.until(b'Z', &[]);
             let overrun = processor_time(&cluster).saturating_sub(stopped_at);

@@ -413,6 +413,12 @@ fn a_role_with_many_connections_cannot_take_the_threads() {
 }
 
 #[test]
+fn a_role_cannot_take_the_threads_with_calls_that_never_pause() {
+    let sql = "select array_position(string_to_array(repeat('a,', 100000), ',')::char[], 'b'::char(10000000))";
+    assert!(withstand("long calls", |peer, _, _| peer.attempt(&[query(sql)])) < 512);
+}
+
+#[test]
 fn a_role_with_many_connections_cannot_take_the_memory() {
     let list = "1,".repeat(7000);
     let prepare = |peer: &mut Peer, thread, round| {

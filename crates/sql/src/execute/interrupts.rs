@@ -1,16 +1,21 @@
 //! Lets a cancellation or a timeout end work that cannot pause, such as one call of a function.
 //!
 //! Such work is first tried with a little fuel, which is nearly always enough and costs nothing to
-//! arrange. If that runs out, it begins again under a watch.
+//! arrange. If that runs out, it begins again under a watch, beside the worker threads.
 
+use std::cell::Cell;
 use std::sync::Weak;
 
 use conclave_runtime::{Instant, Runtime};
 use conclave_value::fuel;
+use futures::FutureExt;
 
 use super::{EFFORT_PER_PAUSE, Executor, timed_out};
 use crate::session::Identity;
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, error};
+
+/// Some seconds of work. A role's place at the gate and a worker's thread are wanted by others.
+const LOOKS_MAX: usize = 4096;
 
 /// What can end the running statement.
 #[derive(Clone, Copy)]
@@ -54,37 +59,57 @@ impl Interrupts<'_> {
     /// Runs `work` just once.
     #[cold]
     pub(super) fn run_watched<T>(self, work: &mut dyn FnMut() -> T) -> Flow<T> {
-        let watch: fuel::Watch = match self {
+        let result = match self {
             Self::Session { identity, runtime, deadline } => {
                 // It computes for long, and must not be taken for one that a failure has blocked.
                 identity.deadline.lift();
-                let (canceller, runtime) = (identity.canceller.clone(), runtime.clone());
-                Box::new(move || {
-                    canceller.reason().is_none() && deadline.is_none_or(|at| runtime.now() < at)
-                })
+                let _long = identity.deadline.begin_long_call();
+                let (canceller, clock) = (identity.canceller.clone(), runtime.clone());
+                let goes_on = move || {
+                    canceller.reason().is_none() && deadline.is_none_or(|at| clock.now() < at)
+                };
+                let watch = watch(goes_on, !identity.user.is_administrator);
+                runtime.aside(async { fuel::watched(watch, work) }).now_or_never().flatten()
             }
             Self::Worker(query) => {
                 let query = query.clone();
-                Box::new(move || query.strong_count() > 0)
+                fuel::watched(watch(move || query.strong_count() > 0, true), work)
             }
-            Self::Nothing => return Err(Stop::Declined),
+            Self::Nothing => None,
         };
-        fuel::watched(watch, work).ok_or_else(|| self.stop())
+        result.ok_or_else(|| self.stop())
     }
 
     /// For a long stretch of work that has no place to pause.
     pub(super) fn check(self) -> Flow<()> {
-        self.run_watched(&mut || _ = fuel::burn(1))
+        self.interruption().map_or(Ok(()), Err)
+    }
+
+    fn interruption(self) -> Option<Stop> {
+        match self {
+            Self::Session { identity, runtime, deadline } => {
+                let timeout = || deadline.filter(|&at| runtime.now() >= at).map(|_| timed_out());
+                identity.canceller.reason().or_else(timeout).map(Stop::Interrupted)
+            }
+            Self::Worker(query) => {
+                (query.strong_count() == 0).then(|| Stop::Interrupted(timed_out()))
+            }
+            Self::Nothing => Some(Stop::Declined),
+        }
     }
 
     /// Why the work has been stopped.
     pub(super) fn stop(self) -> Stop {
-        match self {
-            Self::Session { identity, .. } => {
-                Stop::Interrupted(identity.canceller.reason().unwrap_or_else(timed_out))
-            }
-            Self::Worker(_) => Stop::Interrupted(timed_out()),
-            Self::Nothing => Stop::Declined,
-        }
+        self.interruption().unwrap_or_else(|| {
+            error!(PROGRAM_LIMIT_EXCEEDED, "one expression or one plan takes too much work").into()
+        })
     }
+}
+
+fn watch(goes_on: impl Fn() -> bool + 'static, is_bounded: bool) -> fuel::Watch {
+    let looks = Cell::new(0);
+    Box::new(move || {
+        looks.set(looks.get() + usize::from(is_bounded));
+        looks.get() <= LOOKS_MAX && goes_on()
+    })
 }
