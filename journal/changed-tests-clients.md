@@ -30,3 +30,6 @@ runs its statement, on a larger value, with a real timeout, and ten others also 
 
 `hostile::a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change` now floods the log with 300 `TRUNCATE`s and looks for the change of
 a password, where it did the reverse: a role can now change its password only once a second. The counts are the same, and the second has an upper bound too.
+
+`security::every_secret_can_be_changed_while_the_cluster_serves` now waits a second before it renews the certificates. It asks for a later expiry, which is
+counted in seconds, and so failed when an idle machine made and renewed them within one. No assertion changed.

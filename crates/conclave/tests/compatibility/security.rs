@@ -132,6 +132,8 @@ fn every_secret_can_be_changed_while_the_cluster_serves() {
         |credentials: &Credentials| doors(&cluster).iter().all(|it| knock(credentials, it).is_ok());
 
     assert!(!cluster.run(["secrets", "retire-key"], &[]).status.success());
+    // A certificate counts in seconds, and a quick machine gets here within the one in which it was made.
+    sleep(Duration::from_secs(1));
     for step in ["renew", "add-key"] {
         cluster.succeed(["secrets", step]);
         assert!(opens_all(&old.credentials) && opens_all(&directory.load().unwrap().credentials));
