@@ -176,7 +176,7 @@ pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGrou
         let registrar = registrar.clone();
         let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
         async move {
-            let answer = registrar.answer(from, epoch, request).await;
+            let answer = registrar.answer_or_wait(from, epoch, request).await;
             answer.unwrap_or_else(|error| codec::encode(&Reply::<()>::Err(error)))
         }
     });
@@ -206,6 +206,30 @@ struct Kept {
 }
 
 impl Registrar {
+    /// What is damaged on the disks that are online may be whole on another. An error would stop every
+    /// instance, and with them the resync that brings that disk back.
+    async fn answer_or_wait(
+        &self,
+        from: Member,
+        epoch: Epoch,
+        request: Request,
+    ) -> Result<Vec<u8>, Error> {
+        loop {
+            let before = self.membership.view();
+            let answer = self.answer(from, epoch, request).await;
+            let lacks_a_disk = |view: &View| view.disks.keys().any(|disk| !view.is_online(*disk));
+            if !matches!(answer, Err(Error::Corrupt { .. }))
+                || matches!(request, Request::Check { .. })
+                || !lacks_a_disk(&before) && !lacks_a_disk(&self.membership.view())
+            {
+                return answer;
+            }
+            self.runtime.probe("redo: a damaged log waits for a disk");
+            tracing::warn!("waiting for the disks that are away, which may have the log whole");
+            self.membership.view_after(before.epoch).await?;
+        }
+    }
+
     async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Result<Vec<u8>, Error> {
         let mut view = self.membership.view();
         while view.epoch < epoch {

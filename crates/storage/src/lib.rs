@@ -37,13 +37,14 @@
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
 //!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
+//!    A move that meets damage waits for a leaving disk that has failed, until the operator gives that up.
 //! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
 //!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
 //! file must be able to redo a write until [`DiskGroup::raise_stamp`] has followed it. Pages and redo
-//! replay onto every copy; a run is stamped before it is listed.
+//! replay onto every copy; a run is stamped before it is listed, and a growth before anybody sees it.
 //!
 //! None of this mentions a clock. What a member reads after its eviction may be stale, so a caller
 //! confirms its membership before it lets such data out.

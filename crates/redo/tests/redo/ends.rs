@@ -140,3 +140,42 @@ fn the_operator_can_go_on_past_garbage_beyond_the_end_of_a_log() {
         crate::restart(&cluster, 2).await.layers.redo.sealed_logs().await.unwrap();
     });
 }
+
+#[test]
+fn a_log_that_is_damaged_on_its_only_online_copy_waits_for_the_other() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        let (drive, offset) = both_copies_of(&cluster, &written.last().unwrap().1).remove(0);
+        stop_disk_2(&cluster).await;
+        drive.poke(offset, &[0xa5; BLOCK_SIZE]);
+        cluster.node(2).kill();
+        cluster.members([1]).await;
+        let redo = cluster.next_life(1).await.layers.redo;
+        let bring_back = async {
+            world.sleep(5 * SECOND).await;
+            cluster.disk(2).restart();
+        };
+        let both = async { tokio::join!(biased; redo.sealed_logs(), bring_back) };
+        let span = world.within(60 * SECOND, both).await.0.unwrap()[0];
+        assert!(read_all(&redo, span, 4 * BLOCK_SIZE).await.unwrap() == written);
+    });
+}
+
+/// After a crash of every member nothing shows that the mirror's filler is current, so it is set aside.
+#[test]
+#[should_panic(expected = "damaged on every copy")]
+fn known_issue_damage_at_the_end_of_the_only_online_log_outlasts_the_return_of_its_mirror() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let written = fill(&cluster).await;
+        let (drive, offset) = both_copies_of(&cluster, &written.last().unwrap().1).remove(0);
+        stop_disk_2(&cluster).await;
+        cluster.nodes().iter().for_each(|node| node.kill());
+        drive.poke(offset + BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]);
+        cluster.node(1).restart();
+        let redo = cluster.next_life(1).await.layers.redo;
+        cluster.disk(2).restart();
+        world.within(60 * SECOND, redo.sealed_logs()).await.unwrap();
+    });
+}

@@ -148,6 +148,10 @@ impl Control {
             let after = self.catalog.read(|catalog| catalog.contents().sequence);
             log.append(after, &records).await?;
             self.node.runtime.probe("storage: step logged");
+            // Whoever sees a larger size may commit to it at once, and a log cannot redo the growth.
+            if records.iter().any(|record| matches!(record, Record::Extend { .. })) {
+                self.node.stamps.raise().await?;
+            }
             self.catalog.update(|catalog| records.iter().for_each(|record| catalog.apply(record)));
             self.node.runtime.observe(|| self.catalog.get());
             for waiter in waiters {

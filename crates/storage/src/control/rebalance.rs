@@ -70,7 +70,11 @@ impl Control {
         let _changing = self.changing.lock().await;
         let moved_extents = self.goal().map_or(0, |goal| goal.moved_extents);
         let total_extents = moved_extents + to_move;
-        let goal = Goal { leaving, pairs, bytes_per_second, moved_extents, total_extents };
+        let mut given_up = before.map(|goal| goal.given_up).unwrap_or_default();
+        given_up.extend(request.remove);
+        given_up.retain(|disk| leaving.contains(disk) && !view.disks[disk].in_group());
+        let goal =
+            Goal { leaving, given_up, pairs, bytes_per_second, moved_extents, total_extents };
         tracing::info!(?goal, "rebalancing");
         self.commit(Record::Aim(Some(goal))).await?;
         *self.obstacle.lock() = None;
@@ -91,7 +95,7 @@ impl Control {
         }
     }
 
-    fn goal(&self) -> Option<Goal> {
+    pub(super) fn goal(&self) -> Option<Goal> {
         self.catalog.read(|catalog| catalog.contents().goal.clone())
     }
 
@@ -171,9 +175,14 @@ impl Control {
             }
             drop(reshaping);
             *self.obstacle.lock() = None;
+            let awaited = goal.may_return(&view, &planned);
             let moved = match file.id {
-                METADATA_FILE => self.move_metadata(&view, planned, changing).await?,
-                _ => self.make_move(&view, &file, planned, changing).await?,
+                METADATA_FILE => self.move_metadata(&view, planned, changing).await,
+                _ => self.make_move(&view, &file, planned, changing).await,
+            };
+            let moved = match (moved, awaited) {
+                (Err(Error::Unreadable), Some(disk)) => return Err(Obstacle::Away(disk).into()),
+                (moved, _) => moved?,
             };
             if !moved {
                 self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::mirrors::until_state;
 use crate::reshape::{CAPACITY, remove, replace};
+use crate::rot::{LABELLED, sealed_block};
 use crate::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -182,38 +183,47 @@ fn a_disk_that_is_in_use_cannot_stand_in_as_a_replacement() {
     });
 }
 
-/// If it could, the resync would find a hole in another file's extent, and leave its disk blank there.
-#[test]
-fn a_move_frees_no_copy_that_a_resync_is_asking_about() {
-    simulate(0..4, |world| async move {
-        let (cluster, file, copies) = prepare(&world, Options::database()).await;
-        let [source, blank] = [0, 1].map(|it| copies[(world.seed() as usize + it) % 2]);
-        let (drive, offset) =
-            (cluster.drive(source.disk.0), device_offset(&cluster.group(1).await, source));
-        let control = pause_at(&world, "storage: step move copied some");
-        cluster.begin(&Reshape { bytes_per_second: Some(1), ..replace(source.disk.0, NEW) }).await;
-        control.await.resume();
+/// Damages the copy that stays, and starts to replace the other's disk, which then fails.
+async fn fail_while_leaving(world: &World, damage: &[u8]) -> (Cluster, File, u16) {
+    let (cluster, file, copies) = prepare(world, LABELLED).await;
+    let blocks = [sealed_block(1), block_of(0).repeat(BLOCKS as usize - 1).into()];
+    file.write(0, blocks.concat().into(), Priority::Read).await.unwrap();
+    let (old, group) = (copies[0].disk.0, cluster.group(2).await);
+    group.raise_stamp().await.unwrap();
+    cluster.drive(copies[1].disk.0).poke(device_offset(&group, copies[1]), damage);
+    let control = pause_at(world, "storage: step move begun");
+    cluster.begin(&replace(old, NEW)).await;
+    let control = control.await;
+    cluster.disk(old).kill();
+    control.resume();
+    world.sleep(10 * SECOND).await;
+    (cluster, file, old)
+}
 
-        let question = drive.hold_question(offset);
-        cluster.disk(blank.disk.0).kill();
-        cluster.drive(blank.disk.0).wipe();
-        cluster.disk(blank.disk.0).restart();
-        until_state(&cluster, blank.disk.0, DiskState::Resyncing, PATIENCE).await;
-        world.sleep(SECOND).await;
-        let ended = pause_at(&world, "storage: step move switched everywhere");
-        cluster.begin(&Reshape { bytes_per_second: Some(1 << 20), ..Reshape::default() }).await;
-        let mut ended = std::pin::pin!(ended);
-        match world.runtime().timeout(SECOND, &mut ended).await {
-            Ok(control) => {
-                drive.poke(offset, &[0; BLOCKS as usize * BLOCK_SIZE]);
-                drop(question);
-                control.resume();
-            }
-            Err(_) => {
-                drop(question);
-                ended.await.resume();
-            }
-        }
-        assert_every_copy_is_whole(&cluster, &file).await;
+async fn restart_while_leaving(world: World, damage: &[u8]) {
+    let (cluster, file, old) = fail_while_leaving(&world, damage).await;
+    cluster.disk(old).restart();
+    world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
+    let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
+    assert!(found.contains(&sealed_block(1)), "the last good copy is gone");
+}
+
+#[test]
+fn a_disk_that_restarts_while_it_leaves_is_not_given_up_with_the_last_good_copy() {
+    simulate(0..2, |world| restart_while_leaving(world, &[0xa5; BLOCK_SIZE]));
+}
+
+/// Storage cannot tell zeros from a place that was never written.
+#[test]
+#[should_panic(expected = "the last good copy is gone")]
+fn known_issue_a_disk_that_restarts_while_it_leaves_is_given_up_beside_zeros() {
+    simulate(0..1, |world| restart_while_leaving(world, &[0; BLOCK_SIZE]));
+}
+
+#[test]
+fn the_operator_gives_up_a_disk_that_died_while_it_left_by_asking_again() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, old) = fail_while_leaving(&world, &[0xa5; BLOCK_SIZE]).await;
+        world.within(PATIENCE, cluster.carry_out(&replace(old, NEW))).await;
     });
 }

@@ -294,3 +294,41 @@ fn a_plain_or_stamped_write_outlasts_a_power_cut_after_which_one_disk_has_gone_b
         assert!(found.agree() && found.current[0] == block_of(2));
     });
 }
+
+/// The last online copy of the metadata loses all that came after its last stamp.
+#[test]
+fn a_growth_that_any_member_has_seen_is_never_undone() {
+    simulate(0..4, |world| async move {
+        let cluster = Cluster::small(&world, 2, 2).await;
+        let group = cluster.group(1).await;
+        group.create("file", 1 << 20, Options::database()).await.unwrap();
+        let (file, drive) = (cluster.file(2, "file").await, cluster.drive(1));
+        cluster.disk(2).kill();
+        until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
+        let founded = cluster.next_life(1).await.membership.view().founded;
+        let (image, live) = (world.drive("an image"), drive.clone());
+        let (old, mut is_taken) = (image.clone(), false);
+        old.restore(live.snapshot());
+        world.observe(move |_, Probe(name)| {
+            if *name == "storage: step logged" && !std::mem::replace(&mut is_taken, true) {
+                old.poke(0, &live.peek(0, RESERVED_BYTES as usize));
+            }
+        });
+        world.runtime().spawn(async move { drop(group.extend("file", 2 << 20).await) });
+        while file.size() < 2 << 20 {
+            world.sleep(Duration::from_micros(10)).await;
+        }
+        cluster.disk(1).kill();
+        let right = drive.snapshot();
+        drive.restore(image.snapshot());
+        cluster.disk(1).restart();
+        world.sleep(Duration::from_secs(10)).await;
+        let is_taken_back = |life: Life| life.membership.view().founded > founded;
+        if !cluster.life(1).is_some_and(is_taken_back) {
+            cluster.disk(1).kill();
+            drive.restore(right);
+        }
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.file(2, "file").await.size(), 2 << 20, "the growth is lost");
+    });
+}

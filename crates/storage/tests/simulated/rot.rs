@@ -13,7 +13,7 @@ fn settings() -> Settings {
 }
 
 /// The format of a [`sealed_block`] of a small value.
-const LABELLED: Options = Options::database_of(BlockFormat::Log { writer: 0 });
+pub const LABELLED: Options = Options::database_of(BlockFormat::Log { writer: 0 });
 
 /// A block that begins with a checksum of the rest, as pages and redo do.
 pub fn sealed_block(value: u64) -> Bytes {
