@@ -42,3 +42,38 @@ Drains then took 0.04 to 0.18 s, and no refusal or unknown outcome lacked a faul
 A report that was given up used to get 40001, so a lenient run now takes 72000 as it took that, and a strict one still fails.
 
 The short form in `make test` has none of the new work: a busy machine breaks the strict claims by itself.
+
+## With a judge for every promise
+
+The audit gained six trades, and faults for each known way to lose data: a lone copy that is damaged, a failure group that is blank or old, and deaths
+in migrations. `compatibility/promises.rs` judges what its clients cannot see, and the simulator's `stalls.rs` the bounds that are too fine for real processes.
+Three promises had named a test that did not judge them: the audit log (P68), signals between instances (P60), and the 10 and 20 ms of P59 and P39.
+The planted stale read, which 4 rounds of 24 used to miss, is caught in 16 of 16 by `isolate-warm`.
+
+All these runs were strict, with a quarter of the default load (`--clients 4 --thinking 10ms`), on 32 cores that were shared with builds.
+
+| commit | machine's load | what ran | lost, or wrong |
+|---|---|---|---|
+| 4868311 | 80 to 290 | all but eight faults, and every trade: 233 episodes, 3.9 million commits | The known issues of the day, and no others: an old page was served (P10); a page was lost to zeros or garbage (P2); a `setval`'s values were given again (P57); a `FOR UPDATE` cursor gave a changed row (P50). |
+| e7e5278 | 40 to 180 | those eight, the trades and the migrations: 48 episodes | Only the page that was lost to zeros. Garbage and the lost write did not run. |
+| a8f5728 | 15 to 100 | every trade, and all faults but `hundreds-of-epochs`, `old-vote-majority` and the two in migrations: 218 episodes, 4.8 million commits | **Nothing.** |
+
+These other promises were broken:
+
+| promise | what happened |
+|---|---|
+| P59 | A transaction that created a table and loaded it was run again for minutes, while another client kept creating tables. |
+| P50 | A message that began with `LOCK` or `DECLARE` got 25P01. [That is mended](bug-first-statement-of-a-message.md). |
+| P42 | Once, at e7e5278, a drain whose clients had all gone was still handing over pages after 90 s. Which page it kept is not known. |
+| P30 | One slow link stalled payments for 6 s, against 4, and a hub's slow disks for 11 s, against 10. A lost mesh stalled them for 10.8 s at 4868311. |
+| P31 | Beside the trades, drains stalled payments for up to 0.4 s at a8f5728, and 0.8 s on a busier machine. |
+| P27 | `TRUNCATE` took 17 s to give space back at 4868311, and kept its bound afterwards. |
+| P32, P41, P70 | Five clusters that had 2.6 cores between them gave 57P03 and 08007 with no fault, and answers after up to 25 s. |
+
+**The customer's scenarios** ran at 4868311 with 1,000 payments a second, 200,000 accounts and 3,000 connections, at a load of 125 to 170. All books verified.
+
+| scenario | what it reached |
+|---|---|
+| 1, for one minute | **Not passed:** the disks did 11,000 I/Os a second, where 40,000 are demanded. Nobody was evicted; a kill stalled payments for 0.67 s, and a paused hub for 1.6 s. |
+| 2 | Passed: none of 4,655 writes to reused space went astray. |
+| 3 | Passed: the hub had 95% of the locks and 2.2 GB of redo; payments stalled for 1.35 s, against 8; the disks refused its 6 late writes. |
