@@ -106,6 +106,34 @@ fn record_shapes() {
 }
 
 #[test]
+fn watched_columns() {
+    compare(include_str!("cases/watched_columns.sql"));
+}
+
+/// PostgreSQL commits the orphan, and then cannot restore its own dump.
+#[test]
+fn a_trigger_that_calls_a_cascade_off_leaves_no_orphan() {
+    let cluster = start_cluster(false);
+    let mut peer = Peer::log_in(&cluster, 1);
+    let create = "create table p (id int primary key); insert into p values (1);
+        create table c (p int references p on delete cascade on update cascade deferrable);
+        create function keep() returns trigger language plpgsql as
+            $$ begin if tg_op = 'UPDATE' then return old; end if; return null; end $$;
+        create trigger keep before update or delete on c for each row execute function keep();
+        insert into c values (1)";
+    assert!(!peer.query(create).is_error());
+    for change in ["delete from p", "update p set id = 2"] {
+        for mode in ["immediate", "deferred"] {
+            let answer = peer.query(&format!("set constraints all {mode}; {change}"));
+            assert!(answer.has("ERROR 23503 c_p_fkey"), "{change}: {answer}");
+        }
+    }
+    let renew = "set constraints all deferred; delete from p; insert into p values (1)";
+    assert!(!peer.query(renew).is_error());
+    cluster.succeed(["check"]);
+}
+
+#[test]
 fn grants() {
     compare(include_str!("cases/grants.sql"));
 }

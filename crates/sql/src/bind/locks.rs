@@ -62,12 +62,7 @@ impl Binder<'_> {
             return node;
         }
         self.uses.skips_changed = true;
-        let mut assignments = Vec::new();
-        for output in outputs.iter_mut().filter(|it| it.is_volatile()) {
-            let slot = self.allocate(1).start;
-            assignments
-                .push((slot, std::mem::replace(output, Expression::slot(slot, output.declared))));
-        }
+        let mut assignments = self.take_volatile(outputs);
         // A condition on a computed slot is one that the planner cannot move below the sort.
         let mut conditions = Vec::new();
         for (table, base) in scans {

@@ -393,6 +393,10 @@ impl Binder<'_> {
             Some(on) => unique(node.sorted(keys), on),
         };
         node = self.without_changed_rows(node, &mut outputs, mark);
+        // The rows that are skipped have their effects too.
+        if query.offset.is_some() {
+            node = node.projected(self.take_volatile(&mut outputs), false);
+        }
         if query.limit.is_some() || query.offset.is_some() {
             let mut bind = |expr: &Option<_>, clause| match expr {
                 Some(expr) => self.row_count(expr, clause, &input),
@@ -403,6 +407,15 @@ impl Binder<'_> {
         }
         outputs.truncate(names.len());
         Ok((Query { node, outputs }, names))
+    }
+
+    /// Gives the volatile outputs slots, and returns what must be put into those.
+    pub(super) fn take_volatile(&mut self, outputs: &mut [Expression]) -> Vec<(Slot, Expression)> {
+        let take = |output: &mut Expression| {
+            let slot = self.allocate(1).start;
+            (slot, std::mem::replace(output, Expression::slot(slot, output.declared)))
+        };
+        outputs.iter_mut().filter(|it| it.is_volatile()).map(take).collect()
     }
 
     pub(super) fn row_count(

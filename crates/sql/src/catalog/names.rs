@@ -133,7 +133,7 @@ pub(crate) fn quote_literal(text: &str) -> String {
 
 impl Catalog {
     /// The keys that a name could stand for, the likeliest first.
-    fn candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
+    pub fn candidates<'n>(&'n self, name: &'n str) -> impl Iterator<Item = Cow<'n, str>> {
         let searched = self.path.as_deref().filter(|_| schema_of(name).is_none());
         let schema = || self.unaliased(schema_name(name));
         let only = searched.is_none().then(|| key_in(schema(), unqualified(name)));

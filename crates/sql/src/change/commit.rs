@@ -34,7 +34,7 @@ impl Changer<'_, '_> {
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
         let changes = work.catalog.changes_since(&base, &keys);
         work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
-        if !changes.iter().all(|change| is_covered(change, &work.draft().targets)) {
+        if !changes.iter().all(|change| is_covered(&base, change, &work.draft().targets)) {
             let read = work.tables_only_read();
             match work.restricted_role() {
                 None => work.draft().targets.extend(read),
@@ -131,9 +131,10 @@ fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
 }
 
 /// Whether nobody can act on what the change replaces, between the draft's place and its commit.
-fn is_covered(change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
+fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
     match (&change.key, &change.old) {
         (ObjectKey::Relation(_), None) => true,
+        (ObjectKey::Comment(oid, _), None) => base.owner_of(*oid).is_none(),
         (_, Some(Object::Table(table))) => held.contains(&table.tree),
         // No statement can see a password.
         (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))

@@ -145,11 +145,11 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
         match event {
-            Event::Refers(values) if deferred.defers(&key.name, key.deferral) => {
+            Event::Refers(values) if deferred.defers(key.oid, key.deferral) => {
                 deferred.add(Duty { oid: key.oid, values })
             }
             Event::Leaves(values, new)
-                if deferred.defers(&key.name, key.deferral)
+                if deferred.defers(key.oid, key.deferral)
                     && if new.is_some() { key.on_update } else { key.on_delete }
                         == ReferentialAction::NoAction =>
             {
@@ -454,7 +454,13 @@ impl Changer<'_, '_> {
             self.begin_writing(child).await?;
             let mut changed = changed.transpose()?;
             if has_triggers {
-                if !Box::pin(self.fire_before(child, Some(row), changed.as_deref_mut())).await? {
+                let goes_on =
+                    Box::pin(self.fire_before(child, Some(row), changed.as_deref_mut())).await?;
+                // A trigger may keep the row from following, but not make an orphan of it.
+                if !goes_on || changed.as_ref().is_some_and(|it| pick(&key.columns, it) == old) {
+                    self.pending.events.push_back((referrer.clone(), Event::Refers(old.to_vec())));
+                }
+                if !goes_on {
                     continue;
                 }
                 Box::pin(self.verify_unchanged(child, row)).await?;

@@ -53,7 +53,7 @@ impl Changer<'_, '_> {
             || table
                 .foreign_keys
                 .iter()
-                .any(|it| it.is_unproven || deferred.defers(&it.name, it.deferral))
+                .any(|it| it.is_unproven || deferred.defers(it.oid, it.deferral))
             || table.checks.iter().any(|check| check.is_unproven)
     }
 
@@ -83,9 +83,21 @@ impl Changer<'_, '_> {
                 && it.events.iter().any(|own| own == event)
                 && (event != "UPDATE"
                     || it.columns.is_empty()
-                    || it.columns.iter().any(|it| self.assigned.contains(it)))
+                    || it.columns.iter().any(|&at| self.is_assigned(table, at)))
         };
         table.triggers.iter().filter(fires).collect()
+    }
+
+    /// A generated column is, if what it is made from is, or may be by a trigger, enabled or not.
+    fn is_assigned(&self, table: &Table, column: usize) -> bool {
+        let may_assign = |it: &Trigger| {
+            it.is_before && it.is_for_each_row && it.events.iter().any(|own| own == "UPDATE")
+        };
+        self.assigned.contains(&column)
+            || table.columns[column].formula().is_some_and(|formula| {
+                self.assigned.iter().any(|&at| formula.reads(at))
+                    || table.triggers.iter().any(may_assign)
+            })
     }
 
     async fn call(
@@ -144,13 +156,17 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// Lets the triggers alter the new row. Returns false if one has called the change off.
+    /// Lets the triggers alter the new row, whose generated columns are null until they are done.
+    /// Returns false if one has called the change off.
     pub(super) async fn fire_before(
         &mut self,
         table: &Table,
         old: Option<&[Value]>,
         mut new: Option<&mut [Value]>,
     ) -> Flow<bool> {
+        if let Some(new) = &mut new {
+            table.generated.iter().for_each(|(column, _)| new[*column] = Value::Null);
+        }
         for trigger in self.fired(table, event_of(old, new.as_deref()), true, true) {
             let arguments = arguments(table, old, new.as_deref())?;
             if !self.is_wanted(trigger, &arguments).await? {
@@ -220,13 +236,13 @@ impl Changer<'_, '_> {
             return Ok(());
         };
         let deferred = &mut self.executor.work.deferred;
-        let may_wait = |name, deferral| !is_last_chance && deferred.defers(name, deferral);
+        let may_wait = |deferral| !is_last_chance && deferred.defers(duty.oid, deferral);
         if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == duty.oid) {
-            if !may_wait(&key.name, key.deferral) {
+            if !may_wait(key.deferral) {
                 return self.verify_key(&table, key, &duty.values).await;
             }
         } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid) {
-            if !may_wait(&trigger.name, trigger.deferral) {
+            if !may_wait(trigger.deferral) {
                 return self.fire(trigger, duty.values).await.map(drop);
             }
         } else {

@@ -66,6 +66,12 @@ fn is_same_integer(value: &Expression, slot: usize) -> bool {
         }
 }
 
+/// PostgreSQL does not keep a `DEFAULT NULL` that changes nothing, so that cannot overrule a later domain's.
+fn has_idle_default(column: &Column) -> bool {
+    column.declared.modifier.is_none()
+        && matches!(&column.default, Some(ColumnDefault::Text(it)) if it.eq_ignore_ascii_case("null"))
+}
+
 /// How the rows of the old definition become those of the new.
 struct Conversion {
     filler: Filler,
@@ -121,6 +127,9 @@ impl Definer<'_, '_> {
             }
             let declared = self.column_type(name, retype.declared)?;
             new.columns[at].declared = declared;
+            if has_idle_default(&old.columns[at]) && declared.domain().is_some() {
+                new.columns[at].default = None;
+            }
             let value = binder.value_of_row(&retype.source())?;
             let is_kept =
                 value.as_slot() == Some(at) && only_widens(old.columns[at].declared, declared);

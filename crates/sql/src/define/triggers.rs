@@ -17,6 +17,25 @@ pub(super) fn find_trigger<'t>(table: &'t Table, name: &str) -> Result<&'t Trigg
     })
 }
 
+/// The foreign keys and triggers of this name, in the first schema that has any constraint of it.
+fn deferrables_named(catalog: &Catalog, written: &str) -> Result<Vec<Oid>> {
+    let name = ast::unqualified(written);
+    let has_it = |table: &&std::sync::Arc<Table>| {
+        table.has_constraint(name) || find_trigger(table, name).is_ok()
+    };
+    let owners = Vec::from_iter(catalog.tables().filter(has_it));
+    for key in catalog.candidates(written) {
+        let mut tables = owners.clone();
+        tables.retain(|table| schema_name(&table.name) == schema_name(&key));
+        if !tables.is_empty() {
+            let keys = tables.iter().flat_map(|it| &it.foreign_keys).filter(|it| it.name == name);
+            let triggers = tables.iter().filter_map(|it| find_trigger(it, name).ok());
+            return Ok(keys.map(|it| it.oid).chain(triggers.map(|it| it.oid)).collect());
+        }
+    }
+    fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist")
+}
+
 /// A condition is kept as text, which names columns.
 pub(super) fn rename_in_conditions(table: &mut Table, from: &str, to: &str) -> Result<()> {
     let rename = |referent, name: &str| {
@@ -53,10 +72,26 @@ fn condition_of(
             );
         }
     }
+    if create.is_before && trace.meaning.uses.iter().any(|it| reads_new_generated(table, it)) {
+        fail!(
+            INVALID_OBJECT_DEFINITION,
+            "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+        );
+    }
     let is_moment = |it: &Literal| {
         Cast::find(Type::Unknown, it.base, Coercion::Explicit).is_some_and(|it| !it.is_immutable())
     };
     pin(&condition.text, &trace.literals, is_moment, context).map(Some)
+}
+
+/// Those have no values yet when the triggers before a change are tested.
+fn reads_new_generated(table: &Table, used: &Use) -> bool {
+    let name = match used {
+        Use::Row(row) if row == "new" => row,
+        Use::Column { owner, name, .. } if owner.as_ref().map_or(name, |it| &it.1) == "new" => name,
+        _ => return false,
+    };
+    table.generated.iter().any(|(at, _)| name == "new" || *name == table.columns[*at].name)
 }
 
 impl Definer<'_, '_> {
@@ -135,14 +170,10 @@ impl Definer<'_, '_> {
         names: &[String],
         is_deferred: bool,
     ) -> Flow<()> {
-        for name in names.iter().map(|name| ast::unqualified(name)) {
-            let has_it = |table: &&std::sync::Arc<Table>| {
-                table.has_constraint(name) || find_trigger(table, name).is_ok()
-            };
-            if self.catalog().tables().find(has_it).is_none() {
-                fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
+        for name in names {
+            for oid in deferrables_named(self.catalog(), name)? {
+                self.executor.work.deferred.set_mode(Some(oid), is_deferred);
             }
-            self.executor.work.deferred.set_mode(Some(name.to_owned()), is_deferred);
         }
         if names.is_empty() {
             self.executor.work.deferred.set_mode(None, is_deferred);

@@ -11,7 +11,7 @@ use crate::memory::size_of_values;
 #[derive(Clone, Default)]
 pub(crate) struct Deferred {
     /// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
-    modes: ListSync<(Option<String>, bool)>,
+    modes: ListSync<(Option<Oid>, bool)>,
     duties: ListSync<Duty>,
     duty_bytes: usize,
 }
@@ -29,17 +29,16 @@ impl Deferred {
         self.duties.is_empty()
     }
 
-    pub fn defers(&self, name: &str, deferral: Deferral) -> bool {
-        let mut modes =
-            self.modes.iter().filter(|(own, _)| own.as_ref().is_none_or(|it| it == name));
+    pub fn defers(&self, oid: Oid, deferral: Deferral) -> bool {
+        let mut modes = self.modes.iter().filter(|(own, _)| own.is_none_or(|it| it == oid));
         deferral.is_deferrable && modes.next().map_or(deferral.is_initially_deferred, |(_, it)| *it)
     }
 
-    pub fn set_mode(&mut self, name: Option<String>, is_deferred: bool) {
+    pub fn set_mode(&mut self, oid: Option<Oid>, is_deferred: bool) {
         // What it overrules is dropped, so there is never more than one for each constraint.
-        let stays = |(own, _): &&(Option<String>, bool)| name.is_some() && *own != name;
+        let stays = |(own, _): &&(Option<Oid>, bool)| oid.is_some() && *own != oid;
         self.modes = self.modes.iter().filter(stays).cloned().collect();
-        self.modes.push_front_mut((name, is_deferred));
+        self.modes.push_front_mut((oid, is_deferred));
     }
 
     pub fn add(&mut self, duty: Duty) {
@@ -65,11 +64,11 @@ mod tests {
     #[test]
     fn only_the_modes_that_count_are_kept() {
         let mut deferred = Deferred::default();
-        for name in [Some("old"), None, Some("a"), Some("b"), Some("a"), Some("a")] {
-            deferred.set_mode(name.map(str::to_owned), name.is_none());
+        for oid in [Some(1), None, Some(2), Some(3), Some(2), Some(2)] {
+            deferred.set_mode(oid, oid.is_none());
         }
         let deferral = Deferral { is_deferrable: true, is_initially_deferred: false };
-        let modes = ["old", "a", "b"].map(|name| deferred.defers(name, deferral));
+        let modes = [1, 2, 3].map(|oid| deferred.defers(oid, deferral));
         assert_eq!((modes, deferred.modes.len()), ([true, false, false], 3));
     }
 }

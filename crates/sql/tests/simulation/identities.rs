@@ -1,6 +1,8 @@
 //! Changes of schema in drafts, which commit only the last state of each object.
 
-use conclave_simulator::simulate;
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
 
 use crate::{assert_sound, pair};
 
@@ -109,5 +111,57 @@ fn prepare_takes_the_users_types() {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run("CREATE TYPE way AS ENUM ('up')").await;
         assert_eq!(a.query("PREPARE p (way) AS SELECT $1").await, Ok(Vec::new()));
+    });
+}
+
+/// PostgreSQL's `name` has the collation "C", under which only the letters of ASCII have a case.
+#[test]
+#[should_panic(expected = "a name has the case of a text")]
+fn known_issue_the_letters_of_a_name_have_a_case_beyond_ascii() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        let changed = a.query("SELECT 1 WHERE upper('é'::name) <> 'é'").await;
+        assert_eq!(changed, Ok(Vec::new()), "a name has the case of a text");
+    });
+}
+
+/// Copies a table that never stands still, and then makes this `change` in the same transaction.
+async fn copy_a_busy_table(world: World, change: &str) {
+    let (_cluster, mut a, mut b) = pair(&world).await;
+    a.run(&format!("{LARGE}; CREATE VIEW latest AS SELECT 1 AS n")).await;
+    let write = async {
+        loop {
+            b.run("UPDATE t SET n = n + 1 WHERE id = 1").await;
+            world.sleep(Duration::from_micros(100)).await;
+        }
+    };
+    let text = format!(
+        "CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20); SELECT pg_sleep(0.02); {change}"
+    );
+    tokio::select! {
+        biased;
+        outcome = a.query(&text) => assert!(outcome.is_ok(), "{outcome:?}"),
+        () = write => {}
+    }
+}
+
+#[test]
+fn a_copy_of_a_busy_table_may_have_a_comment() {
+    simulate(0..1, |world| copy_a_busy_table(world, "COMMENT ON TABLE u IS 'a copy'"));
+}
+
+/// It would have to keep out the writers of a table that it only reads, and only `LOCK` does that.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_copy_of_a_busy_table_cannot_also_replace_a_view() {
+    simulate(0..1, |world| {
+        copy_a_busy_table(world, "CREATE OR REPLACE VIEW latest AS SELECT n FROM u")
+    });
+}
+
+#[test]
+fn a_copy_of_a_locked_table_may_replace_a_view() {
+    simulate(0..1, |world| {
+        copy_a_busy_table(world, "LOCK t; CREATE OR REPLACE VIEW latest AS SELECT n FROM u")
     });
 }

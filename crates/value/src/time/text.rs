@@ -207,6 +207,7 @@ fn set_once<T>(field: &mut Option<T>, value: T) -> Result<(), Fault> {
 }
 
 fn position_in(names: &[&str], word: &str) -> Option<i64> {
+    let word = if word.eq_ignore_ascii_case("sept") { "sep" } else { word };
     let matches =
         |name: &&str| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word);
     names.iter().position(matches).map(|index| index as i64)

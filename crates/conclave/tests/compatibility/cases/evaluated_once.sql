@@ -52,3 +52,8 @@ select x.id, x.bank, count(*) from (due x join (select max(id) m from due) y on 
 select id, (select count(*) from (select id from due i where i.id < o.id limit 5) a full join (select id from due i where i.id >= o.id - 1 limit 2) b using (id)) from due o order by id
 select id, (select count(*) from (with r as (select settle(o.id) ok) select * from r) a full join (select false ok) b using (ok)) from due o order by id
 select settled()
+
+-- The rows that OFFSET skips are worked out too.
+CREATE SEQUENCE skipped
+SELECT nextval('skipped') FROM generate_series(1, 9) g ORDER BY g DESC OFFSET 2 LIMIT 1
+SELECT count(*) FROM (SELECT nextval('skipped') FROM generate_series(1, 4) OFFSET 3) s; SELECT nextval('skipped')

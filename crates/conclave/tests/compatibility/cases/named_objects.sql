@@ -66,6 +66,7 @@ ALTER TYPE way ADD VALUE 'sideways'
 EXECUTE ways('sideways', 1, '{sideways}', 5, 'up')
 PREPARE lost (nothing) AS SELECT $1
 -- Small answers.
+SELECT '29-sept-2024'::date, 'Sept 2, 2024'::date
 SELECT true::name, false::text, true::varchar, right('abc', -2147483648), right('abc', -2147483647)
 SELECT '1 ms 1.5 seconds'::interval
 SELECT '1 ms 2 seconds'::interval, '1.5 ms 2.0 seconds'::interval
