@@ -57,7 +57,7 @@
 //!     - *Prepared statements and portals' names* are resolved once, before the first run.
 //!     - *`now()` and random numbers* say nothing about other transactions, and are simply repeated.
 //!     - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
-//!       and all that led up to them is the same (`execute::order`).
+//!       and all that led up to them is the same (`execute::order`). A draw counts as a read of the schema version.
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
 //!     - *`setval`* takes effect with the commit or the confirmed rollback. But no answer leaves earlier
 //!       that may show a value which rests on it: then it is carried out first, as it is in any small transaction

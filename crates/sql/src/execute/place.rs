@@ -12,7 +12,8 @@
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
-//! values that it skips, so others must not have drawn those either.
+//! values that it skips, so others must not have drawn those either. **One that goes onwards from what its client
+//! has seen never goes back,** although a value from the stock is not the latest, and no lock stops all draws.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -76,6 +77,16 @@ struct Look {
     track: (Source, Position),
     /// In PostgreSQL the transaction would have been keeping writers out of a table.
     is_under_lock: bool,
+}
+
+/// Where the client takes a sequence to stand.
+struct Sighting {
+    last: Option<i64>,
+    is_draw: bool,
+    /// The client may take it that nobody else draws.
+    is_under_lock: bool,
+    /// Its place on the tape and its statement, unless it was in an earlier transaction.
+    origin: Option<((Source, Position), u32)>,
 }
 
 enum Guard {
@@ -200,6 +211,12 @@ impl Work {
         }
     }
 
+    /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draw.
+    pub fn note_draw_under_lock(&mut self) {
+        let look = self.effects.places.looks.iter().rfind(|it| it.is_draw());
+        self.drawn.locked = look.and_then(|it| Some((it.sequence.id, it.last?)));
+    }
+
     /// Hands the pending moves to the commit.
     pub(super) fn adopt_moves(&mut self) {
         for (tree, moved) in take(&mut self.effects.places.pending) {
@@ -217,14 +234,16 @@ impl Executor<'_> {
         if let Some(own) = self.work.own_place(sequence.tree) {
             return Ok(own);
         }
+        // A range that the run's own draws have called for must not pass for another's later on.
+        await_ranges_ahead(self.engine, sequence).await;
         loop {
             let latest = self.follow(sequence).await?;
             match self.look_at(&latest).await {
                 Err(Stop::Conflict) if self.follow(sequence).await?.tree != latest.tree => {}
                 look => {
-                    let (last, track) = look?;
-                    self.work.note_look(&latest, last, track);
-                    return Ok(Place::stored(&latest, last));
+                    let (place, has_row, track) = look?;
+                    self.work.note_look(&latest, has_row.then_some(place.last), track);
+                    return Ok(place);
                 }
             }
         }
@@ -278,19 +297,28 @@ impl Executor<'_> {
         }
     }
 
-    /// A replay sees what its client was shown, whatever has been drawn since.
-    async fn look_at(&mut self, sequence: &Sequence) -> Flow<(Option<i64>, (Source, Position))> {
+    /// The place, and whether the sequence had a row. A replay sees what its client was shown, whatever has been
+    /// drawn or set since.
+    async fn look_at(&mut self, sequence: &Sequence) -> Flow<(Place, bool, (Source, Position))> {
         let source = Source::Place(self.work.tape.draws.tree_of(sequence));
         let (is_pinned, draws) = (self.work.is_pinned(), &mut self.work.tape.draws);
         let track = (source, draws.position(source));
-        if is_pinned && let Some((has_row, last)) = draws.repeat(source).zip(draws.repeat(source)) {
-            return Ok(((has_row != 0).then_some(last), track));
+        if is_pinned
+            && let [Some(has_row), Some(last), Some(is_called)] =
+                [(); 3].map(|()| draws.repeat(source))
+        {
+            return Ok((
+                Place { id: sequence.id, last, is_called: is_called != 0 },
+                has_row != 0,
+                track,
+            ));
         }
-        let last = self.last_taken(sequence).await?;
-        for part in [last.is_some().into(), last.unwrap_or(0)] {
+        let row = self.last_taken(sequence).await?;
+        let place = Place::stored(sequence, row);
+        for part in [row.is_some().into(), place.last, place.is_called.into()] {
             self.work.tape.record_anew(source, self.work.statement, part);
         }
-        Ok((last, track))
+        Ok((place, row.is_some(), track))
     }
 
     pub(super) async fn last_taken(&mut self, sequence: &Sequence) -> Flow<Option<i64>> {
@@ -338,9 +366,13 @@ impl Executor<'_> {
         } else {
             self.identity()?;
         }
+        let sighting = self.last_sighting(sequence).filter(|_| !is_owed);
         // This may give back the stock, and only then can it be told which way the move goes.
         self.rely_on_looks(sequence).await?;
         let mut moved = self.plan_move(sequence, place, reserves).await?;
+        if let Some(sighting) = sighting {
+            self.keep_onwards(&mut moved, sighting).await?;
+        }
         self.record_move(&mut moved)?;
         if is_owed {
             return Ok(());
@@ -356,6 +388,54 @@ impl Executor<'_> {
         work.drawn.own.remove(&sequence.tree);
         work.effects.places.pending.insert(sequence.tree, moved);
         Ok(())
+    }
+
+    /// There is none if the session has drawn for a row since.
+    fn last_sighting(&self, sequence: &Sequence) -> Option<Sighting> {
+        let (work, session) = (&*self.work, self.origin.as_ref()?.identity);
+        let (drawn, has_locks) = (work.drawn.value_of(sequence.id), !session.locks.is_empty());
+        let Some(look) = work.effects.places.looks.iter().rfind(|it| it.sequence.id == sequence.id)
+        else {
+            let last =
+                session.drawn.under_lock(sequence.id).filter(|_| has_locks && drawn.is_none());
+            return last.map(|_| Sighting {
+                last,
+                is_draw: true,
+                is_under_lock: true,
+                origin: None,
+            });
+        };
+        let seen = Place::stored(sequence, look.last);
+        drawn.is_none_or(|value| seen.has_given(sequence, value.into())).then(|| Sighting {
+            last: look.last,
+            is_draw: look.is_draw(),
+            is_under_lock: look.is_under_lock || has_locks,
+            origin: Some((look.track, look.statement)),
+        })
+    }
+
+    /// For a move that its client takes to go onwards: the sequence must stand where it was seen, if the move
+    /// would otherwise go back, or skip values that are meant to be the client's.
+    async fn keep_onwards(&mut self, moved: &mut Move, sighting: Sighting) -> Flow<()> {
+        let (sequence, to) = (&moved.sequence, moved.to);
+        let seen = Place::stored(sequence, sighting.last);
+        let is_block = sighting.is_draw
+            && sighting.is_under_lock
+            && to.has_given(sequence, seen.next(sequence));
+        let turns_back = moved.goes_back() && !seen.has_given(sequence, to.next(sequence));
+        if seen == moved.from || !(is_block || turns_back) {
+            return Ok(());
+        }
+        if sighting.is_draw && give_back(self.engine, sequence, seen.last).await? {
+            moved.from = seen;
+            return Ok(());
+        }
+        let Some((track, statement)) = sighting.origin else {
+            let detail = "The sequence has given later values than the session's last. Draw again.";
+            return Err(Stop::Lost(not_serializable(detail)));
+        };
+        self.work.tape.forget_from(track, statement);
+        Err(Stop::Conflict)
     }
 
     /// Puts the call on the tape, or finds it there.
@@ -398,7 +478,7 @@ impl Executor<'_> {
         let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
         // A range that the run's own draws have called for must not pass for another's.
         await_ranges_ahead(self.engine, sequence).await;
-        let latest = Place::stored(sequence, self.look_at(sequence).await?.0);
+        let latest = self.look_at(sequence).await?.0;
         let from =
             self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
         let sequence = Arc::new(sequence.clone());

@@ -72,6 +72,8 @@ pub(crate) struct Drawn {
     values: Vec<(SequenceId, i64)>,
     /// Of the last `nextval`.
     latest: Option<SequenceId>,
+    /// The last that was not drawn for a row, if the session had an advisory lock.
+    pub(super) locked: Option<(SequenceId, i64)>,
     /// There was a `DISCARD`.
     pub forgets_earlier: bool,
     /// The places of the sequences that count in this run's memory, by their trees.
@@ -92,6 +94,11 @@ impl Drawn {
         self.values.iter().find(|(own, _)| *own == id).map(|(_, value)| *value)
     }
 
+    /// The last value, if it was drawn under a lock and not for a row.
+    pub(super) fn under_lock(&self, id: SequenceId) -> Option<i64> {
+        self.value_of(id).filter(|&value| self.locked == Some((id, value)))
+    }
+
     /// Adds what a later transaction has drawn.
     pub fn absorb(&mut self, later: Self) {
         if later.forgets_earlier {
@@ -99,6 +106,7 @@ impl Drawn {
         }
         later.values.into_iter().for_each(|(id, value)| self.note(id, value));
         self.latest = later.latest.or(self.latest);
+        self.locked = later.locked.or(self.locked);
     }
 }
 
@@ -154,6 +162,8 @@ impl Executor<'_> {
                         Box::pin(self.require_current(sequence)).await?;
                     }
                     let value = Box::pin(draw(self.engine, sequence)).await?;
+                    // The value is good only while the schema is the same: nobody has set the sequence, or locked its table.
+                    self.work.transaction.rely_on_reads();
                     self.work.tape.record_anew(source, self.work.statement, value)
                 }
             };
@@ -162,10 +172,10 @@ impl Executor<'_> {
     }
 
     /// The stock from before a `setval` overlaps the values after it. A commit would notice the change of
-    /// schema, but nothing checks a run that only reads a snapshot.
+    /// schema, but nothing checks a run on a snapshot that only reads, or whose answers leave before it commits.
     async fn require_current(&mut self, sequence: &Sequence) -> Flow<()> {
-        if self.work.transaction.has_writes() || !self.work.effects.order.note_check(sequence.tree)
-        {
+        let is_left_to_commit = self.work.transaction.has_writes() && !self.work.is_interactive;
+        if is_left_to_commit || !self.work.effects.order.note_check(sequence.tree) {
             return Ok(());
         }
         let catalog = self.engine.current_catalog().await?;

@@ -66,7 +66,7 @@ pub(crate) enum Source {
     Random,
     Clock,
     Sequence(TreeId),
-    /// Whether a sequence had a last value, and which.
+    /// Whether a sequence had a row, and its place.
     Place(TreeId),
     /// The arguments of a `setval`, and whether it went back when it was first called.
     Setting(SequenceId),

@@ -448,6 +448,9 @@ impl Session {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
         self.identity.audit(&work.catalog, has_committed, client);
+        if !self.identity.locks.is_empty() {
+            work.note_draw_under_lock();
+        }
         self.identity.drawn.absorb(take(&mut work.drawn));
         self.identity.keep_cursors(work, has_committed);
         // Its holds may linger, but nobody waits for this session then.

@@ -191,3 +191,84 @@ fn a_report_does_not_take_a_restarted_sequence_for_that_of_its_rows() {
         }
     });
 }
+
+#[test]
+fn an_open_transaction_shows_nothing_from_the_stock_before_a_setval() {
+    for earlier in ["SELECT FROM t", LARGE[2], "LOCK t; INSERT INTO t VALUES (1)"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE 100")).await;
+            let first = a.run(DRAW).await;
+            a.run(&format!("BEGIN; {earlier}")).await;
+            b.run("SELECT setval('s', 5)").await;
+            assert_distinct(&[&first, &b.run(DRAW).await, &a.run(DRAW).await]);
+        });
+    }
+}
+
+#[test]
+fn an_open_transaction_shows_no_serial_of_a_table_that_has_been_locked() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const INSERT: &str = "INSERT INTO t (n) VALUES (0) RETURNING id";
+        a.run("CREATE TABLE t (id serial, n int); SET lock_timeout = 500").await;
+        a.run(&format!("BEGIN; {INSERT}")).await;
+        b.run("BEGIN; LOCK t").await;
+        assert_eq!(a.refusal(INSERT).await, "55P03");
+    });
+}
+
+#[test]
+fn a_setval_onwards_from_what_was_seen_does_not_go_back() {
+    for look in ["SELECT last_value FROM s", "SELECT nextval('s')"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; {DRAW}")).await;
+            let seen: i64 = a.run(&format!("BEGIN; {look}")).await.parse().unwrap();
+            b.run(DRAW).await;
+            assert_eq!(a.refusal(&format!("SELECT setval('s', {})", seen + 1)).await, "40001");
+        });
+    }
+}
+
+#[test]
+fn a_client_that_is_alone_may_set_a_sequence_between_its_look_and_its_stock() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        for look in ["SELECT last_value FROM s", "SELECT nextval('s')"] {
+            a.run(&format!("BEGIN; SELECT pg_advisory_xact_lock(1); {look}")).await;
+            a.run("INSERT INTO t SELECT nextval('s') FROM generate_series(1, 300)").await;
+            a.run("SELECT setval('s', max(n)) FROM t").await;
+            a.run(&format!("{DRAW}; {look}")).await;
+            a.run("SELECT setval('s', currval('s') + 2); COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_block_that_is_reserved_in_two_statements_under_a_lock_is_nobody_elses() {
+    for (begin, length) in [("BEGIN", 10), ("BEGIN", 500), ("", 10), ("", 500)] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE 100")).await;
+            let before = [a.run(DRAW).await, b.run(DRAW).await].join(" ");
+            a.run("SELECT pg_advisory_lock(1)").await;
+            let mut block = Vec::new();
+            for _ in 0..2 {
+                let first: i64 =
+                    a.run(&format!("{begin}; SELECT nextval('s')")).await.parse().unwrap();
+                let reserved =
+                    a.query(&format!("SELECT setval('s', {})", first + length - 1)).await;
+                a.run("COMMIT").await;
+                match reserved {
+                    Ok(_) => block.extend((first..first + length).map(|it| it.to_string())),
+                    Err(state) => assert_eq!(state, "40001"),
+                }
+            }
+            assert!(!block.is_empty(), "a second try succeeds");
+            let after = b.run("SELECT nextval('s') FROM generate_series(1, 200)").await;
+            assert_distinct(&[&before, &block.join(" "), &after]);
+        });
+    }
+}

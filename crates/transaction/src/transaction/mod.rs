@@ -464,6 +464,11 @@ impl Transaction {
         self.write(TreeId::ROOT, &fresh::reference_key(tree), None)
     }
 
+    /// Says that something new rests on what was read earlier, so that the next `confirm` checks that again.
+    pub fn rely_on_reads(&mut self) {
+        self.attempt.unconfirmed = true;
+    }
+
     /// Says that the transaction will write, so that a long read does not try a snapshot first.
     pub fn expect_writes(&mut self) {
         self.will_write = true;
