@@ -137,8 +137,13 @@ fn a_bad_copy_of_a_run_is_found_and_mended_and_the_loss_of_all_is_reported() {
         assert_only_problem(&report, "a damaged copy");
         rot(1);
         assert!(check(&cluster, true).await.sound);
-        rot(0);
-        let pass = scrub(&cluster).await;
+        let pass = loop {
+            rot(0);
+            let (before, pass) = (mended(), scrub(&cluster).await);
+            if pass.repaired > 0 || mended() == before {
+                break pass;
+            }
+        };
         assert_eq!((pass.repaired, pass.unrepairable), (1, 0), "{pass:?}");
         let report = check(&cluster, false).await;
         assert!(report.problems.is_empty() && report.runs > 0 && report.unlisted_runs == 0);
