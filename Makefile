@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo scorecard audit scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
+.PHONY: build demo scorecard audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -24,6 +24,10 @@ audit: auditor
 	@scripts/require.sh libfaketime sh -c 'ls /usr/lib/*/faketime'
 	target/sweep/conclave-audit faults $(FLAGS)
 	cargo test --locked --package conclave --test audit -- --ignored
+
+# 2,500 epochs under load, in which heartbeats, records and memory must stay flat. It takes about a quarter of an hour.
+soak: auditor
+	target/sweep/conclave-audit faults hundreds-of-epochs,thousands-of-epochs --clients 2 --thinking 20ms --lenient $(FLAGS)
 
 # The customer's scenarios. Pass flags as in: make scenario-1 FLAGS="--duration 2m --rate 40000"
 scenario-1 scenario-2 scenario-3: scenario-%: build auditor

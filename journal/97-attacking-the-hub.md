@@ -11,7 +11,7 @@ rules to see whether the tests would notice. **It found no way to lose a commit 
 | **A sound database was reported corrupt.** Splits were announced before they were durable. After a crash, other instances had hints of pages whose first change had died too, and a blank page [counts as lost](33-damage-that-looked-sound.md). Scans on a snapshot and checks failed. News now waits for its redo. | at least 3 of 3,000 runs aimed at the hub; none of 8,000 ordinary ones | tree, `damage.rs` |
 | **A transaction that had only read got 40001 at COMMIT** if it had moved to the hub, for two reasons. The hub checked its confirmed reads again; and it began the transaction anew whenever the text of a statement was new to it. | reading; the second when the test went on failing | sql, `visits.rs` |
 | A leased page did not count as an arrival, so an evicted instance could have shown it beside older pages, for 50 ms. Reasoned: the wrong answer itself was not produced. | reading | pages, `leases.rs` |
-| The control node crashed, instead of joining again, if its eviction failed the checkpoint that begins a move of the metadata. | one ordinary run | That run passes with the fix. **No lasting test:** three directed ones did not hit the moment. |
+| The control node crashed, instead of joining again, if its eviction failed the checkpoint that begins a move of the metadata. | one ordinary run | That run passes with the fix. Three directed tests did not hit the moment. One of the log itself now does: `a_checkpoint_that_an_eviction_has_failed…`. |
 | An update in place could wait for a spare page, or fail in a full disk group, because its leaf was contended. Reasoned. | reading | none |
 
 Two tests were wrong. The oracle of backups could ask an evicted instance where the logs had ended (3 of 8,000 runs; each

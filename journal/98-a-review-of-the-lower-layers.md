@@ -9,7 +9,7 @@ data, give an extent two owners, let an evicted node write, decide an epoch twic
 |---|---|---|
 | A page that was zeros on every copy was left out of a backup that then verified. | known | Every rebuild counts the pages off against the ledgers in the backup itself. |
 | A disk whose link led nowhere, or a mistyped `/dev/...`, became a sparse file in `/dev`, which is memory. | reading, after a wrong `--path` was accepted | Refused. |
-| Instances that still ran while their disks were wiped left heartbeats there, of high incarnations, which hid those of the new format. Each member was evicted every 7 s until its incarnation had caught up. | by that very mistake, on real machines | A life that has hung up hides nothing. One whose machine lost power does, until its connection is found dead. |
+| Instances that still ran while their disks were wiped left heartbeats there, of high incarnations, which hid those of the new format. Each member was evicted every 7 s until its incarnation had caught up. | by that very mistake, on real machines | A life that has hung up hides nothing. One whose machine lost power hides no member any more (`a_life_whose_machine_has_lost_power…`). |
 | `disks replace 1 --with 2`, where 2 was in use, simply removed disk 1. | trying it | Refused. |
 | A control node that died between deleting a ring and its sidings leaked those for good. | reading, then a test | The next discard finishes. |
 | A resync let go of the map before asking whether an extent was a hole. A move could free the source, and another file zero it, so that a blank disk was passed over. | reading only: it takes a question that waits through ten round trips, and **no test shows it** | It keeps the map. |

@@ -9,7 +9,7 @@ use conclave_types::{DiskId, Epoch, NodeId};
 
 use crate::evidence::{DiskEvidence, NodeEvidence, Shown, Sighting};
 use crate::record::{Hindsight, Record, Seat, Token};
-use crate::report::{Contact, Lane, Report};
+use crate::report::{Contact, Flow, Lane, Report};
 use crate::{Disk, DiskState};
 
 /// Longer than any timeout.
@@ -20,7 +20,10 @@ pub const PROMPT: Contact = Contact {
     closed: false,
     prompt: true,
     delay: Duration::ZERO,
+    least_delay_millis: 0,
+    lossy: false,
     lane: Lane::Clear,
+    flow: Flow::Untried,
 };
 pub const SILENT: Contact = Contact { silence: AGES, prompt: false, lane: Lane::Untried, ..PROMPT };
 
@@ -74,6 +77,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         leaving: false,
         opening: false,
         overloaded: false,
+        brisk: true,
         pivotal: false,
         doubts_data_lanes: false,
         doubts_mesh: false,

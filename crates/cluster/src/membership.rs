@@ -122,6 +122,12 @@ impl Membership {
         self.agent().in_contact.load(Ordering::Relaxed) && !self.is_evicted()
     }
 
+    /// The same without the longer patience of members that all wait alike. So it turns false after
+    /// [`Settings::contact_timeout`] exactly.
+    pub fn has_answers(&self) -> bool {
+        self.agent().has_answers.load(Ordering::Relaxed) && !self.is_evicted()
+    }
+
     /// Succeeds only if no view without this member had been published anywhere at the time of the
     /// call, which is when the question is queued. It waits while no vote-disk majority answers.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {
@@ -159,6 +165,12 @@ impl Membership {
     /// Says whether the other members' work passes through this one. If so, they wait less for it.
     pub fn set_pivotal(&self, is_pivotal: bool) {
         self.agent().know(|knowledge| knowledge.is_pivotal = is_pivotal);
+    }
+
+    /// Says for how long this member's tasks have been waiting for each other, and for nothing outside
+    /// it. After a few seconds it is evicted, as only that ends them.
+    pub fn note_impasse(&self, length: Duration) {
+        self.agent().know(|knowledge| knowledge.impasse = length);
     }
 
     /// Says that this member's blocks have waited for a disk. All members then try their data lanes

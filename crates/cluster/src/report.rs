@@ -42,6 +42,8 @@ pub(crate) struct Report {
     pub opening: bool,
     /// Its ordinary tasks have lately waited long for a thread, so its mesh may well be stalled.
     pub overloaded: bool,
+    /// They have hardly waited at all in the last seconds, so they are not what holds its mesh up.
+    pub brisk: bool,
     /// The other members' work passes through it.
     pub pivotal: bool,
     /// Its blocks wait, so all are to try their data lanes.
@@ -75,8 +77,31 @@ pub(crate) struct Contact {
     pub prompt: bool,
     /// How long its answers have lately taken.
     pub delay: Duration,
+    /// And the quickest of them, in milliseconds. Load makes some answers late, and a slow link all.
+    pub least_delay_millis: u16,
+    /// It has lately lost several packets.
+    pub lossy: bool,
     /// The way that work takes: the mesh to a peer, and the data lane to a disk.
     pub lane: Lane,
+    pub flow: Flow,
+}
+
+/// What the first seconds of a trial show. That is acted on only if all else is seen to be well, and
+/// otherwise the [`Lane`] decides, which takes longer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) enum Flow {
+    /// There is no trial, or it has only just begun.
+    #[default]
+    Untried,
+    /// The last answer was quick, and none has lately been slow.
+    Quick,
+    Fair,
+    /// The last answer was slow, or the next is.
+    Strained,
+    /// All have been, for as long as a member may be silent.
+    Clogged,
 }
 
 /// What the trial of a lane shows, from good to bad.
@@ -126,6 +151,8 @@ pub(crate) struct Losses {
 pub(crate) struct Vigour {
     /// How late its timers have lately been, or the vote disks' answers if those were later.
     pub delay: Duration,
+    /// The same for its timers alone.
+    pub lateness: Duration,
     pub losses: Losses,
     /// For how long its ordinary threads together have run in each second.
     pub running: Duration,
@@ -133,11 +160,15 @@ pub(crate) struct Vigour {
     pub waiting: Duration,
     /// The processor time that its machine has left unused in each of the last few seconds.
     pub spare: Duration,
-    /// One of them is asleep in the middle of a task, and does not wake.
+    /// One of them is asleep in the middle of a task, and does not wake; or its tasks wait for each other.
     pub is_stuck: bool,
 }
 
 impl Contact {
+    pub fn least_delay(&self) -> Duration {
+        Duration::from_millis(self.least_delay_millis.into())
+    }
+
     pub fn is_lost(&self, settings: &Settings) -> bool {
         self.closed || self.silence >= settings.suspicion
     }
@@ -164,7 +195,8 @@ mod tests {
     fn the_longest_heartbeat_fits_its_slot() {
         let (long, most) = (Duration::MAX, u64::MAX);
         let silence = SILENCE_MAX - Duration::from_nanos(1);
-        let contact = Contact { silence, delay: silence, ..Contact::default() };
+        let contact =
+            Contact { silence, delay: silence, least_delay_millis: u16::MAX, ..Contact::default() };
         let node = |number| NodeId(u16::MAX - number as u16);
         let member = |number| Member { node: node(number), incarnation: Incarnation(most) };
         // The longest name that resolves, and a port.
@@ -182,6 +214,7 @@ mod tests {
             leaving: true,
             opening: true,
             overloaded: true,
+            brisk: true,
             pivotal: true,
             doubts_data_lanes: true,
             doubts_mesh: true,
@@ -190,6 +223,7 @@ mod tests {
             vote_latency: long,
             vigour: Vigour {
                 delay: long,
+                lateness: long,
                 losses,
                 running: long,
                 waiting: long,

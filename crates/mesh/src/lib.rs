@@ -175,9 +175,11 @@ impl Mesh {
         members
     }
 
-    /// For how long the worst link has made no progress.
-    pub fn longest_stall(&self) -> Duration {
-        self.0.links.load().values().map(|link| link.stall.get()).max().unwrap_or_default()
+    /// The peer of each link that is making no progress, and for how long, in no order.
+    pub fn stalls(&self) -> Vec<(Member, Duration)> {
+        let links = self.0.links.load();
+        let stalls = links.values().map(|link| (link.peer, link.stall.get()));
+        stalls.filter(|(_, stall)| !stall.is_zero()).collect()
     }
 
     /// Queues the message that `fill` appends to a buffer. It never waits, and never runs a handler,

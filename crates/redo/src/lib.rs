@@ -229,6 +229,12 @@ impl Redo {
         self.0.log.reserve(bytes).await
     }
 
+    /// Whether nothing but a task of this member keeps the log from going on: one that has room which
+    /// others wait for, or the writer. That is so for moments in any log.
+    pub fn waits_for_a_task(&self) -> bool {
+        self.0.log.waits_for_a_task()
+    }
+
     /// Adds a record, and returns the position of its end. It will be written without being asked.
     pub fn append(&self, reservation: Reservation, record: &[u8]) -> Lsn {
         self.0.log.append(reservation, record)

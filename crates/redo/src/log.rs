@@ -63,6 +63,8 @@ pub(crate) struct Log {
     /// `None` once the log is closed. `durable` changes only under this lock.
     waiters: Mutex<Option<Vec<(Lsn, Waker)>>>,
     reservers_waiting: AtomicUsize,
+    /// How many of the writer's writes, fillers included, are under way.
+    pub(crate) writes_under_way: AtomicUsize,
     pressure: Notify,
     settling: Notify,
     /// Held while the cut mark is written, so that two such writes are never in flight.
@@ -139,6 +141,7 @@ impl Log {
             durable: AtomicU64::new(start.0),
             waiters: Mutex::new(Some(Vec::new())),
             reservers_waiting: AtomicUsize::new(0),
+            writes_under_way: AtomicUsize::new(0),
             pressure: Notify::new(),
             settling: Notify::new(),
             cutting: Arc::default(),
@@ -353,6 +356,21 @@ impl Log {
         }
     }
 
+    pub(crate) fn waits_for_a_task(&self) -> bool {
+        let (end, is_held) = {
+            let appended = self.appended.lock();
+            (appended.tail.end(), appended.held_at.is_some())
+        };
+        if is_held || self.writes_under_way.load(Ordering::SeqCst) > 0 {
+            return false;
+        }
+        // The longest record would fit, if none of the room that is left were reserved.
+        let left = self.space.lock().limit.saturating_sub(end.next_block());
+        let is_hoarded = self.reservers_waiting.load(Ordering::SeqCst) > 0
+            && left >= blocks_for(self.record_limit()) as u64;
+        is_hoarded || end > self.durable_position()
+    }
+
     pub(crate) async fn wait_for_pressure(&self, fraction: f64) -> Result<(), Evicted> {
         loop {
             let changed = self.pressure.notified();
@@ -390,10 +408,10 @@ impl Log {
 }
 
 /// Adds one to a count for as long as it lives.
-struct Counted<'a>(&'a AtomicUsize);
+pub(crate) struct Counted<'a>(&'a AtomicUsize);
 
 impl<'a> Counted<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
+    pub(crate) fn new(count: &'a AtomicUsize) -> Self {
         count.fetch_add(1, Ordering::SeqCst);
         Self(count)
     }

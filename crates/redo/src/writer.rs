@@ -16,7 +16,7 @@ use crate::Error;
 use crate::ahead::Ahead;
 use crate::backlog::Backlog;
 use crate::hedge::Hedge;
-use crate::log::Log;
+use crate::log::{Counted, Log};
 use crate::pacing::Pacer;
 use crate::ring::Track;
 use crate::tail::Batch;
@@ -75,6 +75,9 @@ impl Writer {
         let (mut writes, mut filling) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut timer_fired = false;
         loop {
+            if log.runtime.planted(Bug::WriterSleeps) && writes.is_empty() && filling.is_empty() {
+                return pending().await;
+            }
             let now = log.runtime.now();
             let take_at = self.take_from_tail(now, std::mem::take(&mut timer_fired));
             let turn_at = self.watch_the_time(now);
@@ -206,10 +209,12 @@ impl Drop for Writer {
 }
 
 async fn perform(log: &Log, write: Write, bytes: Bytes) -> Result<Write, Error> {
+    let _counted = Counted::new(&log.writes_under_way);
     log.ring.write(write.track, write.blocks.start, bytes).await.map(|()| write)
 }
 
 async fn fill(log: &Log, blocks: Range<u64>) -> Result<(), Error> {
     log.runtime.probe("redo: fillers are written ahead of the first lap");
+    let _counted = Counted::new(&log.writes_under_way);
     log.ring.fill(blocks).await
 }

@@ -57,6 +57,8 @@ bugs! {
     // Redo.
     /// A log position is reported durable before its write has finished.
     AcknowledgeBeforeDurable,
+    /// The writer of a log waits for ever, as for another task. Its member must be evicted.
+    WriterSleeps,
 
     // Pages.
     /// A page is sent to another instance before its redo is durable.

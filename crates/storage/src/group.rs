@@ -89,6 +89,16 @@ impl DiskGroup {
         self.node.disks.ios.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// Whether any of this member's reads and writes is waiting for a disk.
+    pub fn waits_for_a_disk(&self) -> bool {
+        self.node.disks.any_client(|client| !client.silent_for().is_zero())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
     /// The unit in which files are given space.
     pub fn extent_size(&self) -> u64 {
         self.node.root.extent_size

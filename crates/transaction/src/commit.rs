@@ -307,6 +307,12 @@ impl Transaction {
         supplies: &mut Supplies,
     ) -> Result<()> {
         let shared = &self.database.0;
+        if matches!(
+            obstacle,
+            Obstacle::Held | Obstacle::Turn(_) | Obstacle::Spill | Obstacle::Crowded
+        ) {
+            supplies.give_back_log_room();
+        }
         match obstacle {
             Obstacle::Changed(_) => return Err(Error::Conflict),
             Obstacle::Orphaned => {

@@ -207,7 +207,7 @@ impl Database {
 
     /// Whether a majority of the vote disks has been heard lately.
     pub fn is_in_contact(&self) -> bool {
-        self.0.membership.in_contact()
+        self.0.membership.has_answers()
     }
 
     /// Holds a new request back, for at most a second, while a link to another instance is full.

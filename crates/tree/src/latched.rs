@@ -57,6 +57,11 @@ impl Supplies {
     pub fn note_only_deletes(&mut self) {
         self.only_deletes = true;
     }
+
+    /// For a commit that is about to wait for another, which may need that room to end.
+    pub fn give_back_log_room(&mut self) {
+        self.reservation = None;
+    }
 }
 
 /// The leaves of a list of wants, all held at once. It must not be kept across an `await`.

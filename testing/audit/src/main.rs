@@ -189,7 +189,10 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         &[HundredsOfEpochs],
         &[HoldRows, Loiter],
     ];
-    let apart = [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE].concat();
+    let only_if_named = [ThousandsOfEpochs];
+    let apart =
+        [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE, &only_if_named]
+            .concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
         faults.shuffle(&mut rand::rng());

@@ -121,6 +121,10 @@ impl Agent {
                 continue;
             };
             failures += 1;
+            // Only a connection that is reset, or is being made anew, fails as soon as this.
+            if failures == 1 && self.runtime.now() - asked < self.settings().disk.control_silence {
+                self.know(|knowledge| knowledge.disk_connection_broke(disk));
+            }
             // The first failure may be that of an old connection. The second is of a new one.
             if failures == 2 {
                 tracing::warn!(%disk, %error, "lost contact with a disk");

@@ -83,7 +83,15 @@ impl Agent {
         request: &impl Fn(Target) -> Pending<Header>,
     ) -> DiskId {
         loop {
-            match request(target).await {
+            // One that has set out behind late heartbeats is overtaken as soon as there is a way.
+            let took_detour = self.takes_detour(target.disk);
+            let has_detour = |detours: &BTreeSet<_>| !took_detour && detours.contains(&target.disk);
+            let answer = tokio::select! {
+                biased;
+                answer = request(target) => answer,
+                _ = self.detours.wait_until(has_detour) => continue,
+            };
+            match answer {
                 Ok(header) if header.boot == target.boot => {
                     self.know(|knowledge| knowledge.saw(&header));
                     return target.disk;

@@ -58,6 +58,7 @@ pub(crate) struct Agent {
     progress_at: Mutex<Instant>,
     pub rounds: Rounds,
     pub in_contact: AtomicBool,
+    pub has_answers: AtomicBool,
     /// Set before the first view is published.
     pub admission: OnceLock<(Member, Mesh)>,
     pub standing: Watched<Standing>,
@@ -112,6 +113,7 @@ impl Agent {
             progress_at: Mutex::new(now),
             rounds: Rounds::default(),
             in_contact: AtomicBool::new(true),
+            has_answers: AtomicBool::new(true),
             admission: OnceLock::new(),
             standing: Watched::default(),
             failure: Mutex::default(),

@@ -22,11 +22,12 @@ impl Agent {
                 published = record.epoch();
             }
             *self.progress_at.lock() = self.workers.now();
+            self.know(|knowledge| knowledge.note_turn());
             if let Some((_, mesh)) = self.admission.get() {
-                let (broken_links, stall) = (mesh.broken_links(), mesh.longest_stall());
+                let (broken_links, stalls) = (mesh.broken_links(), mesh.stalls());
                 self.know(|knowledge| {
                     knowledge.broken_links = broken_links;
-                    knowledge.note_mesh_stall(stall);
+                    knowledge.note_mesh_stalls(stalls);
                 });
             }
         }

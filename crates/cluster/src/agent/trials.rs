@@ -53,10 +53,11 @@ impl Agent {
     /// Returns when the next is due.
     async fn run_probe<E>(&self, end: FarEnd, probe: impl Future<Output = Result<(), E>>) {
         self.know(|knowledge| knowledge.probe_sent(end));
-        let mut pause = self.settings().beat_period;
+        let (mut pause, began) = (self.settings().beat_period, self.runtime.now());
         if probe.await.is_ok() {
             self.know(|knowledge| knowledge.probe_answered(end));
-            pause = self.settings().suspicion / 2;
+            pause = pause
+                .max((self.settings().suspicion / 2).saturating_sub(self.runtime.now() - began));
         }
         self.runtime.sleep(pause).await;
     }

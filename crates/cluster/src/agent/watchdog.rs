@@ -42,6 +42,11 @@ impl EndOnDrop {
                 agent.runtime.probe("cluster: a hung node resigns");
                 return agent.end("its tasks have stopped making progress");
             }
+            // The others would have evicted it by now, if there were any that are well.
+            if agent.know(|it| it.impasse) >= settings.hang_timeout + settings.node_timeout {
+                agent.runtime.probe("cluster: a node at an impasse resigns");
+                return agent.end("its tasks wait for each other");
+            }
             if agent.admission.get().is_some() {
                 agent.review_contact();
             }
@@ -58,7 +63,11 @@ impl Agent {
             self.rounds.request();
         }
         let silence = beats_unanswered.min(self.runtime.now() - *self.rounds.confirmed_at.lock());
-        let in_contact = silence < settings.contact_timeout;
+        let has_answers = silence < settings.contact_timeout;
+        self.has_answers.store(has_answers, Ordering::Relaxed);
+        let in_contact = has_answers
+            || silence < settings.late_limit + settings.suspicion
+                && self.know(|knowledge| knowledge.shares_its_vote_silence());
         if self.in_contact.swap(in_contact, Ordering::Relaxed) != in_contact {
             tracing::warn!(in_contact, "contact with a majority of the vote disks has changed");
         }

@@ -34,6 +34,9 @@ const LATENESS_MAX: Duration = Duration::from_secs(15);
 /// How many times later than the last an answer may be.
 const GROWTH: u32 = 4;
 
+/// Until a new connection has brought its first answer.
+const ROUND_TRIPS_TO_RECONNECT: u32 = 5;
+
 /// The late round trips of one link.
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -83,7 +86,8 @@ impl Knowledge {
         let answered_at = watch.trial.as_ref().and_then(|trial| trial.answered_at());
         let is_vouched_for = !self.lag(watch).is_zero()
             && answered_at.is_some_and(|at| self.now - at < self.settings.suspicion);
-        let least = if is_vouched_for { self.settings.late_limit } else { Duration::ZERO };
+        let round_trips = if watch.is_reconnecting { ROUND_TRIPS_TO_RECONNECT } else { 1 };
+        let least = self.settings.late_limit * if is_vouched_for { round_trips } else { 0 };
         let allowance = self.expected_allowance(watch).max(least);
         self.disk(disk).link.allowance = allowance;
     }

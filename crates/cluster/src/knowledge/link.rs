@@ -6,7 +6,7 @@ use conclave_runtime::Instant;
 
 use super::pace::Delays;
 use crate::Settings;
-use crate::report::{Contact, Lane, SILENCE_MAX};
+use crate::report::{Contact, Flow, Lane, SILENCE_MAX};
 
 /// When a request was sent, and when it ended.
 #[derive(Clone, Copy, Debug)]
@@ -44,10 +44,13 @@ impl Link {
         if !self.is_heard(exchange.ended, settings) {
             self.reached_since = exchange.ended;
         }
-        if exchange.asked >= held_up_at {
-            self.delays.look_for_loss(exchange.ended, exchange.ended - exchange.asked);
+        let (now, delay) = (exchange.ended, exchange.ended - exchange.asked);
+        let kept_running = exchange.asked >= held_up_at;
+        if kept_running {
+            self.delays.look_for_loss(now, delay);
         }
-        self.delays.add(exchange.ended, exchange.ended - exchange.asked);
+        self.delays.look_for_least(now, if kept_running { delay } else { Duration::ZERO });
+        self.delays.add(now, delay);
         (self.last_answer, self.closed) = (Some(exchange), false);
     }
 
@@ -88,7 +91,10 @@ impl Link {
         Contact {
             silence: if self.closed { quiet_for } else { quiet_for.saturating_sub(self.allowance) },
             delay: delay.min(SILENCE_MAX),
+            least_delay_millis: self.delays.least().as_millis().try_into().unwrap_or(u16::MAX),
+            lossy: self.delays.is_lossy(now),
             lane: Lane::Untried,
+            flow: Flow::Untried,
             closed: self.closed,
             prompt: !self.closed && self.is_heard(now, settings),
         }

@@ -62,6 +62,8 @@ pub(crate) struct Knowledge {
     pub broken_links: Vec<Member>,
     overloaded_until: Instant,
     threads: Threads,
+    /// For how long the layers above have waited for nothing but each other.
+    pub impasse: Duration,
     probation: Probation,
     haste: Haste,
     relapses: Relapses,
@@ -92,6 +94,8 @@ struct DiskWatch {
     shown: Option<Shown>,
     met_at: Instant,
     changed_at: Instant,
+    /// Its connection was reset, and no new one has brought an answer yet.
+    is_reconnecting: bool,
     /// When the slots were last asked for, and whose connections were then open.
     connected: Option<(Instant, Vec<Token>)>,
 }
@@ -134,6 +138,7 @@ impl Knowledge {
             broken_links: Vec::new(),
             overloaded_until: now,
             threads: Threads::default(),
+            impasse: Duration::ZERO,
             probation: Probation::default(),
             slow_nodes: BTreeMap::new(),
             alarmed: false,
@@ -230,6 +235,7 @@ impl Knowledge {
         let settings = &self.settings;
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, self.held_up_at, settings);
+        watch.is_reconnecting = false;
         // A pause of this process makes no link late.
         watch.lateness.add(Exchange {
             asked: exchange.asked.max(self.awake_since).min(exchange.ended),
@@ -255,6 +261,10 @@ impl Knowledge {
             shown.recorded = shown.recorded.max(header.recorded);
             self.review_epoch();
         }
+    }
+
+    pub fn disk_connection_broke(&mut self, disk: DiskId) {
+        self.disk(disk).is_reconnecting = true;
     }
 
     pub fn disk_refused(&mut self, disk: DiskId, asked: Instant) {
@@ -304,6 +314,11 @@ impl Knowledge {
     /// To be called once in each beat period.
     pub fn note_threads(&mut self, usage: ThreadUsage) {
         self.threads.note(self.now, usage, self.settings.beat_period);
+    }
+
+    /// To be called by an ordinary task, at least once in each beat period.
+    pub fn note_turn(&mut self) {
+        self.threads.note_turn(self.now, self.settings.beat_period);
     }
 
     /// The mark outlasts the load by long enough for the mesh to connect again.
@@ -417,6 +432,7 @@ impl DiskWatch {
             shown: None,
             met_at: now,
             changed_at: now,
+            is_reconnecting: false,
             connected: None,
         }
     }

@@ -31,6 +31,14 @@ const LOSSES_TO_PEERS_MIN: u32 = 2;
 /// A machine has room only if it has had it for this long. A full one is idle for moments too.
 const SPARE_MEMORY: Duration = Duration::from_secs(5);
 
+/// Ordinary tasks are brisk if one that asks to run in each beat period has waited less than this, in
+/// all, in the last [`BRISK_MEMORY`].
+const BRISK_LAG_MAX: Duration = Duration::from_millis(500);
+const BRISK_MEMORY: Duration = Duration::from_secs(3);
+
+/// Threads that ask for less than this in each second are not at work on anything long.
+const IDLE_DEMAND: Duration = Duration::from_millis(500);
+
 /// A thread that has slept in the middle of a task for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
@@ -40,6 +48,9 @@ pub(super) struct Delays {
     samples: VecDeque<(Instant, Duration)>,
     /// When those ended that look like losses: very slow, on a link that is otherwise quick.
     losses: VecDeque<Instant>,
+    /// The last round trip, and the recent ones that are quicker than all since. None that this node
+    /// may itself have held up.
+    quickest: VecDeque<(Instant, Duration)>,
 }
 
 impl Delays {
@@ -58,6 +69,20 @@ impl Delays {
         while self.samples.len() > SAMPLES_MIN && now - self.samples[0].0 > WINDOW {
             self.samples.pop_front();
         }
+    }
+
+    /// Takes every exchange, as no time at all if this node was held up during it.
+    pub fn look_for_least(&mut self, now: Instant, delay: Duration) {
+        self.quickest.retain(|&(ended, earlier)| earlier < delay && now - ended < RECENT);
+        self.quickest.push_back((now, delay));
+    }
+
+    pub fn least(&self) -> Duration {
+        self.quickest.front().map(|&(_, delay)| delay).unwrap_or_default()
+    }
+
+    pub fn is_lossy(&self, now: Instant) -> bool {
+        self.losses.iter().nth_back(1).is_some_and(|&ended| now - ended < LOSS_MEMORY)
     }
 
     pub fn has_lost_at(&self, now: Instant) -> bool {
@@ -119,6 +144,8 @@ pub(super) struct Threads {
     spare: VecDeque<(Instant, Duration)>,
     /// Counted in the watchdog's own steps, so that a pause of the whole process is no deadlock.
     blocked_for: Duration,
+    /// When an ordinary task last ran, and for how long it had waited each time lately.
+    lags: VecDeque<(Instant, Duration)>,
 }
 
 impl Threads {
@@ -139,9 +166,30 @@ impl Threads {
         self.blocked_for = if usage.is_blocked { self.blocked_for + step } else { Duration::ZERO };
     }
 
+    /// An ordinary task has run, which asks to at least once in each `step`.
+    pub fn note_turn(&mut self, now: Instant, step: Duration) {
+        let lag = self.lags.back().map(|&(last, _)| (now - last).saturating_sub(step));
+        self.lags.retain(|&(at, _)| now - at < BRISK_MEMORY);
+        self.lags.push_back((now, lag.unwrap_or_default()));
+    }
+
+    pub fn are_brisk(&self, now: Instant, step: Duration) -> bool {
+        self.lags.back().is_some_and(|&(last, _)| {
+            let lags = self.lags.iter().map(|&(_, lag)| lag);
+            lags.sum::<Duration>() + (now - last).saturating_sub(step) < BRISK_LAG_MAX
+        })
+    }
+
+    pub fn are_idle(&self, now: Instant, step: Duration) -> bool {
+        let Vigour { running, waiting, .. } = self.vigour(now, Duration::ZERO, Losses::default());
+        running + waiting < IDLE_DEMAND && self.are_brisk(now, step)
+    }
+
     pub fn vigour(&self, now: Instant, vote_delay: Duration, losses: Losses) -> Vigour {
+        let lateness = self.lateness.typical(now, Duration::ZERO);
         let mut vigour = Vigour {
-            delay: self.lateness.typical(now, Duration::ZERO).max(vote_delay),
+            delay: lateness.max(vote_delay),
+            lateness,
             losses,
             spare: self.spare.iter().map(|&(_, spare)| spare).min().unwrap_or_default(),
             is_stuck: self.blocked_for >= STUCK_AFTER,

@@ -12,7 +12,8 @@ use conclave_types::NodeId;
 
 use crate::evidence::{Limp, NodeEvidence};
 use crate::record::{Record, Token};
-use crate::{EpochSummary, Settings, Slowness, verdict};
+use crate::verdict::{self, Links};
+use crate::{EpochSummary, Settings, Slowness};
 
 /// The rest begins to double after this many evictions, which may well have had causes of their own.
 const PLAIN_RESTS: u32 = 3;
@@ -39,10 +40,9 @@ struct Spell {
     last: Instant,
 }
 
-#[derive(Clone, Copy)]
 struct Rest {
-    node: NodeId,
-    slowness: Slowness,
+    /// Nodes that are slow for one cause go together, or within moments of each other.
+    nodes: BTreeMap<NodeId, Slowness>,
     until: Instant,
 }
 
@@ -53,15 +53,18 @@ impl Probation {
         let age = |summary: &EpochSummary| latest.duration_since(summary.proposed_at());
         let recent =
             record.history.iter().map(|summary| (age(summary).unwrap_or_default(), summary));
-        let evictions = recent.filter(|&(age, _)| age < MEMORY).flat_map(|(age, summary)| {
+        let evictions = recent.filter(|&(age, _)| age < MEMORY).map(|(age, summary)| {
             // No load blocks a thread.
             let doubtful = summary.slow_evictions().filter(|&(_, how)| how != Slowness::Stuck);
-            doubtful.map(move |(node, slowness)| (age, node, slowness))
+            (age, Vec::from_iter(doubtful))
         });
-        self.rest = evictions.zip(1_u32..).last().map(|((age, node, slowness), count)| {
-            let repeats = count.saturating_sub(PLAIN_RESTS);
+        let evictions = Vec::from_iter(evictions.filter(|(_, nodes)| !nodes.is_empty()));
+        self.rest = evictions.last().map(|&(age, _)| {
+            let repeats = (evictions.len() as u32).saturating_sub(PLAIN_RESTS);
             let length = settings.slow_node_rest * (1 << REST_DOUBLINGS.min(repeats));
-            Rest { node, slowness, until: now + length.saturating_sub(age) }
+            let together = evictions.iter().filter(|it| it.0 < age + settings.slow_node_rest);
+            let nodes = together.flat_map(|(_, nodes)| nodes.iter().copied()).collect();
+            Rest { nodes, until: now + length.saturating_sub(age) }
         });
     }
 
@@ -76,14 +79,22 @@ impl Probation {
         let is_member = |node: &NodeEvidence| record.member_with(node.seat.token).is_some();
         let is_alive_member = |node: &&NodeEvidence| is_member(node) && !node.contact.closed;
         let members = Vec::from_iter(nodes.iter().filter(is_alive_member));
+        let links = Links::among(&members);
+        let ends = settings.slow_limit.map(|limit| links.ends_to_drop(limit)).unwrap_or_default();
+        let diagnose = |node: &NodeEvidence, limit| {
+            let has_slow_link = match is_member(node) {
+                true => ends.contains(&node.seat.token),
+                false => links.is_slow_to_any(node, limit),
+            };
+            verdict::diagnose(node, &members, limit).or(has_slow_link.then_some(Slowness::Late))
+        };
         for node in &*nodes {
             let token = node.seat.token;
             let spell = self.spells.get(&token).copied();
             // One that is slow must get well below the limit to be quick again.
             let limit =
                 settings.slow_limit.map(|limit| if spell.is_some() { limit / 2 } else { limit });
-            if let Some(slowness) = limit.and_then(|limit| verdict::diagnose(node, &members, limit))
-            {
+            if let Some(slowness) = limit.and_then(|limit| diagnose(node, limit)) {
                 let first = spell.map_or(now, |spell| spell.first);
                 self.spells.insert(token, Spell { slowness, first, last: now });
             } else if is_member(node) && spell.is_some_and(|spell| now - spell.last > LULL) {
@@ -93,9 +104,10 @@ impl Probation {
         // A newcomer must be quick for longer than a member may be slow.
         self.spells.retain(|_, spell| now - spell.last < 2 * settings.slow_patience);
 
-        let rest = self.rest.filter(|rest| now < rest.until);
-        let has_recovered = |rest: Rest| {
-            let mut its_lives = nodes.iter().filter(|it| it.seat.member.node == rest.node);
+        let rest = self.rest.as_ref().filter(|rest| now < rest.until);
+        let has_recovered = |rest: &Rest| {
+            let mut its_lives =
+                nodes.iter().filter(|it| rest.nodes.contains_key(&it.seat.member.node));
             its_lives.any(|it| !it.contact.closed && !self.spells.contains_key(&it.seat.token))
         };
         let may_be_the_load = rest.is_some_and(has_recovered);
@@ -105,8 +117,8 @@ impl Probation {
             node.limp = if is_member(node) {
                 limp.filter(|limp| limp.slowness == Slowness::Stuck || !may_be_the_load)
             } else {
-                let rest = rest.filter(|rest| rest.node == node.seat.member.node);
-                limp.or(rest.map(|rest| Limp { slowness: rest.slowness, lasted: Duration::ZERO }))
+                let rest = rest.and_then(|rest| rest.nodes.get(&node.seat.member.node));
+                limp.or(rest.map(|&slowness| Limp { slowness, lasted: Duration::ZERO }))
             };
         }
     }

@@ -20,6 +20,10 @@ const MISHAP: u32 = 1;
 const RESTS_FROM: u32 = 3 * OWN_FAULT;
 const REST_DOUBLINGS: u32 = 3;
 
+/// A life of this part of a short one has outlasted a loop of crashes, and may have ended by another
+/// cause. The rest after it doubles only once.
+const CONVALESCENCE: u32 = 5;
+
 #[derive(Default)]
 pub(super) struct Relapses {
     rests_until: BTreeMap<NodeId, Instant>,
@@ -66,9 +70,14 @@ fn careers(record: &Record, settings: &Settings) -> BTreeMap<NodeId, Career> {
             Event::Evicted { member, reason, .. } => {
                 let career = careers.entry(member.node).or_default();
                 let length = career.admitted_at.take().map(|since| at.saturating_sub(since));
-                let was_short =
-                    length.is_some_and(|it| Duration::from_millis(it) < settings.short_life);
-                career.blame = if was_short { career.blame + blame_for(reason) } else { 0 };
+                let blame = career.blame + blame_for(reason);
+                career.blame = match length.map(Duration::from_millis) {
+                    Some(length) if length < settings.short_life / CONVALESCENCE => blame,
+                    Some(length) if length < settings.short_life => {
+                        blame.min(RESTS_FROM + OWN_FAULT)
+                    }
+                    _ => 0,
+                };
                 career.evicted_at = at;
             }
             _ => {}

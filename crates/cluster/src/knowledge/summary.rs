@@ -10,10 +10,10 @@ use conclave_types::{DiskId, NodeId};
 
 use super::pace::count_losses;
 use super::{DiskWatch, Knowledge, Life};
-use crate::EpochSummary;
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
 use crate::record::{FORMATTER, Hindsight, Record, Seat, Token};
 use crate::report::{Contact, DISKS_MAX, Lane, NODES_MAX, Report};
+use crate::{EpochSummary, Settings};
 
 impl Knowledge {
     /// The next heartbeat. A node has nothing to say until it has read a record.
@@ -38,6 +38,8 @@ impl Knowledge {
         let losses = count_losses(&Vec::from_iter(to_peers), to_disks, self.now);
         let is_opening = !self.has_opened
             && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience);
+        let mut vigour = self.threads.vigour(self.now, self.by_vote_majority(delay), losses);
+        vigour.is_stuck |= self.is_at_an_impasse();
         Some(Report {
             seat: self.seat(record),
             sequence: self.reports_made,
@@ -46,13 +48,14 @@ impl Knowledge {
             leaving: self.leaving,
             opening: is_opening || self.now < self.newcomers_wait_until,
             overloaded: self.is_overloaded(),
+            brisk: self.threads.are_brisk(self.now, self.settings.beat_period),
             pivotal: self.is_pivotal,
             doubts_data_lanes: self.doubts_data_lanes(),
             doubts_mesh: self.doubts_mesh(),
             vote_silence: self.vote_silence(),
             vote_allowance: self.vote_allowance(),
             vote_latency: self.by_vote_majority(latency),
-            vigour: self.threads.vigour(self.now, self.by_vote_majority(delay), losses),
+            vigour,
             slow_nodes: self.slow_nodes.clone(),
             peers: peers
                 .into_iter()
@@ -126,6 +129,31 @@ impl Knowledge {
         contacts.iter().filter(is_lost).any(|contact| !contact.closed || !hears_some)
     }
 
+    /// Whether the vote disks are late, or silent, for every member. No other would then do better, and
+    /// none can be evicting this one.
+    pub fn shares_its_vote_silence(&self) -> bool {
+        self.every_other_member(|it| {
+            it.vote_silence.max(it.vote_latency) >= self.settings.suspicion
+        })
+    }
+
+    /// A task may be waiting for a member that is silent, and one that is long at work waits for nobody.
+    fn is_at_an_impasse(&self) -> bool {
+        let Settings { node_timeout, hang_timeout, beat_period, .. } = self.settings;
+        self.impasse >= node_timeout
+            && (self.impasse >= hang_timeout || self.threads.are_idle(self.now, beat_period))
+            && self.every_other_member(|_| true)
+    }
+
+    /// Whether each is heard, and `says` so.
+    fn every_other_member(&self, says: impl Fn(&Report) -> bool) -> bool {
+        let seats = self.record.iter().flat_map(|record| record.seated());
+        seats.filter(|seat| seat.token != self.token).all(|seat| {
+            let life = &self.lives[&seat.token];
+            self.hears(life) && life.report.as_deref().is_some_and(&says)
+        })
+    }
+
     /// The heartbeat address of every other node that is configured, a member, or asking to be one.
     pub fn peer_addresses(&self) -> BTreeMap<NodeId, String> {
         let reported = self.lives.values().filter_map(|life| Some(&life.report.as_ref()?.seat));
@@ -160,7 +188,7 @@ impl Knowledge {
 
     fn disk_contact(&self, watch: &DiskWatch) -> Contact {
         let contact = watch.link.contact(self.now, self.awake_since, &self.settings);
-        Contact { lane: self.data_lane(watch), ..contact }
+        Contact { lane: self.data_lane(watch), flow: self.data_flow(watch), ..contact }
     }
 
     fn peer_contact(&self, record: &Record, token: Token, life: &Life) -> Contact {
@@ -175,7 +203,7 @@ impl Knowledge {
             contact.silence = contact.silence.max(self.settings.node_timeout);
         }
         // An idle link never breaks, but if it would it must be judged together with those that have.
-        contact.lane = self.mesh_lane(life);
+        (contact.lane, contact.flow) = (self.mesh_lane(life), self.mesh_flow(life, contact));
         if !is_excused && contact.lane >= Lane::Lost {
             contact.silence = contact.silence.max(self.settings.suspicion);
         }

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use conclave_runtime::Instant;
-use conclave_types::DiskId;
+use conclave_types::{DiskId, Member};
 
 use super::{DiskWatch, Exchange, Knowledge, Life, Link};
 use crate::Settings;
 use crate::record::{Record, Token};
-use crate::report::{Lane, Report};
+use crate::report::{Contact, Flow, Lane, Report};
 
 /// A lane is clear once its round trips have been this quick for this long.
 const QUICK: Duration = Duration::from_millis(200);
@@ -19,6 +19,14 @@ const CLEAR_AFTER: Duration = Duration::from_secs(3);
 
 /// For how long a stall of this node's work keeps the trials going.
 const DOUBT: Duration = Duration::from_secs(10);
+
+/// A link of the mesh that has stalled for this long sets them going, and for how long.
+const MESH_STALL: Duration = Duration::from_millis(300);
+const MESH_DOUBT: Duration = Duration::from_secs(3);
+
+/// Round trips that are quick, and that are a strain, with a wide margin between.
+const SWIFT: Duration = Duration::from_millis(80);
+const STRAIN: Duration = Duration::from_millis(400);
 
 /// A new connection takes this many round trips, so a late lane gets as many allowances.
 const ROUND_TRIPS: u32 = 3;
@@ -35,6 +43,7 @@ pub(crate) enum FarEnd {
 pub(super) struct Doubts {
     data_lanes: Instant,
     mesh: Instant,
+    mesh_stalls: Vec<(Member, Duration)>,
 }
 
 /// One probe after another, over one lane.
@@ -44,7 +53,31 @@ pub(super) struct Trial {
     asked: Option<Instant>,
     last_answer: Option<Exchange>,
     quick_since: Option<Instant>,
-    slow_since: Option<Instant>,
+    slow: Streak,
+    strained: Streak,
+}
+
+/// The latest answers that have each taken some limit or longer.
+#[derive(Default)]
+struct Streak {
+    /// When the first was asked for. A quicker answer ends the streak.
+    since: Option<Instant>,
+    last_ended: Option<Instant>,
+}
+
+impl Streak {
+    fn add(&mut self, Exchange { asked, ended }: Exchange, limit: Duration) {
+        self.since = (ended - asked >= limit).then(|| self.since.unwrap_or(asked));
+        self.last_ended = self.since.and(Some(ended)).or(self.last_ended);
+    }
+
+    /// The probe that was `asked` counts once it has waited for `limit`.
+    fn length(&self, asked: Option<Instant>, limit: Duration, now: Instant) -> Duration {
+        match asked.filter(|&asked| now - asked >= limit) {
+            Some(asked) => now - self.since.unwrap_or(asked),
+            None => self.last_ended.zip(self.since).map_or(Duration::ZERO, |(to, from)| to - from),
+        }
+    }
 }
 
 impl Trial {
@@ -60,9 +93,10 @@ impl Trial {
     fn answered(&mut self, now: Instant, awake_since: Instant, settings: &Settings) {
         let asked = self.asked.take().unwrap_or(now).max(awake_since);
         self.quick_since = (now - asked < QUICK).then(|| self.quick_since.unwrap_or(asked));
-        let is_slow = now - asked >= settings.suspicion;
-        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(asked));
-        self.last_answer = Some(Exchange { asked, ended: now });
+        let exchange = Exchange { asked, ended: now };
+        self.slow.add(exchange, settings.suspicion);
+        self.strained.add(exchange, STRAIN);
+        self.last_answer = Some(exchange);
     }
 }
 
@@ -72,15 +106,22 @@ impl Knowledge {
         self.doubts.data_lanes = self.now + DOUBT;
     }
 
-    pub fn note_mesh_stall(&mut self, stall: Duration) {
-        if stall >= self.settings.node_timeout {
-            self.doubts.mesh = self.now + self.settings.suspicion;
+    /// Takes the time for which each link of the mesh has made no progress.
+    pub fn note_mesh_stalls(&mut self, stalls: Vec<(Member, Duration)>) {
+        let others = self.record.iter().flat_map(|record| record.seated());
+        let mut lives = others.filter_map(|seat| self.lives.get(&seat.token));
+        if stalls.iter().any(|&(_, stall)| stall >= MESH_STALL)
+            || lives.any(|life| !self.mesh_slow_for(life).is_zero())
+        {
+            self.doubts.mesh = self.now + MESH_DOUBT;
         }
+        self.doubts.mesh_stalls = stalls;
     }
 
     /// A newcomer has no blocks yet, but needs to know whether the members fare any better.
     pub(super) fn doubts_data_lanes(&self) -> bool {
-        let is_troubled = |watch| self.data_lane(watch).is_troubled();
+        let is_troubled =
+            |watch| self.data_lane(watch).is_troubled() || self.data_flow(watch) >= Flow::Strained;
         self.now < self.doubts.data_lanes
             || self.settled.is_none() && self.disks.values().any(is_troubled)
     }
@@ -126,7 +167,7 @@ impl Knowledge {
         peers.map(|(&token, _)| FarEnd::Peer(token)).collect()
     }
 
-    fn hears(&self, life: &Life) -> bool {
+    pub(super) fn hears(&self, life: &Life) -> bool {
         !life.link.is_closed() && life.link.is_heard(self.now, &self.settings)
     }
 
@@ -185,6 +226,48 @@ impl Knowledge {
         self.lane(life.trial.as_ref(), &life.link, Duration::ZERO)
     }
 
+    pub(super) fn data_flow(&self, watch: &DiskWatch) -> Flow {
+        let Some(trial) = &watch.trial else { return Flow::Untried };
+        let strained_for = trial.strained.length(trial.asked, STRAIN, self.now);
+        // When a fault that all have shared ends, their connections come back one by one.
+        let was_strained = trial.strained.last_ended.is_some_and(|at| self.now - at < DOUBT);
+        match trial.last_answer {
+            _ if strained_for.min(self.now - self.awake_since) >= self.settings.node_timeout => {
+                Flow::Clogged
+            }
+            _ if !strained_for.is_zero() => Flow::Strained,
+            None => Flow::Untried,
+            Some(last) if last.ended - last.asked < SWIFT && !was_strained => Flow::Quick,
+            Some(_) => Flow::Fair,
+        }
+    }
+
+    /// A mesh is strained only beside quick `heartbeats`. It is clogged only if something else shows
+    /// that too: the peer's own trial, or a link with work to carry.
+    pub(super) fn mesh_flow(&self, life: &Life, heartbeats: Contact) -> Flow {
+        let (slow_for, limit) = (self.mesh_slow_for(life), self.settings.node_timeout);
+        if slow_for.is_zero() || heartbeats.delay >= SWIFT {
+            return Flow::Untried;
+        }
+        let has_stalled =
+            |&(peer, stall): &(Member, Duration)| peer.node == life.node && stall >= limit;
+        let is_mutual = |report: &Report| report.peer(self.token).flow >= Flow::Strained;
+        let is_borne_out = self.doubts.mesh_stalls.iter().any(has_stalled)
+            || life.report.as_deref().is_some_and(is_mutual);
+        match slow_for >= limit && is_borne_out && !heartbeats.lossy {
+            true => Flow::Clogged,
+            false => Flow::Strained,
+        }
+    }
+
+    fn mesh_slow_for(&self, life: &Life) -> Duration {
+        let length = |it: &Trial| it.slow.length(it.asked, self.settings.suspicion, self.now);
+        let slow_for = life.trial.as_ref().map(length).unwrap_or_default();
+        slow_for
+            .min(life.link.reached_for(self.now, &self.settings))
+            .min(self.now - self.awake_since)
+    }
+
     /// Only the time in which `heartbeats` got through counts against a lane. They decide the rest.
     fn lane(&self, trial: Option<&Trial>, heartbeats: &Link, allowance: Duration) -> Lane {
         let Some(trial) = trial else { return Lane::Untried };
@@ -192,7 +275,7 @@ impl Knowledge {
         let reached_for = heartbeats.reached_for(self.now, &self.settings);
         let since = |moment: Instant| (self.now - moment.max(self.awake_since)).min(reached_for);
         let waited = trial.asked.map(since).unwrap_or_default();
-        let slow_for = trial.slow_since.map_or(waited, since);
+        let slow_for = trial.slow.since.map_or(waited, since);
         let overdue = waited.saturating_sub(allowance);
         match trial.last_answer {
             _ if overdue >= cut_timeout => Lane::Cut,
@@ -200,7 +283,7 @@ impl Knowledge {
             _ if slow_for >= cut_timeout => Lane::Slow,
             None if waited >= suspicion => Lane::Unanswered,
             None => Lane::Untried,
-            Some(_) if slow_for >= suspicion || trial.slow_since.is_some() => Lane::Late,
+            Some(_) if slow_for >= suspicion || trial.slow.since.is_some() => Lane::Late,
             Some(_) if trial.clear_for(self.now) >= CLEAR_AFTER => Lane::Clear,
             Some(_) => Lane::Passable,
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use conclave_disk::Stamp;
 use conclave_types::DiskId;
 
-use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown};
+use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown, Sighting};
 use crate::record::Record;
 use crate::report::Lane;
 use crate::view::majority;
@@ -237,11 +237,16 @@ impl Review<'_> {
         {
             return None;
         }
+        // An allowance that grows makes an old answer count again, perhaps from a server that is gone.
+        let Sighting { answer_age, unchanged_for, .. } = self.evidence.sighting(id);
+        if condition == Condition::Unchanged && answer_age > unchanged_for {
+            return None;
+        }
         let same_server = condition == Condition::Unchanged || self.shown(id).device_failed;
         if same_server && disk.failures > 0 {
             let rest =
                 self.settings.failed_disk_rest * (1 << (disk.failures - 1).min(REST_DOUBLINGS));
-            if self.evidence.sighting(id).unchanged_for < rest {
+            if unchanged_for < rest {
                 return None;
             }
         }

@@ -4,6 +4,7 @@
 //! record that it judged, and takes effect only through the fence.
 
 mod disks;
+mod links;
 mod nodes;
 mod slow;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use crate::evidence::{Evidence, NodeEvidence};
 use crate::record::{Hindsight, Record, Seat};
 use crate::report::NODES_MAX;
 use crate::{Event, Settings};
+pub(crate) use links::Links;
 use nodes::Roll;
 pub(crate) use slow::diagnose;
 

@@ -8,8 +8,12 @@ use conclave_types::{DiskId, Member};
 use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
-use crate::report::Lane;
+use crate::report::{Flow, Lane};
+use crate::view::majority;
 use crate::{Reason, Settings, View};
+
+/// Heartbeats that take less are in no queue.
+const UNQUEUED: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Roll<'a> {
@@ -37,6 +41,7 @@ pub(super) fn call_roll<'a>(
     court.evict_the_silent_pivot(&mut roll);
     court.settle_split(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
+    court.evict_the_clogged(&mut roll);
     court.evict_those_without_blocks(&mut roll);
     court.evict_the_slow(&mut roll);
     roll.admitted = court.admit(&roll.staying, newcomers);
@@ -54,10 +59,45 @@ impl Roll<'_> {
 }
 
 /// A queue before the vote disks alone is no fault of the node, however many of the disks those are.
-fn is_slow_throughout(node: &NodeEvidence, view: &View) -> bool {
+fn is_so_throughout(view: &View, is_so: impl Fn(DiskId) -> bool) -> bool {
     let mut others = view.group().filter(|(_, disk)| !disk.vote).peekable();
-    node.has_mostly(view, |lane| lane >= Lane::Slow)
-        && (others.peek().is_none() || others.any(|(id, _)| node.disk(id).lane >= Lane::Slow))
+    view.group().filter(|&(id, _)| is_so(id)).count() >= majority(view.group().count())
+        && (others.peek().is_none() || others.any(|(id, _)| is_so(id)))
+}
+
+/// Whether most other members find `disk` quick, and late heartbeats are no excuse for `node`. They are
+/// none for a member that all others wait for.
+fn is_alone_with(
+    node: &NodeEvidence,
+    disk: DiskId,
+    members: &[&NodeEvidence],
+    view: &View,
+) -> bool {
+    let clear = members.iter().filter(|it| it.disk(disk).lane == Lane::Clear);
+    let is_queued = view.disks[&disk].vote && node.disk(disk).delay >= UNQUEUED;
+    2 * clear.count() >= members.len() && (!is_queued || is_pivotal(node))
+}
+
+fn is_pivotal(node: &NodeEvidence) -> bool {
+    node.report.as_ref().is_some_and(|report| report.pivotal)
+}
+
+/// Whether `node` could not go on alone, whichever disks went offline.
+fn lacks_a_mirror_set(view: &View, node: &NodeEvidence) -> bool {
+    let lacks = |disk: &DiskId| !view.is_online(*disk) || node.disk(*disk).lane >= Lane::Slow;
+    view.mirror_sets.iter().any(|set| set.iter().all(lacks))
+}
+
+fn waits_for_blocks(node: &NodeEvidence) -> bool {
+    node.report.as_ref().is_some_and(|report| report.doubts_data_lanes)
+}
+
+fn is_brisk(node: &NodeEvidence) -> bool {
+    node.report.as_ref().is_some_and(|report| report.brisk)
+}
+
+fn mesh_between(a: &NodeEvidence, b: &NodeEvidence) -> Flow {
+    a.peer(b).flow.max(b.peer(a).flow)
 }
 
 fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
@@ -93,9 +133,22 @@ impl Court<'_> {
         }
     }
 
-    /// The longer of the silences that the two ends of a link report.
-    fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence) -> Duration {
-        self.believed(a.peer(b).silence.max(b.peer(a).silence))
+    /// The longer of the silences that the two ends of a link report, or what its mesh counts for.
+    fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence, all_are_brisk: bool) -> Duration {
+        let of_mesh = match mesh_between(a, b) {
+            Flow::Clogged if all_are_brisk => self.settings.node_timeout,
+            Flow::Strained if all_are_brisk => self.settings.suspicion,
+            _ => Duration::ZERO,
+        };
+        self.believed(a.peer(b).silence.max(b.peer(a).silence).max(of_mesh))
+    }
+
+    /// Whether a node has fallen silent everywhere, and only after any link that has timed out. It
+    /// will soon either be back or have timed out itself.
+    fn has_a_hiccup(&self, node: &NodeEvidence) -> bool {
+        let Settings { suspicion, node_timeout, .. } = self.settings;
+        let silences = [node.contact.silence, node.vote_silence];
+        silences.iter().all(|it| (*suspicion / 2..*node_timeout - *suspicion / 4).contains(it))
     }
 
     fn has_votes(&self, node: &NodeEvidence) -> bool {
@@ -128,20 +181,24 @@ impl Court<'_> {
 
     /// If some link between members has timed out, keeps only the best group that is whole.
     fn settle_split(&self, roll: &mut Roll<'_>) {
-        let members = roll.staying.clone();
+        let members =
+            Vec::from_iter(roll.staying.iter().copied().filter(|it| !self.has_a_hiccup(it)));
+        // One that lags has a slow mesh to all, and would tip the balance against its own side.
+        let all_are_brisk = roll.staying.iter().all(|node| is_brisk(node));
+        let silence_between = |a: &_, b: &_| self.silence_between(a, b, all_are_brisk);
         let worst_link = |node: &NodeEvidence| {
-            let silences = members.iter().map(|other| self.silence_between(node, other));
+            let silences = members.iter().map(|other| silence_between(node, other));
             silences.max().unwrap_or_default()
         };
         if members.iter().all(|node| worst_link(node) < self.settings.node_timeout) {
             return;
         }
-        let linked = |a: &_, b: &_| self.silence_between(a, b) < self.settings.suspicion;
+        let linked = |a: &_, b: &_| silence_between(a, b) < self.settings.suspicion;
         let survivors = self.best_group(members.clone(), &linked);
         roll.evict_where(|node| {
             let survives = survivors.iter().any(|other| other.seat.token == node.seat.token);
             let reason = if self.has_votes(node) { Reason::Partitioned } else { Reason::Silent };
-            (!survives).then(|| (reason, worst_link(node)))
+            (!survives && !self.has_a_hiccup(node)).then(|| (reason, worst_link(node)))
         });
     }
 
@@ -185,30 +242,49 @@ impl Court<'_> {
         })
     }
 
+    /// A member that has no quick way to most disks, while another has had one to each of those all along.
+    /// That cannot be the fault of one disk, so there is no need to wait and see whether that goes.
+    fn evict_the_clogged(&self, roll: &mut Roll<'_>) {
+        let (members, view, waited) =
+            (roll.staying.clone(), &self.base.view, self.settings.node_timeout);
+        roll.evict_where(|node| {
+            let is_clogged = |disk| node.disk(disk).flow == Flow::Clogged;
+            let is_witness = |other: &&NodeEvidence| {
+                is_so_throughout(view, |it| is_clogged(it) && other.disk(it).flow == Flow::Quick)
+            };
+            let (disk, _) = view.group().find(|&(disk, _)| is_clogged(disk))?;
+            (waits_for_blocks(node)
+                && self.believed(waited) == waited
+                && members.iter().any(is_witness))
+            .then_some((Reason::CutFromDisk(disk), waited))
+        });
+    }
+
     /// A member whose blocks wait, and whose data lanes are far worse than another's, holds up all. Had
     /// most members lost a disk's lane, that would have gone offline by now, if it could.
     fn evict_those_without_blocks(&self, roll: &mut Roll<'_>) {
         let (members, view) = (roll.staying.clone(), &self.base.view);
         let is_sick = |node: &NodeEvidence, disk| match node.disk(disk).lane {
             Lane::Cut => true,
-            Lane::Slow => is_slow_throughout(node, view),
+            Lane::Slow => {
+                is_so_throughout(view, |it| node.disk(it).lane >= Lane::Slow)
+                    || is_alone_with(node, disk, &members, view)
+            }
             _ => false,
         };
-        let waits =
-            |node: &NodeEvidence| node.report.as_ref().is_some_and(|it| it.doubts_data_lanes);
         let is_held_up = |node: &NodeEvidence| {
-            waits(node)
+            waits_for_blocks(node)
                 && view.group().any(|(it, _)| is_sick(node, it) && is_clear_for_any(&members, it))
         };
-        // Members that each wait for a disk of their own must not all go, nor all stay. The lowest
+        // Members that each wait for a disk of their own must not all go, nor all stay. The best
         // stays, and its word then puts its disk out.
         let is_better = |other: &NodeEvidence, node: &NodeEvidence, disk| {
-            other.disk(disk).lane == Lane::Clear
-                && (!is_held_up(other) || other.seat.member < node.seat.member)
+            let handicap = |it| (lacks_a_mirror_set(view, it), is_held_up(it), it.seat.member);
+            other.disk(disk).lane == Lane::Clear && handicap(other) < handicap(node)
         };
         let waited = self.settings.cut_timeout;
         roll.evict_where(|node| {
-            if !waits(node) || self.believed(waited) < waited {
+            if !waits_for_blocks(node) || self.believed(waited) < waited {
                 return None;
             }
             let mut lacking =
@@ -219,10 +295,10 @@ impl Court<'_> {
         });
     }
 
-    /// Only while most of the members that stay are well.
+    /// Only while some of the members that stay are well.
     fn evict_the_slow(&self, roll: &mut Roll<'_>) {
         let limping = roll.staying.iter().filter(|node| node.limp.is_some()).count();
-        if 2 * limping <= roll.staying.len() {
+        if limping < roll.staying.len() {
             roll.evict_where(|node| {
                 let Limp { slowness, lasted } = node.limp?;
                 let is_lasting = self.believed(lasted) >= self.settings.slow_patience;
@@ -262,7 +338,11 @@ impl Court<'_> {
     fn has_lanes(&self, node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
         let has_answered = |lane: Lane| lane.works() || matches!(lane, Lane::Late | Lane::Slow);
         let is_meshed = |member: &&NodeEvidence| {
-            has_answered(node.peer(member).lane) && has_answered(member.peer(node).lane)
+            let is_strained =
+                mesh_between(node, member) >= Flow::Strained && is_brisk(node) && is_brisk(member);
+            has_answered(node.peer(member).lane)
+                && has_answered(member.peer(node).lane)
+                && !is_strained
         };
         let is_no_worse = |(disk, _)| {
             let is_troubled = |member: &&NodeEvidence| member.disk(disk).lane.is_troubled();
@@ -270,7 +350,14 @@ impl Court<'_> {
                 || !self.evidence.disks.sighting(disk).contact.prompt
                 || members.iter().any(is_troubled)
         };
-        members.iter().all(is_meshed) && self.base.view.group().all(is_no_worse)
+        let may_be_far_quicker = |member: &&NodeEvidence| {
+            is_so_throughout(&self.base.view, |disk| {
+                node.disk(disk).flow >= Flow::Strained && member.disk(disk).flow <= Flow::Quick
+            })
+        };
+        members.iter().all(is_meshed)
+            && self.base.view.group().all(is_no_worse)
+            && !members.iter().any(may_be_far_quicker)
     }
 
     /// Whether a newcomer asks for the right life, and could work if it were let in.

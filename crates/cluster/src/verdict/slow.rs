@@ -11,7 +11,10 @@ use crate::evidence::NodeEvidence;
 use crate::report::Vigour;
 
 /// How many times worse than the others a node must fare.
-const MARGIN: u32 = 5;
+pub(super) const MARGIN: u32 = 5;
+
+/// This many times the limit is slow even if most nodes are so, as long as one is not.
+pub(super) const CRAWL: u32 = 10;
 
 /// A starved node's threads wait for this many times as long as they run, and for half of each second.
 const STARVED_RATIO: f64 = 3.0;
@@ -36,6 +39,11 @@ pub(crate) fn diagnose(
         return Some(Slowness::Stuck);
     }
 
+    let is_punctual = |it: &&NodeEvidence| it.contact.prompt && vigour(it).lateness < limit;
+    if own.lateness >= limit * CRAWL && others.iter().any(is_punctual) {
+        return Some(Slowness::Late);
+    }
+
     let usual_ratio = median(others.iter().map(|other| starvation(vigour(other))))?;
     let is_starved = starvation(own) >= STARVED_RATIO.max(usual_ratio * f64::from(MARGIN));
     // On a machine that all share and that is full, whoever has the work waits most.
@@ -47,7 +55,9 @@ pub(crate) fn diagnose(
     // Where packets are lost for all, chance alone makes one node the worst for a while.
     let usual_losses = median(others.iter().map(|other| vigour(other).losses.lately))?;
     let limit = limit * (1 + usual_losses);
-    if own.losses.now >= LOSSES_MIN * (1 + usual_losses) {
+    // The answers of peers that run in fits and starts look just like losses.
+    let late_peers = others.iter().filter(|it| vigour(it).lateness >= limit || !it.contact.prompt);
+    if own.losses.now >= LOSSES_MIN * (1 + usual_losses) && late_peers.count() < 2 {
         return Some(Slowness::Late);
     }
 
@@ -73,7 +83,7 @@ fn is_the_slow_end(node: &NodeEvidence, other: &NodeEvidence, delay: Duration) -
         && its_disks.all(|disk| !disk.prompt || is_small(disk.delay))
 }
 
-fn vigour(node: &NodeEvidence) -> Vigour {
+pub(super) fn vigour(node: &NodeEvidence) -> Vigour {
     node.report.as_ref().map(|report| report.vigour).unwrap_or_default()
 }
 
@@ -82,7 +92,7 @@ fn starvation(Vigour { running, waiting, .. }: Vigour) -> f64 {
 }
 
 /// The lower of two in the middle.
-fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+pub(super) fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort_by(|a, b| a.partial_cmp(b).expect("no measure is NaN"));
     values.get(values.len().checked_sub(1)? / 2).copied()

@@ -182,10 +182,9 @@ fn a_slow_disk_delays_no_verdict_on_its_mirror_or_on_another() {
     });
 }
 
-/// A new connection takes four round trips, and only one is allowed for.
+/// A new connection takes four round trips.
 #[test]
-#[should_panic(expected = "a sound disk went offline")]
-fn known_issue_a_disk_whose_connections_are_reset_as_heartbeats_turn_late_stays_online() {
+fn a_disk_whose_connections_are_reset_as_heartbeats_turn_late_stays_online() {
     simulate(5..6, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         let epoch = settle_in(&cluster).await;
@@ -209,10 +208,9 @@ fn one_connection_that_is_reset_while_heartbeats_are_late_costs_nothing() {
     });
 }
 
-/// Until the first late answer comes, that cannot be told from a cut.
+/// Until the first late answer comes, only the other members can show that this is no cut.
 #[test]
-#[should_panic(expected = "work is refused")]
-fn known_issue_heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
+fn heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
     simulate(5..6, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;

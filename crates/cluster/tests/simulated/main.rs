@@ -6,6 +6,7 @@ mod harness;
 mod histories;
 mod lasting;
 mod late;
+mod links;
 mod nodes;
 mod operations;
 mod random;

@@ -1,8 +1,8 @@
 //! Nodes whose heartbeats are sound although they are not. Each must cost only itself.
 
 use conclave_cluster::testing::Shape;
-use conclave_cluster::{Event, join};
-use conclave_simulator::{Lane, LinkQuality, simulate};
+use conclave_cluster::{Event, Reason, join};
+use conclave_simulator::{Lane, simulate};
 use conclave_types::{Epoch, NodeId};
 
 use crate::harness::*;
@@ -31,9 +31,8 @@ fn a_node_without_a_mesh_goes_whatever_its_number_and_stays_out_until_it_has_one
 }
 
 #[test]
-#[should_panic(expected = "the others still wait for it")]
-fn known_issue_a_node_without_a_mesh_is_out_within_four_seconds() {
-    simulate(0..1, |world| async move {
+fn a_node_without_a_mesh_is_out_within_four_seconds() {
+    simulate(0..4, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
         for other in [1, 2] {
@@ -108,18 +107,34 @@ fn a_node_that_is_started_twice_does_not_cost_the_first_its_seat() {
     });
 }
 
-/// Whatever either of the two asks of the other takes seconds, and the rest wait behind that.
+/// Its repair may be a while ago, and what then kills it something else.
 #[test]
-#[should_panic(expected = "both ends of a slow link are still members")]
-fn known_issue_one_end_of_a_slow_link_goes() {
-    simulate(0..1, |world| async move {
+fn a_node_that_has_outlived_its_crash_loop_is_soon_back_after_its_next_death() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        for _ in 0..8 {
+            cluster.next_life(2).await;
+            world.sleep(millis(500)).await;
+            cluster.node(2).restart();
+        }
+        cluster.whole().await;
+        world.sleep(seconds(4)).await;
+        cluster.node(2).restart();
+        world.within(seconds(9), cluster.whole()).await;
+    });
+}
+
+#[test]
+fn a_hiccup_at_the_moment_that_a_link_times_out_costs_no_seat() {
+    simulate(0..8, |world| async move {
         let cluster = start(&world, Shape::new(4, 4)).await;
         let epoch = settle_in(&cluster).await;
-        let quality = LinkQuality { delay: millis(400)..millis(401), loss: 0.0 };
-        world.set_link_quality(&cluster.node(1), &cluster.node(2), quality.clone());
-        world.set_link_quality(&cluster.node(2), &cluster.node(1), quality);
-        world.sleep(seconds(20)).await;
-        let evictions = evictions_after(&cluster, epoch);
-        assert!(!evictions.is_empty(), "both ends of a slow link are still members");
+        world.cut(&cluster.node(1), &cluster.node(2));
+        world.sleep(millis(700)).await;
+        cluster.node(4).pause();
+        world.sleep(millis(1600)).await;
+        cluster.node(4).resume();
+        world.sleep(seconds(5)).await;
+        assert_eq!(evictions_after(&cluster, epoch), [(2, Reason::Partitioned)]);
     });
 }

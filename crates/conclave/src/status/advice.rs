@@ -174,7 +174,7 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
 
 fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String {
     let fate = match instance.member {
-        true => "It is not evicted while others are slow, or have just been.",
+        true => "It is not evicted while all others are slow, or one has just been.",
         false => "It is kept out until it has been well for a while.",
     };
     let remedy = match slowness {

@@ -75,6 +75,20 @@ fn a_life_that_has_hung_up_does_not_hide_the_heartbeats_of_a_lower_one() {
     });
 }
 
+/// It closes no connection, so the server cannot tell that it is gone.
+#[test]
+fn a_life_whose_machine_has_lost_power_does_not_hide_the_heartbeats_of_a_member() {
+    simulate(0..2, |world| async move {
+        let (rig, _) = Rig::open(&world).await;
+        let node = world.process("node");
+        let control =
+            ControlClient::new(&node.boot(), &credentials(), endpoint(), &Settings::default());
+        control.beat(member(1, 7), "of an earlier format".into()).await.unwrap();
+        node.cut_power();
+        assert_eq!(rig.control.beat(ONE, Bytes::new()).await.unwrap().slots[0].member, ONE);
+    });
+}
+
 #[test]
 fn a_slot_shows_its_age_and_that_its_writer_has_hung_up() {
     simulate(0..5, |world| async move {

@@ -86,7 +86,7 @@ impl Clients {
     }
 
     /// Checks that the table has what they were told, and returns how often they were not.
-    async fn finish(self, cluster: &SimulatedCluster) -> i64 {
+    pub async fn finish(self, cluster: &SimulatedCluster) -> i64 {
         self.is_stopped.set(true);
         let tallies = Vec::from_iter(join_all(self.tasks).await.into_iter().flatten());
         let committed: i64 = tallies.iter().map(|tally| tally.committed).sum();

@@ -8,6 +8,7 @@
 //! that is strictly serializable (`history`) and a sound check. Underneath, each layer's own checker
 //! watches every disk write, lock and extent.
 
+mod age;
 mod backlog;
 mod backup_damage;
 mod backups;
@@ -27,6 +28,7 @@ mod history;
 mod hubs;
 mod intake;
 mod lamps;
+mod lanes;
 mod lasting;
 mod ledger;
 mod migrations;

@@ -2,12 +2,14 @@
 //!
 //! `dispatch` hands each message to its part, and `generation` leads the parts through each change of
 //! members. Draining (`handover`), `check` and `export` are built on the parts, and keep no state.
+//! `impasse` has the member evicted if its tasks wait for each other.
 
 pub(crate) mod check;
 mod dispatch;
 pub mod export;
 mod generation;
 mod handover;
+mod impasse;
 
 use std::sync::Arc;
 
@@ -110,6 +112,7 @@ impl Instance {
     fn join(self: &Arc<Self>, roster: Arc<Roster>) {
         self.adopt(&roster);
         self.serve();
+        self.context.spawn(self.clone().watch_for_impasse());
         let (instance, closer) = (self.clone(), CloseOnDrop(self.locks.clone()));
         self.context.spawn(async move {
             let _closer = closer;

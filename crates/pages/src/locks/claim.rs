@@ -85,6 +85,11 @@ impl Locks {
         self.claims.recovered_at.load(Ordering::Relaxed) == u64::MAX
     }
 
+    /// Whether some claim is waiting for pages.
+    pub fn has_waves(&self) -> bool {
+        self.claims.pins.available_permits() < self.cache.frames().pin_limit()
+    }
+
     pub fn note_recovered(&self) {
         self.claims.recovered_at.store(self.context.runtime.now().as_nanos(), Ordering::Relaxed);
     }

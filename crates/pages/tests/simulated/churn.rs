@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use conclave_pages::testing::{Life, Setup, Shape};
+use conclave_pages::{Mode, Pages};
+use conclave_runtime::Bug;
 use conclave_simulator::{Lane, simulate};
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
-use crate::scenarios::quiet;
+use crate::scenarios::{change, quiet};
 
 /// By the seed, deaths are less than a recovery apart, or less than a checkpoint.
 #[test]
@@ -47,26 +49,80 @@ fn recoveries_and_checkpoints_end_however_often_members_come_and_go() {
 }
 
 /// Two tasks share out the room in the log, and each waits for what the other has. No thread is blocked.
+fn deadlock(pages: &Pages) {
+    for pages in [pages.clone(), pages.clone()] {
+        pages.runtime().clone().spawn(async move {
+            let mut held = Vec::new();
+            loop {
+                held.extend(pages.reserve(1).await);
+                pages.runtime().sleep(Duration::from_millis(1)).await;
+            }
+        });
+    }
+}
+
 #[test]
-#[should_panic(expected = "a member whose tasks wait for each other was not evicted")]
-fn known_issue_a_member_whose_tasks_wait_for_each_other_is_evicted() {
-    simulate(0..1, |world| async move {
+fn a_member_whose_tasks_wait_for_each_other_is_evicted() {
+    simulate(0..4, |world| async move {
         let rig = quiet(&world, Setup::small(1000)).await;
         let Life { layers: pages, membership, .. } = rig.life(1);
-        for pages in [pages.clone(), pages] {
-            pages.runtime().clone().spawn(async move {
-                let mut held = Vec::new();
-                loop {
-                    held.extend(pages.reserve(1).await);
-                    pages.runtime().sleep(Duration::from_millis(1)).await;
-                }
-            });
+        let others = [2, 3].map(|node| rig.life(node).membership);
+        if world.seed() % 2 == 1 {
+            rig.run_clients();
+            world.sleep(SECOND).await;
         }
-        world.sleep(20 * SECOND).await;
-        assert!(rig.life(1).layers.try_reserve(1).is_none() || membership.is_evicted());
-        assert!(
-            membership.is_evicted(),
-            "a member whose tasks wait for each other was not evicted"
-        );
+        deadlock(&pages);
+        world.until(SECOND, || pages.try_reserve(1).is_none()).await;
+        world.within(SECOND * 7 / 2, membership.evicted()).await;
+        world.within(SECOND, rig.cluster.whole()).await;
+        assert!(!others.iter().any(|it| it.is_evicted()));
+        change(&rig, 1, rig.workload.page(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn so_is_the_only_member() {
+    simulate(0..1, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        [2, 3].into_iter().for_each(|node| rig.cluster.node(node).kill());
+        world.sleep(2 * SECOND).await;
+        let Life { layers: pages, membership, .. } = rig.life(1);
+        deadlock(&pages);
+        world.within(15 * SECOND, membership.evicted()).await;
+        world.within(2 * SECOND, rig.cluster.members([1])).await;
+        change(&rig, 1, rig.workload.page(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn so_is_a_member_whose_log_is_never_written() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let lives = [1, 2, 3].map(|node| rig.life(node).membership);
+        world.sleep(SECOND).await;
+        world.plant(Bug::WriterSleeps);
+        tokio::select! {
+            biased;
+            () = world.within(4 * SECOND, lives[0].evicted()) => {}
+            Ok(()) = change(&rig, 1, rig.workload.page(0)) => panic!("the log was written"),
+        }
+        assert!(!lives[1].is_evicted() && !lives[2].is_evicted());
+    });
+}
+
+#[test]
+fn a_member_that_waits_with_all_the_room_for_a_slow_disk_stays() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let Life { layers: pages, membership, runtime, .. } = rig.life(1);
+        deadlock(&pages);
+        for (node, disk) in rig.cluster.nodes().iter().flat_map(|it| (1..=4).map(move |n| (it, n)))
+        {
+            world.delay_lane(node, &rig.cluster.disk(disk), Lane::DiskData, 5 * SECOND..6 * SECOND);
+        }
+        let wanted = [(rig.workload.page(0), Mode::Shared)];
+        runtime.spawn(async move { drop(pages.claim(pages.age_now()).acquire(&wanted).await) });
+        world.sleep(5 * SECOND).await;
+        assert!(!membership.is_evicted());
     });
 }

@@ -318,3 +318,30 @@ impl Half {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use conclave_simulator::simulate;
+
+    use super::*;
+    use crate::testing::{self, Shape};
+
+    /// A move of the metadata gives the log up when its checkpoint fails, and a record may be waiting.
+    #[test]
+    fn a_checkpoint_that_an_eviction_has_failed_comes_before_the_next_record() {
+        simulate(0..1, |world| async move {
+            let cluster = testing::start(&world, Shape::new(2, 4), testing::settings()).await;
+            let life = cluster.next_life(1).await;
+            let (mut log, catalog) = Log::recover(life.layers.node()).await.unwrap();
+            let contents = codec::encode(catalog.contents());
+            let next = log.checkpoint.next();
+            life.membership.leave().await;
+            cluster.next_life(1).await;
+            for _ in 0..2 {
+                assert_eq!(log.checkpoint(contents.clone()).await, Err(Error::Evicted));
+                assert!(log.wants_checkpoint(), "a record would be appended to no checkpoint");
+                assert!(log.checkpoint == next, "the half that is in use would be overwritten");
+            }
+        });
+    }
+}

@@ -22,6 +22,9 @@ use crate::{Error, Settings};
 /// How often disks are looked at for silence, and at most reported.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How often in that time it is looked whether blocks wait, since all members may be waiting for those.
+const GLANCES: u32 = 4;
+
 /// All disks, as this member uses them.
 pub(crate) struct Disks {
     pub(super) runtime: Runtime,
@@ -325,6 +328,11 @@ impl Disks {
         });
     }
 
+    pub fn any_client(&self, is_so: impl Fn(&DataClient) -> bool) -> bool {
+        let Ok(routes) = self.routes() else { return false };
+        routes.links.values().filter_map(|link| link.client.as_ref()).any(is_so)
+    }
+
     /// Reports disks that answer heartbeats, so that the cluster service is content, but no data.
     ///
     /// The fault may lie with this member or with the way to the disk, and all members together find
@@ -333,12 +341,14 @@ impl Disks {
         // It takes two looks, since a process that has been paused finds every disk silent.
         let mut suspects = Vec::new();
         loop {
-            self.runtime.sleep(WATCH_INTERVAL).await;
+            for _ in 0..GLANCES {
+                self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
+                if self.any_client(|client| client.silent_for() > WATCH_INTERVAL / 2) {
+                    self.membership.doubt_data_lanes();
+                }
+            }
             let routes = self.routes()?;
             let clients = routes.links.values().filter_map(|link| link.client.as_ref());
-            if clients.clone().any(|client| client.silent_for() > WATCH_INTERVAL) {
-                self.membership.doubt_data_lanes();
-            }
             let clear_for =
                 |client: &DataClient| self.membership.data_lane_clear_for(client.disk());
             let silent: Vec<_> = clients

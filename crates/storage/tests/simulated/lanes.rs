@@ -125,3 +125,101 @@ fn when_every_member_lacks_another_disk_one_of_them_goes_on() {
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
     });
 }
+
+#[test]
+fn a_member_whose_blocks_get_to_no_disk_in_time_is_out_within_four_seconds() {
+    simulate(0..6, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        let victim = cluster.node(1);
+        for disk in cluster.disks() {
+            let delay = |lane, seconds: u32| {
+                world.delay_lane(&victim, &disk, lane, seconds * SECOND..seconds * SECOND * 9 / 8);
+            };
+            match world.seed() % 3 {
+                0 => world.cut_lane(&victim, &disk, Lane::DiskData),
+                1 => delay(Lane::DiskData, 2),
+                _ => [Lane::DiskData, Lane::DiskControl].into_iter().for_each(|it| delay(it, 4)),
+            }
+        }
+        world.within(SECOND * 7 / 2, cluster.members([2, 3])).await;
+        world.sleep(20 * SECOND).await;
+        assert!(matches!(events_after(&cluster, 2, epoch)[..], [Event::Evicted { .. }]));
+    });
+}
+
+/// Every write of its own waits for that disk, and the others wait for its pages.
+#[test]
+fn a_member_whose_blocks_alone_take_seconds_to_a_few_disks_goes() {
+    simulate(0..4, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        // Late heartbeats excuse it from the vote disks only if they are late.
+        for disk in [&[4][..], &[1], &[1, 2, 3], &[2, 4]][world.seed() as usize % 4] {
+            let delay = SECOND * 12 / 10..SECOND * 13 / 10;
+            world.delay_lane(&cluster.node(1), &cluster.disk(*disk), Lane::DiskData, delay);
+        }
+        world.within(10 * SECOND, cluster.members([2, 3])).await;
+        world.sleep(20 * SECOND).await;
+        assert!(matches!(events_after(&cluster, 2, epoch)[..], [Event::Evicted { .. }]));
+    });
+}
+
+#[test]
+fn members_that_lose_the_disks_together_and_find_them_one_by_one_all_stay() {
+    simulate(0..8, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        world.partition(&cluster.nodes(), &cluster.disks());
+        world.sleep(world.random_duration(SECOND..6 * SECOND)).await;
+        world.heal();
+        world.sleep(15 * SECOND).await;
+        let events = events_after(&cluster, 2, epoch);
+        assert!(!events.iter().any(|it| matches!(it, Event::Evicted { .. })), "{events:?}");
+    });
+}
+
+/// The lowest of them could never go on: one of the two mirrors has to stay.
+#[test]
+fn of_members_that_all_lack_disks_one_that_reaches_every_mirror_set_goes_on() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, _writers) = start_writers(&world).await;
+        let sets = cluster.whole().await.mirror_sets.clone();
+        let pair = sets.iter().min_by_key(|set| set.len()).unwrap();
+        let others = Vec::from_iter((1..=4).map(DiskId).filter(|disk| !pair.contains(disk)));
+        // Its own lanes are lost last, so it looks the best when the others' time is up.
+        for (node, disk) in [(2, others[0]), (3, others[1]), (1, pair[0]), (1, pair[1])] {
+            world.cut_lane(&cluster.node(node), &cluster.disk(disk.0), Lane::DiskData);
+            world.sleep(SECOND / 2).await;
+        }
+        world.sleep(30 * SECOND).await;
+        let member = (1..=3).find(|&node| cluster.life(node).is_some()).expect("one is left");
+        let file = cluster.file(member, "file1").await;
+        let write = file.write(0, Bytes::from(vec![2; FILE_BYTES as usize]), Priority::Read);
+        world.within(10 * SECOND, write).await.unwrap();
+    });
+}
+
+/// Its heartbeats may well be late, but all the others' work waits for its blocks.
+#[test]
+fn a_pivotal_member_whose_blocks_are_late_to_the_vote_disks_alone_goes() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, _writers) = start_writers(&world).await;
+        cluster.life(1).unwrap().membership.set_pivotal(true);
+        for disk in &cluster.disks()[..3] {
+            for lane in [Lane::DiskData, Lane::DiskControl] {
+                world.delay_lane(&cluster.node(1), disk, lane, 2 * SECOND..SECOND * 21 / 10);
+            }
+        }
+        world.within(12 * SECOND, cluster.members([2, 3])).await;
+    });
+}
+
+/// It takes that long to see whether the other members lose the disk too.
+#[test]
+#[should_panic(expected = "its writes still wait")]
+fn known_issue_a_member_whose_blocks_miss_one_disk_is_out_within_four_seconds() {
+    simulate(0..1, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        world.cut_lane(&cluster.node(1), &cluster.disk(4), Lane::DiskData);
+        world.sleep(4 * SECOND).await;
+        assert!(!events_after(&cluster, 2, epoch).is_empty(), "its writes still wait");
+    });
+}

@@ -71,6 +71,8 @@ pub enum Fault {
     CrashLoop,
     /// Instances are drained again and again, up to epoch 500, and then the hub dies
     HundredsOfEpochs,
+    /// The same for 2,000 more, beside one that stays. Sizes and memory must stay flat. Only if named
+    ThousandsOfEpochs,
     /// A new incarnation arrives before the old one has been missed
     RestartAtOnce,
     /// The hub gets SIGTERM
@@ -324,6 +326,7 @@ impl Fault {
             Self::KillInMigrations => migrations::strike_in_each(stage, instances::kill),
             Self::PauseInMigrations => migrations::strike_in_each(stage, instances::pause),
             Self::CrashLoop => age::crash_in_a_loop(stage, one),
+            Self::ThousandsOfEpochs => age::soak(stage),
             Self::HundredsOfEpochs => age::drain_for_hundreds_of_epochs(stage),
             Self::RestartAtOnce => instances::restart_at_once(stage, hub),
             Self::DrainHub => drains::drain(stage, hub),

@@ -1,0 +1,139 @@
+//! Each lane by itself is late or cut, and stays so. Payments must go on meanwhile.
+
+use std::time::Duration;
+
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{Lane, Process, World, simulate};
+use futures::future::join_all;
+
+use crate::drains::{Clients, code, connect, increment, start_on};
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+
+/// Several times the bound, so that a victim has time to be admitted again by mistake.
+const OUTAGE: Duration = Duration::from_secs(20);
+
+/// Three instances at work. By the seed, the victim is the hub or another.
+struct Stage {
+    cluster: SimulatedCluster,
+    clients: Clients,
+    victim: u16,
+}
+
+impl Stage {
+    async fn set(world: &World) -> Self {
+        // The simulator's own sleeps would count towards the bounds.
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start_on(world, (3, 4), |_| {}).await;
+        let clients = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let victim = if world.seed().is_multiple_of(2) { hub } else { hub % 3 + 1 };
+        Self { cluster, clients, victim }
+    }
+
+    fn others(&self) -> Vec<u16> {
+        (1..=3).filter(|&it| it != self.victim).collect()
+    }
+
+    fn peers(&self) -> Vec<Process> {
+        self.others().into_iter().map(|it| self.cluster.node(it)).collect()
+    }
+
+    /// Lengthens the victim's round trips by `delay`, or else cuts it off.
+    fn harm(&self, far_ends: &[Process], lane: Lane, delay: Option<Duration>) {
+        let (world, victim) = (&self.cluster.world, self.cluster.node(self.victim));
+        for far_end in far_ends {
+            match delay {
+                Some(delay) => world.delay_lane(&victim, far_end, lane, delay..delay * 21 / 20),
+                None => world.cut_lane(&victim, far_end, lane),
+            }
+        }
+    }
+
+    /// No payment through `instances` takes longer than `bound`, with all its retries, and none is lost.
+    async fn demand_payments(self, instances: &[u16], bound: Duration) {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        let end = world.elapsed() + OUTAGE;
+        let keep_paying = async |instance| {
+            while world.elapsed() < end {
+                world.within(bound, pay(cluster, instance)).await;
+                world.sleep(100 * MILLISECOND).await;
+            }
+        };
+        join_all(instances.iter().map(|&it| keep_paying(it))).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        self.clients.finish(cluster).await;
+    }
+}
+
+/// It adds nothing, so that the clients' tally stays right.
+async fn pay(cluster: &SimulatedCluster, instance: u16) {
+    let row = 1 + cluster.world.random_in(0..300);
+    let attempt = async || {
+        let mut connection = connect(cluster, instance).await.ok()?;
+        let update = [increment(row).replace("n + 1", "n + 0").into()];
+        connection.query(&update).await.ok().filter(|reply| code(reply).is_none())
+    };
+    while attempt().await.is_none() {
+        cluster.world.sleep(50 * MILLISECOND).await;
+    }
+}
+
+/// By the seed, a cut or one of `millis`.
+fn harm_of(world: &World, millis: &[u32]) -> Option<Duration> {
+    millis.get(world.seed() as usize / 2 % (millis.len() + 1)).map(|&it| it * MILLISECOND)
+}
+
+#[test]
+fn payments_go_on_while_the_mesh_of_one_is_late_or_cut() {
+    simulate(0..4, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.harm(&stage.peers(), Lane::Mesh, harm_of(&world, &[800]));
+        let others = stage.others();
+        stage.demand_payments(&others, 4 * SECOND).await;
+    });
+}
+
+#[test]
+fn payments_go_on_while_the_heartbeats_of_one_to_its_peers_are_late_or_cut() {
+    simulate(0..4, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.harm(&stage.peers(), Lane::Heartbeat, harm_of(&world, &[800]));
+        let others = stage.others();
+        stage.demand_payments(&others, 4 * SECOND).await;
+    });
+}
+
+#[test]
+fn payments_go_on_while_the_blocks_of_one_are_late_or_cut() {
+    simulate(0..6, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.harm(&stage.cluster.disks(), Lane::DiskData, harm_of(&world, &[900, 4000]));
+        let others = stage.others();
+        stage.demand_payments(&others, 4 * SECOND).await;
+    });
+}
+
+#[test]
+fn payments_go_on_while_the_heartbeats_of_one_to_the_disks_are_late_or_cut() {
+    simulate(0..4, |world| async move {
+        let stage = Stage::set(&world).await;
+        let delay = harm_of(&world, &[4700]);
+        stage.harm(&stage.cluster.disks(), Lane::DiskControl, delay);
+        let payers = if delay.is_some() { vec![1, 2, 3] } else { stage.others() };
+        stage.demand_payments(&payers, 4 * SECOND).await;
+    });
+}
+
+/// Either end may go, so it is the third instance that pays.
+#[test]
+fn payments_go_on_while_one_link_between_two_is_slow() {
+    simulate(0..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        for lane in [Lane::Mesh, Lane::Heartbeat] {
+            stage.harm(&stage.peers()[..1], lane, Some(800 * MILLISECOND));
+        }
+        let third = stage.others()[1];
+        stage.demand_payments(&[third], 4 * SECOND).await;
+    });
+}

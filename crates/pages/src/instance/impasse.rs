@@ -1,0 +1,36 @@
+//! Noticing that this member's tasks wait for each other, although no thread is blocked.
+//!
+//! Claims and holds run out by themselves. Room in the log does not, and nor does the wait for its
+//! writer, and every commit and every recall of a dirty page needs both. So it is the log that is watched.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Instance;
+use crate::error::Error;
+
+const STEP: Duration = Duration::from_millis(200);
+
+impl Instance {
+    pub(super) async fn watch_for_impasse(self: Arc<Self>) -> Result<(), Error> {
+        // Counted in this task's own steps, so that neither a pause nor a lack of processors adds to it.
+        let (mut length, mut last) = (Duration::ZERO, None);
+        while !self.context.membership.is_evicted() {
+            self.context.runtime.sleep(STEP).await;
+            let positions = (self.redo.end(), self.redo.durable_position());
+            let stands_still = last.replace(positions) == Some(positions);
+            if !stands_still || !self.redo.waits_for_a_task() {
+                length = Duration::ZERO;
+            } else if !self.waits_for_others() {
+                length += STEP;
+            }
+            self.context.membership.note_impasse(length);
+        }
+        Ok(())
+    }
+
+    /// Whether the task that the log waits for may itself be waiting for a page or a disk.
+    fn waits_for_others(&self) -> bool {
+        self.locks.is_recovering() || self.locks.has_waves() || self.file.group().waits_for_a_disk()
+    }
+}
