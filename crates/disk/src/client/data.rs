@@ -54,7 +54,11 @@ impl DataClient {
             let hello = Hello { disk, boot, member, client, priority };
             let lane = EndOnDrop(lanes[priority as usize].clone());
             let dialer = Dialer::new(runtime, credentials, &endpoint, Purpose::DiskData, settings);
-            runtime.spawn_owned(serve(dialer, hello, lane))
+            // Commits must not wait behind reads.
+            let others =
+                Priority::ALL.into_iter().filter(|&it| it != priority && it != Priority::Redo);
+            let others = others.map(|it| lanes[it as usize].clone()).collect();
+            runtime.spawn_owned(serve(dialer, hello, lane, others))
         });
         Self(Arc::new(Inner { disk, boot, lanes, tasks: Mutex::new(tasks.into()) }))
     }
@@ -114,7 +118,7 @@ impl DataClient {
         self.lane(Priority::Background).submit(request, Bytes::new(), super::control::decode)
     }
 
-    /// Waits until every request made before this call has ended, even those whose futures were
+    /// Waits until every write made before this call has ended, even those whose futures were
     /// dropped. Writes that ended because the client was closed may yet land.
     pub fn drain(&self) -> impl Future<Output = ()> + Send + use<> {
         let marks = self.0.lanes.clone().map(|lane| (lane.next_id(), lane));
@@ -173,7 +177,12 @@ fn without_repeats(data: Bytes) -> (Bytes, u16) {
     }
 }
 
-async fn serve(mut dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
+async fn serve(
+    mut dialer: Dialer,
+    hello: Hello,
+    lane: EndOnDrop<DataRequest>,
+    others: Vec<Pipeline<DataRequest>>,
+) {
     let (lane, settings) = (&lane.0, dialer.settings.clone());
     let mut pause = FIRST_RECONNECT_PAUSE;
     loop {
@@ -182,6 +191,9 @@ async fn serve(mut dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
                 pause = FIRST_RECONNECT_PAUSE;
                 let error = lane.run(connection, outdone(&mut dialer, lane)).await;
                 dialer.runtime.probe("disk: a data session was lost");
+                if error != Error::Silent && lane.silent_for() >= settings.data_silence {
+                    divert_reads(&dialer.runtime, lane, &others);
+                }
                 error
             }
             Err(error) => error,
@@ -192,6 +204,15 @@ async fn serve(mut dialer: Dialer, hello: Hello, lane: EndOnDrop<DataRequest>) {
         tracing::debug!(disk = %hello.disk, ?hello.priority, %error, "reconnecting");
         dialer.runtime.sleep(pause).await;
         pause = (pause * 2).min(settings.reconnect_pause);
+    }
+}
+
+/// A new connection takes several round trips, which on a late link is long to wait. Writes stay, since
+/// only a new session of their own lane is sure to come after those that the old one had taken.
+fn divert_reads(runtime: &Runtime, lane: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
+    if let Some(other) = others.iter().find(|other| other.is_connected()) {
+        runtime.probe("disk: reads were diverted to another connection");
+        lane.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
     }
 }
 

@@ -66,6 +66,21 @@ struct Waiting<Request> {
     reply: oneshot::Sender<Outcome>,
 }
 
+impl<Request: Serialize> State<Request> {
+    fn enqueue(&mut self, waiting: Waiting<Request>, since: impl FnOnce() -> Instant) {
+        if self.waiting.is_empty() {
+            self.heard = since();
+        }
+        let id = self.next_id;
+        self.next_id = id.next();
+        if let Some(outbox) = &self.outbox {
+            protocol::send(outbox, &(id, &waiting.request), &waiting.payload);
+        }
+        self.waiting_bytes += waiting.payload.len();
+        self.waiting.insert(id, waiting);
+    }
+}
+
 impl<Request: Serialize> Pipeline<Request> {
     pub fn new(runtime: &Runtime, settings: &Settings) -> Self {
         let state = State {
@@ -99,17 +114,8 @@ impl<Request: Serialize> Pipeline<Request> {
             {
                 return Pending::failed(Error::Overloaded);
             }
-            if state.waiting.is_empty() {
-                state.heard = self.runtime.now();
-            }
-            let id = state.next_id;
-            state.next_id = id.next();
-            if let Some(outbox) = &state.outbox {
-                protocol::send(outbox, &(id, &request), &payload);
-            }
             let (reply, receiver) = oneshot::channel();
-            state.waiting_bytes += payload.len();
-            state.waiting.insert(id, Waiting { request, payload, reply });
+            state.enqueue(Waiting { request, payload, reply }, || self.runtime.now());
             Pending { receiver, decode }
         })
     }
@@ -155,6 +161,30 @@ impl<Request: Serialize> Pipeline<Request> {
                 let _ = waiting.reply.send(outcome);
             }
         }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.read(|state| state.outbox.is_some())
+    }
+
+    /// Has `other` see to the waiting requests that are `chosen`. They have been silent there for as
+    /// long as here, unless it has heard of requests of its own.
+    pub fn pass_on(&self, other: &Self, chosen: impl Fn(&Request) -> bool) {
+        let (passed, heard) = self.state.update(|state| {
+            let (passed, kept): (BTreeMap<_, _>, _) =
+                mem::take(&mut state.waiting).into_iter().partition(|(_, it)| chosen(&it.request));
+            state.waiting = kept;
+            state.waiting_bytes -= passed.values().map(|it| it.payload.len()).sum::<usize>();
+            (passed, state.heard)
+        });
+        other.state.update(|state| {
+            for waiting in passed.into_values() {
+                match &state.ended {
+                    Some(error) => drop(waiting.reply.send(Err(error.clone()))),
+                    None => state.enqueue(waiting, || heard),
+                }
+            }
+        });
     }
 
     /// Waits until requests have waited for `patience` with no sign of life.
