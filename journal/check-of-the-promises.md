@@ -64,7 +64,7 @@ These other promises were broken:
 |---|---|
 | P59 | A transaction that created a table and loaded it was run again for minutes, while another client kept creating tables. |
 | P50 | A message that began with `LOCK` or `DECLARE` got 25P01. [That is mended](bug-first-statement-of-a-message.md). |
-| P42 | Once, at e7e5278, a drain whose clients had all gone was still handing over pages after 90 s. Which page it kept is not known. |
+| P42 | Once, at e7e5278, a drain whose clients had all gone was still handing over pages after 90 s. That has since been [mended](bug-a-drain-that-does-not-end.md). |
 | P30 | One slow link stalled payments for 6 s, against 4, and a hub's slow disks for 11 s, against 10. A lost mesh stalled them for 10.8 s at 4868311. |
 | P31 | Beside the trades, drains stalled payments for up to 0.4 s at a8f5728, and 0.8 s on a busier machine. |
 | P27 | `TRUNCATE` took 17 s to give space back at 4868311, and kept its bound afterwards. |

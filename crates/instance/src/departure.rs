@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Bequest;
 
 use crate::Stack;
+
+/// Kept for ending the last connections, leaving the cluster and exiting.
+const EXIT_ALLOWANCE: Duration = Duration::from_secs(10);
 
 /// How an instance is to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +29,7 @@ pub struct DepartureSettings {
     pub grace: Duration,
     /// For the hub's standby to copy the pages that are in use.
     pub standby_limit: Duration,
-    /// For the whole drain.
+    /// For the whole drain, up to the exit. The steps after the handing over have their time kept for them.
     pub drain_limit: Duration,
     /// For the checkpoint of an instance that has not drained.
     pub checkpoint_limit: Duration,
@@ -55,11 +58,14 @@ pub(crate) struct Departure<'a> {
 
 impl Departure<'_> {
     pub async fn leave(&self, stack: &Stack) {
+        let DepartureSettings { drain_limit, checkpoint_limit, .. } = *self.settings;
+        let deadline =
+            self.runtime.now() + drain_limit.saturating_sub(checkpoint_limit + EXIT_ALLOWANCE);
         let is_drained = tokio::select! {
             biased;
             _ = self.stop.wait_until(|&stop| stop == Some(Stop::Now)) => false,
             () = self.out_of_contact(stack) => false,
-            drained = self.runtime.timeout(self.settings.drain_limit, self.drain(stack)) => {
+            drained = self.runtime.timeout_at(deadline, self.drain(stack)) => {
                 drained.unwrap_or(false)
             }
         };
@@ -68,7 +74,11 @@ impl Departure<'_> {
             self.sql.drain(Duration::ZERO).await;
             self.take_last_checkpoint(stack).await;
         }
-        let before_images = if is_drained { self.send_before_images(stack).await } else { None };
+        let before_images = if is_drained {
+            self.send_before_images(stack, deadline + checkpoint_limit).await
+        } else {
+            None
+        };
         let bequeath = async {
             // From here on this instance writes to no disk.
             if let (Ok(()), Some(before_images)) = (stack.group.bequeath().await, before_images) {
@@ -80,13 +90,13 @@ impl Departure<'_> {
     }
 
     /// So that long reports on other instances go on.
-    async fn send_before_images(&self, stack: &Stack) -> Option<Bequest> {
+    async fn send_before_images(&self, stack: &Stack, deadline: Instant) -> Option<Bequest> {
         let sending = stack.database.bequeath_before_images();
         tokio::select! {
             biased;
             _ = self.stop.wait_until(|&stop| stop == Some(Stop::Now)) => None,
             () = self.out_of_contact(stack) => None,
-            sent = self.runtime.timeout(self.settings.drain_limit, sending) => sent.ok()?,
+            sent = self.runtime.timeout_at(deadline, sending) => sent.ok()?,
         }
     }
 

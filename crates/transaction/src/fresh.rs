@@ -139,6 +139,10 @@ impl Database {
     /// That the trees can no longer be attached was settled before their rows are looked for.
     async fn reclaim_unless_kept(&self, trees: Vec<TreeId>, follows_a_drop: bool) -> Result<()> {
         for tree in trees {
+            // Each takes pages back from the heirs. The control node sees to the rest once it has left.
+            if self.0.membership.view().draining.contains(&self.me()) {
+                break;
+            }
             match self.is_kept(tree).await {
                 Ok(true) | Err(Error::Conflict) => {}
                 Ok(false) => {

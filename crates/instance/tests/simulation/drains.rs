@@ -5,9 +5,10 @@ use std::time::Duration;
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
+use conclave_pages::{Mode, PageId};
 use conclave_routing::StandbyPolicy;
 use conclave_runtime::{Task, Watched};
-use conclave_simulator::{Probe, World, simulate};
+use conclave_simulator::{Lane, Probe, World, simulate};
 use conclave_types::NodeId;
 use futures::future::join_all;
 
@@ -160,6 +161,85 @@ fn an_instance_that_has_drained_leaves_nothing_to_recover() {
         world.sleep(2 * SECOND).await;
         assert_eq!([2, 3].map(scanned), before);
     });
+}
+
+#[test]
+fn a_drain_does_not_wait_for_dropped_tables_to_be_freed() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        let trees = async || cluster.stack(1).unwrap().forest.trees().await.unwrap();
+        let before = trees().await.len();
+        let names = Vec::from_iter((0..60).map(|number| format!("t{number}")));
+        for name in &names {
+            ask(&mut connection, &format!("CREATE TABLE {name} (id int PRIMARY KEY)")).await;
+        }
+        let maker = trees().await.iter().max_by_key(|it| it.id).unwrap().creator.node.0;
+        for disk in cluster.disks() {
+            let delay = 10 * MILLISECOND..11 * MILLISECOND;
+            world.delay_lane(&cluster.node(maker), &disk, Lane::DiskControl, delay);
+        }
+        ask(&mut connection, &format!("DROP TABLE {}", names.join(", "))).await;
+        drop(connection);
+        let freed_by = async |step| {
+            world.until(PATIENCE, || world.probe_count(step) > 0).await;
+            world.probe_count("transaction: a tree was reclaimed")
+        };
+        let (off_duty, drained, ()) = tokio::join!(
+            biased;
+            freed_by("instance: step off duty"),
+            freed_by("instance: step drained"),
+            cluster.stop(maker, Stop::Drain),
+        );
+        assert!(drained - off_duty < 10, "it stayed to free {} trees", drained - off_duty);
+        let forest = cluster.stack(3 - maker).unwrap().forest;
+        world.sleep(15 * SECOND).await;
+        assert_eq!(forest.trees().await.unwrap().len(), before);
+    });
+}
+
+/// Upkeep that comes round several times a second is enough for that.
+#[test]
+fn a_drain_ends_although_a_task_keeps_fetching_a_page_back() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        let clients = Clients::start(&cluster);
+        let pages = cluster.stack(1).unwrap().pages;
+        cluster.stack(1).unwrap().runtime.spawn(async move {
+            loop {
+                _ = pages.claim(pages.age_now()).acquire(&[(PageId(0), Mode::Exclusive)]).await;
+                pages.runtime().sleep(40 * MILLISECOND).await;
+            }
+        });
+        world.sleep(SECOND).await;
+        let scanned = |id| cluster.stack(id).unwrap().pages.statistics().scanned_bytes;
+        let before = [2, 3].map(scanned);
+        world.within(15 * SECOND, cluster.stop(1, Stop::Drain)).await;
+        world.sleep(2 * SECOND).await;
+        assert_eq!([2, 3].map(scanned), before, "it left something to recover");
+        cluster.node(1).restart();
+        world.within(PATIENCE, cluster.whole()).await;
+        assert_eq!(clients.finish(&cluster).await, 0);
+    });
+}
+
+#[test]
+fn a_drain_that_cannot_end_leaves_within_its_limit() {
+    simulate(0..1, |world| async move {
+        let endless_grace = |it: &mut Settings| {
+            (it.departure.grace, it.departure.drain_limit) = (3600 * SECOND, 30 * SECOND);
+        };
+        let cluster = start_with(&world, 2, endless_grace).await;
+        let mut sleeper = connect(&cluster, 2).await.unwrap();
+        let stop = async {
+            world.sleep(SECOND).await;
+            world.within(30 * SECOND, cluster.stop(2, Stop::Drain)).await;
+        };
+        let (cancelled, ()) =
+            tokio::join!(biased; ask(&mut sleeper, "SELECT pg_sleep(3600)"), stop);
+        assert_eq!(code(&cancelled), Some("57P03"));
+    })
+    .assert_reached(&["instance: left without draining"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use conclave_instance::testing::SimulatedCluster;
 use conclave_simulator::{Lane, Process, World, simulate};
 use futures::future::join_all;
 
-use crate::drains::{Clients, code, connect, increment, start_on};
+use crate::drains::{Clients, ask, code, connect, increment, start_on};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 
 /// Several times the bound, so that a victim has time to be admitted again by mistake.
@@ -135,5 +135,30 @@ fn payments_go_on_while_one_link_between_two_is_slow() {
         }
         let third = stage.others()[1];
         stage.demand_payments(&[third], 4 * SECOND).await;
+    });
+}
+
+/// Late heartbeats must cost nobody a seat, and its blocks wait in the same queue.
+#[test]
+#[should_panic(expected = "the reader still waits")]
+fn known_issue_an_instance_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
+    simulate(1..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        let mut writer = connect(&stage.cluster, stage.victim).await.unwrap();
+        let mut reader = connect(&stage.cluster, stage.others()[0]).await.unwrap();
+        ask(&mut writer, "CREATE TABLE notes (id int PRIMARY KEY)").await;
+        ask(&mut writer, "INSERT INTO notes VALUES (0)").await;
+        for lane in [Lane::DiskData, Lane::DiskControl] {
+            stage.harm(&stage.cluster.disks()[..3], lane, Some(4700 * MILLISECOND));
+        }
+        world.sleep(15 * SECOND).await;
+        let read = async {
+            world.sleep(100 * MILLISECOND).await;
+            let reading = ask(&mut reader, "SELECT count(*) FROM notes");
+            let reply = world.runtime().timeout(4 * SECOND, reading).await;
+            assert!(reply.is_ok(), "the reader still waits");
+        };
+        let insert = ["INSERT INTO notes VALUES (1)".to_owned().into()];
+        _ = tokio::join!(biased; writer.query(&insert), read);
     });
 }

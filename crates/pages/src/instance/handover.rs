@@ -5,6 +5,8 @@
 //! generation that takes it off duty. Its pages are *offered* to members with room for them, which
 //! fetch them like any others, dirty or not; the rest are written and dropped.
 //!
+//! Its own tasks may fetch pages back. If they keep doing so, they get no more.
+//!
 //! Nothing here is needed for safety. Whatever a member still has when it goes is recovered.
 
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use std::time::Duration;
 
 use conclave_types::{Member, NodeId};
 use futures::future::join_all;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::context::Context;
 use crate::error::Error;
@@ -30,27 +32,39 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 /// How long a member must have stayed without pages. Work that was sent to it may be on its way.
 const EMPTY_FOR: Duration = Duration::from_millis(50);
 
+/// For how long after the first round its tasks may go on fetching pages, to finish what they have begun.
+const LINGERING: Duration = Duration::from_secs(2);
+
 /// An heir keeps this part of its cache free, so that what it inherits pushes nothing out.
 const FREE_PART: usize = 8;
 
 impl Pages {
     /// Returns once this member, which must be draining, can leave and make no page a suspect.
     /// `favourite` gets as many of its pages as it has room for. The future may be dropped.
+    /// After it has succeeded, claims may fail.
     pub async fn hand_over(&self, favourite: Option<Member>) -> Result<(), Error> {
         let instance = &self.0;
-        let mut was_empty = false;
+        let (mut was_empty, mut lingers_until, mut stop) = (false, None, None);
         loop {
             let view = instance.context.membership.view();
             instance.recovery.opened(view.duties_since).await;
             let pages = instance.owned_pages().await;
             if std::mem::replace(&mut was_empty, pages.is_empty()) && pages.is_empty() {
+                stop.into_iter().for_each(OwnedSemaphorePermit::forget);
                 return Ok(());
+            }
+            let now = instance.context.runtime.now();
+            if stop.is_none() && !pages.is_empty() && lingers_until.is_some_and(|it| now >= it) {
+                instance.context.runtime.probe("pages: a draining member kept fetching pages");
+                tracing::info!(page = %pages[0], "this instance fetches no more pages");
+                stop = Some(instance.locks.stop_waves().await?);
             }
             let mut heirs = Vec::from_iter(view.on_duty().filter(|&it| it != instance.context.me));
             heirs.sort_by_key(|&heir| Some(heir) == favourite);
             instance.part_with(&pages, heirs).await;
             // Whatever this member has said of its pages must arrive before it goes.
             self.call_roll().await?;
+            lingers_until.get_or_insert(instance.context.runtime.now() + LINGERING);
             instance.context.runtime.sleep(EMPTY_FOR).await;
         }
     }

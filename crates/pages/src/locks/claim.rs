@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::age::{Age, Cohorts};
 use crate::error::Error;
@@ -88,6 +88,12 @@ impl Locks {
     /// Whether some claim is waiting for pages.
     pub fn has_waves(&self) -> bool {
         self.claims.pins.available_permits() < self.cache.frames().pin_limit()
+    }
+
+    /// Waits for the waves that are under way. No other begins while the permit lives.
+    pub async fn stop_waves(&self) -> Result<OwnedSemaphorePermit, Error> {
+        let all = self.cache.frames().pin_limit() as u32;
+        self.claims.pins.clone().acquire_many_owned(all).await.map_err(|_| Error::Evicted)
     }
 
     pub fn note_recovered(&self) {

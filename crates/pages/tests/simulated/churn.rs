@@ -126,3 +126,21 @@ fn a_member_that_waits_with_all_the_room_for_a_slow_disk_stays() {
         assert!(!membership.is_evicted());
     });
 }
+
+/// No thread is blocked, and the log has room and nothing to write. No task of the database does this.
+#[test]
+#[should_panic(expected = "it is still a member")]
+fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
+    simulate(0..1, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let Life { layers: pages, membership, runtime, .. } = rig.life(1);
+        runtime.spawn(async move {
+            let _hold = pages.hold_log();
+            while pages.reserve(1).await.is_err() {
+                pages.runtime().sleep(SECOND).await;
+            }
+        });
+        world.sleep(20 * SECOND).await;
+        assert!(membership.is_evicted(), "it is still a member");
+    });
+}
