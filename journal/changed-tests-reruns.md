@@ -11,3 +11,13 @@ An independent review found both to be as strict as before.
   sequence where the one call left it.
 
 No test was removed, and no seed, limit or timing was changed. In `remote_sessions.rs` two items only became public.
+
+## With the later fixes
+
+An independent review compared these with their old forms.
+
+| test | verdict |
+|---|---|
+| `values_that_a_pending_setval_skips_go_to_nobody_else` | Stricter: the other client draws beyond the block, and the reserver must commit. |
+| `known_issue_a_transaction_that_is_lost_takes_its_pending_setval_with_it` | Its case is the first of nine in `shown_values::a_transaction_that_is_lost_keeps_the_values_that_it_drew_after_a_setval`, which compares whole values. |
+| The three former known issues of `LOCK` in `waits.rs` | As strict or stricter. In the last, the locker has to commit or the row's holder would rightly wait for ever, and both must now succeed. |

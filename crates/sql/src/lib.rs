@@ -70,6 +70,7 @@
 //!       must choose the same (`execute::signal`).
 //!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!       an overseen hold does not sleep again either, unless it has read the clock (`execute::oversight`).
+//!       All runs before that answer share one timeout, and their number is bounded (`execute::spending`).
 
 mod activity;
 mod answers;

@@ -177,3 +177,47 @@ fn deletes_from_before_a_cold_start_give_their_space_back() {
         world.until(30 * SECOND, is_flushed).await;
     });
 }
+
+/// One instance, and a table that fills the disks with pages, as nothing is ever flushed.
+async fn filled_with_pages(world: &World) -> (SimulatedCluster, Connection, i64) {
+    let mut settings = with_runs(world);
+    settings.compaction = conclave_compaction::Settings::off();
+    settings.pages.redo.capacity_bytes = 512 << 10;
+    settings.sql.load_threshold_bytes = 64 << 10;
+    let layout =
+        Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+    let cluster = SimulatedCluster::start_with(world, layout, settings).await;
+    let mut connections = [connect(&cluster, 1).await.unwrap()];
+    assert_eq!(ask(&mut connections[0], CREATE).await.error, None);
+    let rows = fill(&mut connections, 0).await;
+    let [connection] = connections;
+    (cluster, connection, rows)
+}
+
+/// The file of pages never shrinks, so what is freed there serves only other pages.
+#[test]
+#[should_panic(expected = "53100")]
+fn known_issue_the_space_of_emptied_pages_takes_a_bulk_load() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut connection, rows) = filled_with_pages(&world).await;
+        assert_eq!(ask(&mut connection, "TRUNCATE bulk").await.error, None);
+        world.sleep(30 * SECOND).await;
+        let load = format!(
+            "INSERT INTO bulk SELECT i, i, repeat('x', 1500) FROM generate_series(1, {rows} / 4) i"
+        );
+        assert_eq!(ask(&mut connection, &load).await.error, None);
+    });
+}
+
+/// It needs a log of its own, and then a reserve of pages.
+#[test]
+#[should_panic(expected = "the disk group is out of space")]
+fn known_issue_a_new_instance_can_empty_full_disks() {
+    simulate(0..1, |world| async move {
+        let (mut cluster, ..) = filled_with_pages(&world).await;
+        cluster.add_instance(2);
+        world.within(PATIENCE, cluster.whole()).await;
+        let mut connection = connect(&cluster, 2).await.unwrap();
+        assert_eq!(ask(&mut connection, "TRUNCATE bulk").await.error, None);
+    });
+}

@@ -195,10 +195,9 @@ fn a_backups_first_try_pauses_commits_for_twenty_milliseconds() {
     });
 }
 
-/// P59. It never becomes a draft, and so loses every run to tables that it has nothing to do with.
+/// P59. Unless it becomes a draft, it loses every run to tables that it has nothing to do with.
 #[test]
-#[should_panic(expected = "the load is still being run again")]
-fn known_issue_a_new_table_is_loaded_while_others_are_created() {
+fn a_new_table_is_loaded_while_others_are_created() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let [mut loader, mut rival] =

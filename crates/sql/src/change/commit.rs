@@ -20,6 +20,8 @@ use crate::stop::{Flow, Stop};
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
 const ROUNDS_MAX: usize = 16;
+/// So many in a row that each took longer than the last show that, and each further one would add to the wait.
+const GROWING_ROUNDS_MAX: usize = 3;
 
 /// A draft that has its place in history.
 pub(crate) struct Settled {
@@ -70,6 +72,7 @@ impl Changer<'_, '_> {
         let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
             let (mut shortest, mut in_vain) = (Duration::MAX, 0);
+            let (mut previous, mut growing) = (Duration::MAX, 0);
             for round in 1..=ROUNDS_MAX {
                 let began = runtime.now();
                 self.catch_up().await?;
@@ -77,8 +80,11 @@ impl Changer<'_, '_> {
                 tracing::debug!(round, ?took, "a draft has caught up");
                 in_vain += usize::from(took > shortest / 8 * 7);
                 shortest = shortest.min(took);
+                (growing, previous) = (if took > previous { growing + 1 } else { 0 }, took);
                 // Between machines a round has a cost that no further one would lower.
-                if took <= settings.last_round || (in_vain >= 2 && took <= 4 * settings.last_round)
+                if took <= settings.last_round
+                    || (in_vain >= 2 && took <= 4 * settings.last_round)
+                    || (growing >= GROWING_ROUNDS_MAX && took > 2 * shortest)
                 {
                     break;
                 }
@@ -90,7 +96,7 @@ impl Changer<'_, '_> {
             }
             let Some(obstacle) = obstacle else { return Ok(()) };
             self.executor.release_late_holds();
-            self.executor.release_guarded_tables().await?;
+            self.executor.release_guarded_tables_midway().await?;
             match self.executor.wait_out(obstacle).await {
                 Ok(()) | Err(Stop::Conflict) => {}
                 Err(stop) => return Err(stop),

@@ -337,7 +337,7 @@ impl Changer<'_, '_> {
 
     /// Lets go of the transaction's pages before something long.
     pub(super) async fn let_go(&mut self) -> Flow<()> {
-        Ok(self.executor.work.transaction.confirm().await?)
+        Ok(self.executor.work.transaction.confirm_midway().await?)
     }
 
     /// Gives the table these trees in place of those it has, and puts it in the catalog.

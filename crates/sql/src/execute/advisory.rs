@@ -447,7 +447,7 @@ impl Executor<'_> {
             self.queue_for_changed_rows().await?;
         }
         // The key may rest on reads, and no page is kept from others meanwhile.
-        self.work.transaction.confirm().await?;
+        self.work.transaction.confirm_midway().await?;
         let (engine, identity) = (self.engine, self.identity()?);
         let holder = Holder {
             member: engine.database().me(),

@@ -191,9 +191,11 @@ impl Work {
         self.transaction.scanned_leaves() > long && self.expects_writes && self.is_replayable
     }
 
-    /// Whether its next run, after a conflict, should be a draft.
+    /// Whether its next run, after a conflict, should be a draft. One that loads its own new tables scans
+    /// nothing, but loses to any change of schema.
     pub fn is_long_writer(&self, engine: &Engine) -> bool {
         self.has_scanned(engine, LONG_AFTER_CONFLICT)
+            || (self.tape.failures.has_been_in_bulk() && self.transaction.keeps_losing())
     }
 
     /// The session's role, unless that may do anything.

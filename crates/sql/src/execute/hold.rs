@@ -86,7 +86,8 @@ impl Work {
                 || !self.catalog.tables().any(|it| it.tree == one.tree && !self.is_fresh(it.tree))
         };
         let undone = locked.iter().filter(|it| it.is_undone && !is_kept(it));
-        let (Some(holds), true) = (&self.tape.holds, self.is_replayable) else {
+        let can_run_again = self.is_replayable && !self.has_outgrown_replay(engine);
+        let (Some(holds), true) = (&self.tape.holds, can_run_again) else {
             return Ok(());
         };
         let (trees, statements): (Vec<_>, Vec<_>) =
@@ -463,7 +464,7 @@ impl Executor<'_> {
     }
 
     /// None of a role's statements may run while it holds a table that it only reads.
-    pub async fn release_guarded_tables(&mut self) -> Flow<()> {
+    async fn release_guarded_tables(&mut self) -> Flow<()> {
         let trees = self.work.draft().guarded.clone();
         if !trees.is_empty() && self.work.tape.has_holds() {
             let owner =
@@ -473,6 +474,18 @@ impl Executor<'_> {
             change_holds(self.engine, |catalog| removal(catalog, is_meant)).await?;
         }
         Ok(())
+    }
+
+    /// The same for a run that is to go on. What it has read of a table that was held from its start is
+    /// not in its footprint, so now every change of that table counts against it.
+    pub async fn release_guarded_tables_midway(&mut self) -> Flow<()> {
+        let (base, guarded) = (self.work.draft().base.clone(), self.work.draft().guarded.clone());
+        for tree in guarded {
+            if base.hold_on(tree).is_some_and(|it| self.is_mine(it) && it.stops_writers()) {
+                self.work.transaction.read_whole(tree);
+            }
+        }
+        self.release_guarded_tables().await
     }
 
     /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:

@@ -23,6 +23,7 @@ mod query;
 mod reach;
 mod sequence;
 mod signal;
+mod spending;
 mod store;
 mod stream;
 mod tape;
@@ -307,13 +308,24 @@ impl<'a> Executor<'a> {
         assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
         (self.work.is_mode_fixed, self.queues) = (true, self.work.is_interactive);
         self.enter_stage(Stage::Running);
-        let configuration = &self.work.configuration;
-        let limit = configuration.statement_timeout.filter(|_| self.replay_patience.is_none());
-        self.deadline = limit.map(|limit| self.engine.runtime().now() + limit);
+        self.deadline = self.statement_deadline();
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
         self.in_use = Default::default();
         self.act_for_session()?;
         self.check_interrupts()
+    }
+
+    /// All runs of a step share its `statement_timeout`, until it has been answered.
+    fn statement_deadline(&mut self) -> Option<Instant> {
+        let (work, runtime) = (&mut *self.work, self.engine.runtime());
+        work.tape.spending.end_step(|| runtime.now());
+        let limit =
+            work.configuration.statement_timeout.filter(|_| self.replay_patience.is_none())?;
+        let now = runtime.now();
+        let spent = work.tape.spending.begin_step(work.step, now);
+        Some(
+            now + if work.step < work.answered_steps { limit } else { limit.saturating_sub(spent) },
+        )
     }
 
     /// Begins or ends a bulk load, and returns whether one was under way.
@@ -330,6 +342,7 @@ impl<'a> Executor<'a> {
         if uses.locks_rows {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
             self.work.expect_writes();
+            self.work.effects.places.has_locked_rows = true;
             self.leave_snapshot()?;
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);

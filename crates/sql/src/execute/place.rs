@@ -49,6 +49,8 @@ pub(crate) struct Places {
     looks: Vec<Look>,
     guards: Vec<Guard>,
     pub(super) pending: Pending,
+    /// It has asked for rows `FOR UPDATE` or the like, and those may be what keeps others from drawing.
+    pub(super) has_locked_rows: bool,
 }
 
 /// By the sequences' trees. One that has been drawn from since is also among the run's own.
@@ -406,10 +408,11 @@ impl Executor<'_> {
             });
         };
         let seen = Place::stored(sequence, look.last);
+        let has_rows = work.effects.places.has_locked_rows || !work.written.is_empty();
         drawn.is_none_or(|value| seen.has_given(sequence, value.into())).then(|| Sighting {
             last: look.last,
             is_draw: look.is_draw(),
-            is_under_lock: look.is_under_lock || has_locks,
+            is_under_lock: look.is_under_lock || has_locks || has_rows,
             origin: Some((look.track, look.statement)),
         })
     }
@@ -508,6 +511,7 @@ impl Executor<'_> {
         tape.forget_since(&tape.draws.positions(), *statement, |it| it.is_of(tree));
         tape.draws.note_carried_out(sequence, moved.position);
         tape.redraws_from = None;
+        tape.spending.note_progress();
         Err(Stop::Again)
     }
 

@@ -73,7 +73,7 @@ impl Executor<'_> {
             return Ok(Value::Bool(true));
         }
         // The choice of the session may rest on reads.
-        self.work.transaction.confirm().await?;
+        self.work.transaction.confirm_midway().await?;
         // A run that has yet to repeat some may only find again that this one has no session.
         let is_repeating = self.work.tape.signals.is_any_owed() || self.work.answers.is_replaying();
         let is_found = send_signal(self, pid, (!is_repeating).then_some(signal)).await?;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Drawn;
 use super::hold::{Holds, TableLocks};
 use super::signal::Signals;
+use super::spending::Spending;
 use crate::answers::Hash;
 use crate::catalog::{SchemaVersion, Sequence, SequenceId};
 use crate::spill::Spool;
@@ -34,6 +35,7 @@ pub(crate) struct Tape {
     pub(super) table_locks: TableLocks,
     pub(crate) failures: Failures,
     pub naps: super::Naps,
+    pub(crate) spending: Spending,
     pub(crate) signals: Signals,
     /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
     pub(super) answers_early: bool,
@@ -50,6 +52,10 @@ pub(crate) struct Failures {
 impl Failures {
     pub fn note_bulk(&mut self, statement: u32) {
         self.last_in_bulk = Some(statement);
+    }
+
+    pub(super) fn has_been_in_bulk(&self) -> bool {
+        self.last_in_bulk.is_some()
     }
 
     pub fn note_failure(&mut self, statement: u32) {

@@ -245,6 +245,11 @@ impl Work {
         self.charge.resize(bytes, engine).map_err(Stop::Lost)
     }
 
+    /// Whether what would have to be kept to run it again is too much.
+    pub fn has_outgrown_replay(&self, engine: &Engine) -> bool {
+        self.step_bytes + self.tape.copied_bytes() > engine.settings().replay_bytes
+    }
+
     pub fn initial_configuration(&self) -> &Arc<Configuration> {
         &self.initial
     }

@@ -147,7 +147,7 @@ impl Script {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
         (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
-        self.work.tape.naps = Default::default();
+        (self.work.tape.naps, self.work.tape.spending) = Default::default();
         self.patience = Patience::of(&self.work.configuration);
         self.guarded = self
             .work
@@ -356,6 +356,7 @@ impl Script {
                     continue;
                 }
                 Err(Stop::Again) if self.work.is_replayable => {
+                    self.work.tape.spending.lose_run()?;
                     start = self.begin_again(engine);
                     continue;
                 }
@@ -388,6 +389,7 @@ impl Script {
                 self.work.start_drafting(tables);
             }
             self.phase = Phase::Running;
+            self.work.tape.spending.lose_run()?;
             if self.work.answers.given().is_some() {
                 engine.runtime().probe("sql: replayed an interactive transaction");
             }
@@ -636,7 +638,8 @@ impl Script {
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
-        if self.work.step_bytes + self.work.tape.copied_bytes() > engine.settings().replay_bytes {
+        // One that has just given up tables has yet to run again without them.
+        if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
             (self.steps, self.work.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;

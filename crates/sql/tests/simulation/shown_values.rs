@@ -272,3 +272,20 @@ fn a_block_that_is_reserved_in_two_statements_under_a_lock_is_nobody_elses() {
         });
     }
 }
+
+/// Both instances have a stock, and the block would reach from the earlier into the later.
+#[test]
+fn a_block_that_is_reserved_under_the_lock_of_a_row_is_nobody_elses() {
+    for lock in ["SELECT FROM t FOR UPDATE", "UPDATE t SET n = 1"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE 100; INSERT INTO t VALUES (0)")).await;
+            let before = [a.run(DRAW).await, b.run(DRAW).await].join(" ");
+            let reserve = "SELECT nextval('s'); SELECT setval('s', currval('s') + 499)";
+            let ends = a.run(&format!("{lock}; {reserve}")).await;
+            let ends = Vec::from_iter(ends.split_whitespace().map(|it| it.parse::<i64>().unwrap()));
+            let block = Vec::from_iter((ends[0]..=ends[1]).map(|it| it.to_string()));
+            assert_distinct(&[&before, &block.join(" "), &b.run(DRAW).await]);
+        });
+    }
+}

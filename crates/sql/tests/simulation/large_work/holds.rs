@@ -324,3 +324,33 @@ fn a_role_cannot_keep_writers_out_by_one_turn_after_another() {
         assert!(count > 1000, "{count} payments");
     });
 }
+
+/// Only an earlier run has asked for the hold on `accounts`. The last one counts its rows as they stand, and lets
+/// go of it to wait for `wide`.
+#[test]
+fn a_count_that_rests_on_a_hold_is_checked_once_that_has_been_given_up() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut payer, mut locker) = (ledger(&cluster).await, connect(&cluster, 1).await);
+        let schema = "CREATE TABLE summary (n int); GRANT ALL ON summary, accounts TO guest;
+            CREATE PROCEDURE freeze_accounts() LANGUAGE plpgsql SECURITY DEFINER
+                AS 'BEGIN LOCK accounts; END'";
+        payer.run(schema).await;
+        locker.run("BEGIN; LOCK wide").await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        let summarize = "DO $$ BEGIN
+            PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation';
+            IF NOT FOUND AND clock_timestamp() < now() + '1 s' THEN CALL freeze_accounts(); END IF;
+            CALL remark(); PERFORM FROM wide WHERE id = 1;
+            PERFORM FROM accounts WHERE id = 1 FOR SHARE;
+            INSERT INTO summary SELECT count(*) FROM accounts; END $$";
+        let other = async {
+            world.sleep(Duration::from_secs(2)).await;
+            payer.run("INSERT INTO accounts SELECT 2, count(*) FROM summary").await;
+            locker.run("COMMIT").await;
+        };
+        join(guest.run(summarize), other).await;
+        let seen = "SELECT accounts.n, summary.n FROM accounts, summary WHERE id = 2";
+        assert_eq!(payer.run(seen).await, "0|2", "each has missed the other");
+    });
+}

@@ -5,6 +5,7 @@ mod late_rows;
 mod memory;
 mod progress;
 mod rebuilds;
+mod reruns;
 mod shortcuts;
 mod space;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_simulator::{Lane, World, simulate};
 use conclave_sql::Settings;
-use futures::future::select;
+use futures::future::{join_all, select};
 
 use super::{fill, start, start_with};
 use crate::connection::Connection;
@@ -298,5 +298,32 @@ fn a_draft_does_not_wait_for_each_key_of_a_list() {
             DELETE FROM pending WHERE id IN (TABLE batch); SELECT count(*), min(id) FROM pending";
         assert_eq!(world.within(Duration::from_secs(5), a.run(settle)).await, "1000|1001");
         a.run("COMMIT").await;
+    });
+}
+
+/// Each late row costs a commit, as a short sequence has no stock, and two clients add rows, so each round is longer than the last.
+#[test]
+fn a_draft_whose_rounds_only_grow_holds_its_table_and_commits() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut own = connect(&cluster, 2).await;
+        own.run("CREATE TABLE t (id int PRIMARY KEY); CREATE SEQUENCE s MAXVALUE 60 CYCLE").await;
+        own.run(&fill("t", "-g", 1, 60)).await;
+        let delay = Duration::from_millis(60)..Duration::from_millis(61);
+        for disk in cluster.disks() {
+            for node in [1, 2] {
+                world.delay_lane(&cluster.node(node), &disk, Lane::DiskData, delay.clone());
+            }
+        }
+        let pay = join_all([0, 1].map(async |first| {
+            let mut payer = connect(&cluster, 1).await;
+            for id in (first..).step_by(2) {
+                payer.run(&format!("INSERT INTO t VALUES ({id})")).await;
+                world.sleep(Duration::from_millis(10)).await;
+            }
+        }));
+        let add = own.run("ALTER TABLE t ADD n int DEFAULT nextval('s')");
+        select(pin!(world.within(Duration::from_secs(300), add)), pin!(pay)).await;
+        assert_eq!(own.run("SELECT count(*) FROM t WHERE n IS NULL").await, "0");
     });
 }
