@@ -11,11 +11,11 @@ waits for no disk, page or recovery, that is an *impasse*. After 2 s an idle ins
 and one that nobody evicts resigns after 12. The time is counted in the watcher's own steps, so neither a pause nor a full machine adds to it.
 
 A commit kept its room in the log while it waited for a table's holder, who may need that room. It now gives the room back first, so that such a wait cannot
-pass for an impasse. That was found by reading, and has no test.
+pass for an impasse. That was found by reading; the transactions' `fairness::a_commit_keeps_no_room_in_the_log_while_it_waits_for_a_holder` fails without it.
 
 **Tests.** `churn::a_member_whose_tasks_wait_for_each_other_is_evicted`, `so_is_the_only_member` and `so_is_a_member_whose_log_is_never_written` failed
 before the fix. `a_member_that_waits_with_all_the_room_for_a_slow_disk_stays` guards the other side.
 
-**Left.** A deadlock that neither blocks a thread nor stops the log is not seen. None is known.
+**Left.** A deadlock that blocks neither a thread nor the log's writer or room is not seen. None is known; the README lists it.
 
 **Cost.** One look at the log five times a second.

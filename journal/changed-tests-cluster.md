@@ -9,3 +9,12 @@ An independent review found:
 | `fixture::PROMPT` has a clear lane, and `SILENT` an untried one. | **As strict.** They are new fields, and no assertion changed. |
 | `lasting::whatever_else_stays_broken_*` gives the operator's word when one of four disks is lost, it voted, and all others restart. | **Weaker in that one case, as [the fix for old vote disks](bug-old-vote-disk-loses-commits.md) requires:** serving there could lose commits. Every other case demands service unaided, as before. |
 | `verdict::tests::a_cold_start_goes_on_only_if_*` | **As strict.** The operator's word moved from the settings to the evidence, and the cases are the same. |
+
+Of the fixes for impasses, slow links and lost lanes, another review found:
+
+| change | verdict |
+|---|---|
+| Two `known_issue_` tests in `late`, and `sick::a_node_without_a_mesh_is_out_within_four_seconds`, became plain. | **As strict.** Their bodies are the same, and the last has four seeds for one. |
+| `one_end_of_a_slow_link_goes` moved to `links`. | **Stricter.** Its seed 0 is the old case. It demands which end goes, within 3.5 s rather than 20, and that it stays out. |
+| `churn::a_member_whose_tasks_wait_for_each_other_is_evicted` | **Stricter.** The same deadlock, within 3.5 s rather than 20; the others must stay, and it must work again. |
+| `fixture` has new fields, and `drains::Clients::finish` is public. | No assertion changed. |

@@ -94,3 +94,31 @@ fn a_wide_writer_gets_past_hot_narrow_ones() {
     });
     coverage.assert_reached(&["transaction: took a turn"]);
 }
+
+/// The holder may need that room to end, and the member would then seem to be at an impasse.
+#[test]
+fn a_commit_keeps_no_room_in_the_log_while_it_waits_for_a_holder() {
+    simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let database = start(&world, 1).await.next_life(1).await.layers;
+        let (tree, pages) = (create_tree(&database).await, database.forest().pages());
+        let room = || Vec::from_iter(std::iter::from_fn(|| pages.try_reserve(1))).len();
+        let pause = || world.sleep(Duration::from_millis(20));
+        let (mut writer, mut holder) = (database.begin(), database.begin());
+        increment(&mut writer, tree, 1).await.unwrap();
+        writer.defer_place(tree, &[1]);
+        writer.commit_patiently();
+        world.sleep(Duration::from_secs(1)).await;
+        let (before, hold) = (room(), pages.hold_log());
+        let overtake = async {
+            pause().await;
+            holder.queue_for(tree, &[1]).await.unwrap();
+            drop(hold);
+            pause().await;
+            assert_eq!(world.probe_count("queue: a commit queued for its rows"), 1);
+            assert_eq!(room(), before, "it has kept its room");
+            holder.commit().await.unwrap();
+        };
+        join(writer.commit(), overtake).await.0.unwrap();
+    });
+}
