@@ -127,7 +127,7 @@ impl DataFile {
         Ok(())
     }
 
-    /// Gives up a page's redo as far as `version`, but keeps its copies. No earlier mark can vouch for them then.
+    /// Gives up a page's redo as far as `version`. No earlier mark can vouch for a copy of it then.
     pub async fn forsake(&self, page: PageId, version: Version) -> Result<(), Error> {
         self.witness.record(&vec![(page, Mark::lost(version))]).await?;
         self.context.observe(|| Event::Stored { page, version: Version(u64::MAX) });

@@ -281,9 +281,9 @@ impl Loader {
         self.context.runtime.probe("pages: a page has no sound copy");
         // Its redo is about to go, and then an old copy would pass for the current one.
         if let Job::Rebuild(redo) = &job {
-            if self.is_only_set_aside(page).await {
-                self.file.forsake(page, redo.last_version()).await?;
-            } else {
+            // Even a copy that is condemned can return, with a disk that goes back.
+            self.file.forsake(page, redo.last_version()).await?;
+            if !self.is_only_set_aside(page).await {
                 let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
                 self.file.condemn(&remains).await?;
             }

@@ -27,6 +27,7 @@ const MARK_BYTES: usize = 12;
 pub(super) const SHEET_PAGES: u64 = ((BLOCK_SIZE - LABEL_BYTES) / MARK_BYTES) as u64;
 
 /// An edition begins with its epoch, and so is above whatever a disk that left before has.
+/// Only a sheet's first edition is a multiple of this.
 const EDITIONS_PER_EPOCH: u64 = 1 << 32;
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -91,6 +92,10 @@ fn is_sound(block: &[u8]) -> bool {
     block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
+fn is_first_edition(block: &[u8]) -> bool {
+    number_at(block, 16).is_multiple_of(EDITIONS_PER_EPOCH)
+}
+
 impl Sheet {
     /// The latest sound edition. Without one, zeros count as they do for a page.
     fn best(number: u64, copies: &Copies, index: usize) -> Self {
@@ -99,7 +104,9 @@ impl Sheet {
             let ours = blocks().filter(|it| it[4..8] == TAG && number_at(it, 8) == number);
             ours.filter(|it| is_wanted(it)).max_by_key(|it| number_at(it, 16))
         };
-        let is_blank = || blocks().any(|block| block == ZEROS) && !blocks().any(is_set_aside);
+        // A crash in the first write leaves that beside zeros, and a resync then sets it aside.
+        let shows_a_write = |block| is_set_aside(block) && !is_first_edition(block);
+        let is_blank = || blocks().any(|block| block == ZEROS) && !blocks().any(shows_a_write);
         match latest(is_sound).or_else(|| is_blank().then_some(&ZEROS)) {
             Some(best) => {
                 Self { number, is_flawed: blocks().any(|it| it != best), block: best.to_vec() }
@@ -144,7 +151,8 @@ impl Sheet {
     }
 
     pub fn encode_next(&mut self, epoch: Epoch) -> Bytes {
-        let edition = (number_at(&self.block, 16) + 1).max(epoch.0 * EDITIONS_PER_EPOCH);
+        let last = number_at(&self.block, 16);
+        let edition = last.max(epoch.0 * EDITIONS_PER_EPOCH) + u64::from(last > 0);
         self.block[4..8].copy_from_slice(&TAG);
         self.block[8..16].copy_from_slice(&self.number.to_le_bytes());
         self.block[16..24].copy_from_slice(&edition.to_le_bytes());

@@ -1,15 +1,15 @@
 //! No copy of a page that is online has its last write, and only the witness knows.
 
-use conclave_pages::testing::PATIENCE;
-use conclave_pages::{Error, Flaw};
+use conclave_pages::testing::{PATIENCE, Setup};
+use conclave_pages::{Error, Flaw, PageId};
 use conclave_simulator::{Drive, simulate};
-use conclave_storage::invert_checksum;
+use conclave_storage::{invert_checksum, is_set_aside};
 use conclave_types::BLOCK_SIZE;
 
 use crate::damage::{PAGE, check, checkpoint, flaws, prepare, restart_all};
 use crate::last_copy::{resync_in_full, roles, stop};
 use crate::rig::Rig;
-use crate::scenarios::change;
+use crate::scenarios::{change, quiet};
 
 /// Where the sheet with the mark of `PAGE` is.
 fn sheet_on(drive: &Drive) -> Option<u64> {
@@ -203,6 +203,64 @@ fn a_mark_that_returns_late_does_not_bring_back_a_page_without_its_last_changes(
         rig.cluster.whole().await;
         checkpoint(&rig).await;
         drive.poke(*offset, &sheet);
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+    });
+}
+
+/// Both copies are condemned, and the redo goes. Then one disk is put back from before it was damaged.
+#[test]
+fn a_disk_that_goes_back_does_not_bring_back_a_page_that_was_given_up() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [back, _] = roles(&rig, &mirrors);
+        let image = back.drive.snapshot();
+        change(&rig, 3, PAGE).await.unwrap();
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &[0xa5; BLOCK_SIZE]));
+        rig.cluster.node(3).restart();
+        assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        rig.cluster.whole().await;
+        checkpoint(&rig).await;
+        stop(&rig, back.disk).await;
+        back.drive.restore(image);
+        resync_in_full(&rig, back.disk).await;
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+    });
+}
+
+/// No disk is damaged: the control node has died when only one of them had the sheet.
+#[test]
+fn a_crash_in_the_first_write_of_a_sheet_loses_no_marks() {
+    simulate(0..3, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        let sheet_of = |disk| sheet_on(&rig.cluster.drive(disk)).map(|offset| (disk, offset));
+        let mut places = Vec::from_iter((1..=4).filter_map(sheet_of));
+        let (reached, offset) = places.remove(world.seed() as usize % 3);
+        stop(&rig, reached).await;
+        for (disk, offset) in places {
+            rig.cluster.drive(disk).poke(offset, &[0; BLOCK_SIZE]);
+        }
+        resync_in_full(&rig, reached).await;
+        assert!(is_set_aside(&rig.cluster.drive(reached).peek(offset, BLOCK_SIZE)));
+        for disk in (1..=4).filter(|disk| *disk != reached) {
+            stop(&rig, disk).await;
+            let blank = PageId(PAGE.0 + u64::from(disk));
+            assert_eq!(change(&rig, 1, blank).await, Ok(()));
+            world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        }
+    });
+}
+
+#[test]
+fn zeros_beside_a_later_sheet_that_is_set_aside_are_no_blank_sheet() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let sheets = sheets(&rig);
+        let (drive, offset) = &sheets[0];
+        drive.poke(*offset, &invert_checksum(&drive.peek(*offset, BLOCK_SIZE)));
+        sheets[1..].iter().for_each(|(drive, offset)| drive.poke(*offset, &[0; BLOCK_SIZE]));
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
     });
 }
