@@ -4,7 +4,7 @@
 
 **Cause.** Any leaving disk that was offline counted as given up by the operator, even if it had been well when the removal was ordered.
 
-**Fix.** The goal lists the disks that were offline at that order. Without any other, a move first verifies its source, and at damage it waits for the disk. Asking again gives the disk up.
+**Fix.** The goal lists the disks that [did not answer](bug-a-dead-disk-is-waited-for.md) at that order. Without any other, a move first verifies its source, and at damage it waits for the disk. Asking again gives the disk up.
 
 **Failed attempt.** Always waiting for such a disk. A removal then no longer ends by itself if the disk dies, which
 `no_write_is_lost_and_no_read_is_stale_whoever_fails_at_whichever_step` demands, nor if it had died a moment before the order.

@@ -89,6 +89,8 @@ pub(crate) struct DeviceState {
     busy_until: [Instant; 2],
     speed: Option<DeviceSpeed>,
     failure: Option<DeviceFailure>,
+    /// See [`Drive::hold_question`].
+    held_question: Option<(u64, oneshot::Receiver<()>)>,
 }
 
 impl State {
@@ -97,6 +99,7 @@ impl State {
             self.devices.push(DeviceState {
                 path: path.into(),
                 size: None,
+                held_question: None,
                 medium: Medium::default(),
                 process: 0,
                 opening: None,
@@ -330,12 +333,16 @@ impl BlockDevice for OpenDevice {
     }
 
     fn holds_data(&self, offset: u64, length: u64) -> DeviceFuture<bool> {
-        let state = self.opening.world.lock();
-        let medium = &state.devices[self.opening.index].medium;
-        let answer = self
-            .check_range(offset, length)
-            .map(|()| medium.used(blocks_of(offset, length)).next().is_some());
-        Box::pin(async { answer })
+        let (world, index) = (self.opening.world.clone(), self.opening.index);
+        let held = world.lock().devices[index].held_question.take_if(|(at, _)| *at == offset);
+        let checked = self.check_range(offset, length);
+        Box::pin(async move {
+            if let Some((_, released)) = held {
+                let _ = released.await;
+            }
+            let medium = &world.lock().devices[index].medium;
+            checked.map(|()| medium.used(blocks_of(offset, length)).next().is_some())
+        })
     }
 
     fn separate_queue(&self) -> Option<Device> {
@@ -412,6 +419,13 @@ impl Drive {
         let number = offset / BLOCK_SIZE as u64;
         self.poke(number * BLOCK_SIZE as u64, &[0xee; BLOCK_SIZE]);
         self.world.lock().devices[self.index].medium.bad_sectors.insert(number);
+    }
+
+    /// Leaves the next question whether there is data at `offset` unanswered until the result is dropped.
+    pub fn hold_question(&self, offset: u64) -> impl Send + use<> {
+        let (hold, released) = oneshot::channel();
+        self.world.lock().devices[self.index].held_question = Some((offset, released));
+        hold
     }
 
     /// The offsets of the blocks that hold anything.

@@ -198,3 +198,23 @@ fn recovery_builds_no_page_that_is_older_than_a_copy_which_is_set_aside() {
         assert_eq!(change(&rig, 1, page).await.map(drop), expected);
     });
 }
+
+/// The mirror's copy is old, so what reads as garbage for a while is the only one of the last write.
+#[test]
+fn a_copy_that_is_set_aside_replaces_none_that_cannot_be_read() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, bad] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        let last = bad.block();
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        resync_in_full(&rig, away.disk).await;
+        stop(&rig, bad.disk).await;
+        resync_in_full(&rig, bad.disk).await;
+        assert!(bad.block() == [0xa5; BLOCK_SIZE], "the last write has been overwritten");
+        bad.drive.poke(bad.offset, &last);
+        rig.verify_on(1).await;
+    });
+}

@@ -67,18 +67,28 @@ impl Control {
             .or(before.as_ref().map(|goal| goal.bytes_per_second))
             .unwrap_or(node.settings.rebalance_bytes_per_second)
             .max(1);
+        let dead = match request.remove {
+            Some(disk) if !self.answers(disk).await? => Some(disk),
+            _ => None,
+        };
         let _changing = self.changing.lock().await;
         let moved_extents = self.goal().map_or(0, |goal| goal.moved_extents);
         let total_extents = moved_extents + to_move;
         let mut given_up = before.map(|goal| goal.given_up).unwrap_or_default();
-        given_up.extend(request.remove);
         given_up.retain(|disk| leaving.contains(disk) && !view.disks[disk].in_group());
+        given_up.extend(dead.filter(|disk| leaving.contains(disk)));
         let goal =
             Goal { leaving, given_up, pairs, bytes_per_second, moved_extents, total_extents };
         tracing::info!(?goal, "rebalancing");
         self.commit(Record::Aim(Some(goal))).await?;
         *self.obstacle.lock() = None;
         Ok(to_move * extent_size)
+    }
+
+    /// The operator may have seen a disk die before any epoch says so.
+    async fn answers(&self, disk: DiskId) -> Result<bool, Error> {
+        let (runtime, patience) = (&self.node.runtime, self.node.settings.retry_pause);
+        runtime.timeout(patience, self.node.disks.can_read(disk)).await.unwrap_or(Ok(false))
     }
 
     /// Makes every shift on paper, and returns how many copies of extents that took.

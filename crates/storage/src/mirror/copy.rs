@@ -90,6 +90,8 @@ impl Verifier<'_> {
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
+            // It may be the last write, and be read aright another time. The other may be older.
+            (false, _) if (held, offered) == (Quality::Junk, Quality::SetAside) => found.into(),
             (false, _) => {
                 self.report_if_lost(index, offered.max(held), best);
                 if offered > held { best.into() } else { found.into() }
@@ -246,6 +248,14 @@ impl Disks {
         let Some(client) = routes.client(disk) else { return Ok(false) };
         let flushed = client.flush(Priority::Read).await;
         Ok(flushed.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+
+    /// Whether `disk` is in the group, and serves a read.
+    pub async fn can_read(&self, disk: DiskId) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let Some(client) = routes.client(disk) else { return Ok(false) };
+        let read = client.read(0, BLOCK_SIZE, Priority::Read);
+        Ok(self.finish_read(client, (0, BLOCK_SIZE), read, Priority::Read).await.is_ok())
     }
 
     async fn sources(&self, span: &Span, priority: Priority) -> Result<Copies, Error> {

@@ -114,7 +114,7 @@ pub enum Obstacle {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Goal {
     pub leaving: BTreeSet<DiskId>,
-    /// Those of them that were offline when the operator last asked for their removal.
+    /// Those of them that did not answer when the operator last asked for their removal.
     pub given_up: BTreeSet<DiskId>,
     /// The only mirror pairs that are to remain. Every disk that stays is in one.
     pub pairs: Vec<[DiskId; 2]>,

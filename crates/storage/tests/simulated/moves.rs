@@ -1,7 +1,7 @@
 //! One test for each rule of a move that random faults seldom put to the proof.
 
 use conclave_cluster::DiskState;
-use conclave_simulator::{LinkQuality, Probe, World, simulate};
+use conclave_simulator::{Drive, LinkQuality, Probe, World, simulate};
 use conclave_storage::{Options, Reshape};
 use conclave_types::DiskId;
 use tokio::sync::oneshot;
@@ -225,5 +225,79 @@ fn the_operator_gives_up_a_disk_that_died_while_it_left_by_asking_again() {
     simulate(0..2, |world| async move {
         let (cluster, _, old) = fail_while_leaving(&world, &[0xa5; BLOCK_SIZE]).await;
         world.within(PATIENCE, cluster.carry_out(&replace(old, NEW))).await;
+    });
+}
+
+#[test]
+fn a_disk_that_died_just_before_it_was_to_leave_is_not_waited_for() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, copies) = prepare(&world, LABELLED).await;
+        let offset = device_offset(&cluster.group(2).await, copies[1]);
+        cluster.drive(copies[1].disk.0).spoil_sector(offset);
+        cluster.disk(copies[0].disk.0).kill();
+        world.within(PATIENCE, cluster.carry_out(&replace(copies[0].disk.0, NEW))).await;
+    });
+}
+
+/// If it could, the resync would find holes in another file's extents, and leave its disk blank there.
+/// Only a third copy can stay on a disk that is being resynced while both others move.
+#[test]
+fn a_move_frees_no_copy_that_a_resync_is_asking_about() {
+    simulate(0..4, |world| async move {
+        let shape = Shape { disk_capacity: CAPACITY, ..Shape::new(3, 6) };
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let (group, options) =
+            (cluster.group(2).await, Options { copies: 3, ..Options::database() });
+        group.create("earlier", 3 * 70 * group.extent_size(), Options::database()).await.unwrap();
+        let file = group.create("file", BLOCKS * BLOCK, options).await.unwrap();
+        file.write(0, block_of(1).repeat(BLOCKS as usize).into(), Priority::Read).await.unwrap();
+        group.raise_stamp().await.unwrap();
+        let mut copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        let (view, disks) =
+            (cluster.whole().await, Vec::from_iter(copies.iter().map(|it| it.disk)));
+        let pair = view.mirror_sets.iter().find(|set| set.iter().all(|it| disks.contains(it)));
+        copies.sort_by_key(|copy| !pair.unwrap().contains(&copy.disk));
+        let [one, other, third] = copies[..] else { panic!("three copies") };
+        let place = |copy: &Location| (cluster.drive(copy.disk.0), device_offset(&group, *copy));
+        let hold = |(drive, offset): &(Drive, u64)| drive.hold_question(*offset);
+
+        // The resync is held up in the earlier file until the move has made its copies.
+        let earlier = map_of(&group, "earlier").await.unwrap();
+        let pair = earlier.extents().find(|it| it.iter().any(|copy| copy.disk == third.disk));
+        let partner = pair.unwrap().into_iter().find(|copy| copy.disk != third.disk).unwrap();
+        let delay = hold(&place(&partner));
+        cluster.disk(third.disk.0).kill();
+        cluster.drive(third.disk.0).wipe();
+        cluster.disk(third.disk.0).restart();
+        until_state(&cluster, third.disk.0, DiskState::Resyncing, PATIENCE).await;
+        world.sleep(100 * MILLISECOND).await;
+        let (sender, copied) = oneshot::channel();
+        let (mut sender, mut count) = (Some(sender), 0);
+        world.observe(move |_, Probe(name)| {
+            count += usize::from(*name == "storage: step move copied some");
+            sender.take_if(|_| count == 2).map(|sender| sender.send(()));
+        });
+        let orders = [one, other].map(|copy| remove(copy.disk.0));
+        let sources = [one, other].each_ref().map(place);
+        let race = async {
+            copied.await.unwrap();
+            let questions = sources.each_ref().map(hold);
+            drop(delay);
+            let mut ended = Box::pin(pause_at(&world, "storage: step move ended"));
+            let early = world.runtime().timeout(SECOND, &mut ended).await.ok();
+            if early.is_some() {
+                let zeros = [0; BLOCKS as usize * BLOCK_SIZE];
+                sources.iter().for_each(|(drive, offset)| drive.poke(*offset, &zeros));
+            }
+            drop(questions);
+            match early {
+                Some(control) => control.resume(),
+                None => ended.await.resume(),
+            }
+        };
+        tokio::join!(biased; cluster.begin(&orders[0]), cluster.begin(&orders[1]), race);
+        assert_every_copy_is_whole(&cluster, &file).await;
+        let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
+        assert!(copies.contains(&third));
     });
 }
