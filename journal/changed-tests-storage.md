@@ -19,3 +19,17 @@ checksums, so nothing was in flight, and the test rightly failed. The relay now 
 
 **Unchanged, but milder.** On separate machines, scenario 2 looks for stray writes by reading the other file. A read now passes over a single bad copy, so only `check` would
 show a write that has reached just one. On one machine, as in CI, it still looks at every device itself, and still catches its planted bug.
+
+## With the witness of the pages
+
+Another independent review compared these.
+
+| test | the review found |
+|---|---|
+| `one_bad_disk`: "one bad disk stops the cluster" excuses a wait of three vote disks | **Too mild, and tightened.** The wait is right if the bad disk is missing, as another cluster's is: a restarted voter may be an old copy, and the two a majority (invariant 10 of `cluster`). An older copy answers, so it is no longer excused. Seed 482 waited with five vote disks, and there [the system was mended](bug-a-cold-start-leaves-one-copy.md). |
+| `backups::overwrite_page` also wipes the witness | As strict. It still asks for a failure when only the layer above can know. `witness::assert_refused` asks it of an export with the witness whole. |
+| two known issues in `last_copy` | Stricter: the same bodies must now pass. |
+| `nor_do_zeros_overwrite_the_last_good_copy_in_a_file_that_has_moved` | Stricter than the known issue that it was. The copy must be kept bit for bit, set aside as it is without a move. |
+| `scenario_without_mirror` spares logs and metadata where other disks restart | New, and it hides only what the README lists. `one_bad_disk` of the whole stack damages those too. |
+| `a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error` | Stricter: the checksums now share the data's disks in half the seeds. |
+| `a_move_frees_no_copy_that_a_resync_is_asking_about`, removed | Rightly, since it showed nothing. It is back, and fails on every seed if the resync lets go of the map. The race needs a third copy, and a question that is asked after the move's last. |

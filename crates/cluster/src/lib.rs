@@ -25,7 +25,8 @@
 //!    since the last stamp, which only a replay of every log puts right.
 //! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
 //!    one copy that has gone back, by however little, cannot shorten a log. If the other is lost later,
-//!    views say so for as long as it is away ([`View::missing_witness`]).
+//!    views say so for as long as it is away ([`View::missing_witness`]). No cold start resyncs a disk
+//!    that has merely restarted, if that could leave a log with one copy.
 //! 10. Restarted disks vote only if the disks that answer can show that no epoch was settled behind
 //!     their backs, even if one failure group among them is an old copy. Otherwise the service waits
 //!     for those that are missing, or for the operator's word. (`ballot`)

@@ -87,6 +87,40 @@ fn a_cold_start_goes_on_only_if_two_copies_of_every_log_are_left_or_the_operator
 }
 
 #[test]
+fn a_cold_start_without_one_disk_does_not_wait_because_another_has_kept_running() {
+    let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
+    base.view.log_copies = 3;
+    let stamp = stamp_of(base.epoch());
+    let shown = |disk| (disk != 5).then(|| fixture::shown((disk != 3).into(), stamp));
+    let disks = fixture::disk_evidence((1..=6).map(shown));
+    let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
+    let mut next = base.successor(&fixture::hindsight(stamp));
+    let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
+    moves.into_iter().for_each(|it| it.apply(&mut next));
+    assert_eq!(Vec::from_iter((1..=6).filter(|it| !next.view.is_online(DiskId(*it)))), [5]);
+}
+
+/// Nothing can resync that disk if the one copy of the storage metadata that is left is damaged.
+#[test]
+fn only_a_cold_start_keeps_a_restarted_disk_online_for_the_second_copy_of_a_log() {
+    let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
+    base.view.log_copies = 3;
+    let stamp = stamp_of(base.epoch());
+    base.move_disk(DiskId(3), crate::DiskState::Offline, crate::DiskEvent::Died);
+    let shown = |disk| (disk != 3).then(|| fixture::shown((disk == 5).into(), stamp));
+    let disks = fixture::disk_evidence((1..=6).map(shown));
+    for is_cold_start in [false, true] {
+        let seat = fixture::seat(&base, if is_cold_start { 2 } else { 1 });
+        let judge = fixture::healthy(seat, BTreeMap::new(), &disks);
+        let mut next = base.successor(&fixture::hindsight(stamp));
+        let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
+        moves.into_iter().for_each(|it| it.apply(&mut next));
+        assert_eq!(next.view.is_online(DiskId(5)), is_cold_start);
+        assert!(next.view.disks[&DiskId(5)].boot != base.view.disks[&DiskId(5)].boot);
+    }
+}
+
+#[test]
 fn just_after_the_votes_have_moved_a_restart_is_judged_only_once_the_former_voters_are_heard() {
     let settled = fixture::first_record(1, 5, &[&[4, 5]]);
     let mut base = settled.successor(&fixture::hindsight(stamp_of(settled.epoch())));

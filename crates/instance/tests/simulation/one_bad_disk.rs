@@ -211,7 +211,9 @@ impl BadDisk {
         let (id, view) = (DiskId(self.id), self.view.lock().clone());
         let is_waited_for = view.is_online(id) && Some(view.disks[&id].boot) == boot;
         if is_waited_for {
-            let is_right = run.expects(Trouble::GoodCopyAway) || self.lacks_a_witness(&view).await;
+            // An older copy answers, so with it no vote disk is missing.
+            let is_right = run.expects(Trouble::GoodCopyAway)
+                || stranger.is_some() && self.lacks_a_witness(&view).await;
             assert!(is_right, "one bad disk stops the cluster");
             run.runtime.probe("test: the cluster waited for the right contents");
         }

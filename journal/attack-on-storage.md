@@ -1,0 +1,24 @@
+# An attack on the witness of the pages, and on the last fixes of storage
+
+An independent review read c3389cb, 9ac17ad, 18ff55c and 5047794, ran the 22 reproductions of bad disks with real processes, and swept
+`one_bad_disk` over 1,000 seeds. It found five bugs:
+
+| bug | found by |
+|---|---|
+| [A page that had been given up came back](bug-a-page-that-was-given-up-returns.md), without a commit | reading every path that drops redo |
+| [A crash made blank pages unavailable](bug-first-write-of-a-sheet.md) | reading every way to a lost mark that takes no damage |
+| [A resync put an old copy in the place of the last write](bug-an-old-copy-replaces-an-unreadable-one.md) | a seed |
+| [A cold start left a good copy of the logs unread](bug-a-cold-start-leaves-one-copy.md) | two seeds |
+| [The replacement of a dead disk waited for that disk](bug-a-dead-disk-is-waited-for.md) | a reproduction that showed again |
+
+**Read, and found sound.** No test was written for these.
+
+- The control node dies between a page's write and its mark: the page stays dirty, and the next one writes the sheet again even if no mark changes.
+- An evicted writer's mark lands late, or the scrub marks a write that is not yet durable: the redo was durable first, so a recovery reaches that version.
+- A new control node has not opened its pages: it serves the witness without waiting for its log, and calls are kept until then.
+- A read races with a write: only a borrower, a backup and the check read without the lock. The first two then take it, and the check looks again.
+- The file grows, or the disks are full: the witness grows first, so no write needs space. A restore marks pages before its bookmark moves.
+
+**Not tried.** 12 TB, and what the witness costs under load.
+
+**Left.** An owner may die between a page's write and its mark. If one copy is then destroyed and the other set aside, nothing vouches for that, and the page is an error.
