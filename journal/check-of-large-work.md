@@ -35,6 +35,8 @@ each of the three shortcuts that the review had found, when its fix is taken out
 
 ## Not settled
 
+[A later review](attack-on-large-work-and-reruns.md) took these up. The race was real, and is mended.
+
 - One race is only suspected. If a role's draft has kept a hold from an earlier run, and now only reads that table, `release_guarded_tables` may end the hold although a scan has relied on it.
   That also takes a change of schema, a look-up in the same table, and another hold in the way. We have not reproduced it.
 - Two limits of speed were not measured again: a cache that holds under a few seconds of growth ([journal 232](232-wide-rows-and-random-keys.md)), and a new foreign key or a
