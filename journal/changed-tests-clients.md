@@ -33,3 +33,13 @@ a password, where it did the reverse: a role can now change its password only on
 
 `security::every_secret_can_be_changed_while_the_cluster_serves` now waits a second before it renews the certificates. It asks for a later expiry, which is
 counted in seconds, and so failed when an idle machine made and renewed them within one. No assertion changed.
+
+## Those that the bounds on long calls changed
+
+| test | change | verdict of an independent review |
+|---|---|---|
+| `a_loop_of_changes_writes_few_audit_lines_and_hides_no_other_change` | `TRUNCATE`s are the flood, and the password the change to be found. | As strict: the same counts, and an upper bound more. 300 passwords would now take 300 s. |
+| `known_issue_one_call_of_a_function_cannot_be_interrupted` | Replaced by `no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second`. | Sound. The old one asked for one way to mend it; the new one judges the promise, on the same statement with a larger value. |
+| `every_secret_can_be_changed_while_the_cluster_serves` | It waits a second before the renewal. | Sound. An expiry counts in seconds, and no assertion changed. |
+
+`the_clients_get_no_memory_that_the_machine_lacks` had never been run. It passes.

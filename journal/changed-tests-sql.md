@@ -10,3 +10,19 @@ It found none removed, and none less strict.
 
 The review's own fix changed one line of `cases/meanings.sql`. It expected a stored call of a name with forms in two schemas to be refused.
 That call works now, so the line compares its answer with PostgreSQL's.
+
+## The later changes
+
+Another independent review compared these with their earlier forms.
+
+| test | change | verdict |
+|---|---|---|
+| `cases/stale_values.sql`, `late_lookups.sql`, `meanings.sql` | Five lines that demanded 0A000 are compared with PostgreSQL. | Stricter. |
+| six in `simulation/spools.rs` and `identities.rs` | They lost `should_panic`. | The bodies are the same. |
+| the planted bugs of `instance/tests/simulation` | `catch_bug_by` goes on to later seeds until the named symptom shows. | Sound. The same seeds and symptoms; each seed that it passes over must pass without the bug. It no longer demands that the first failure be that symptom, which said nothing of the checker. |
+| `a_dead_members_notes_can_be_read_though_its_log_is_retired` | It demands the notes after a retirement, where it demanded none. | Stricter; a new test covers a log that is overwritten. |
+| `a_request_in_flight_at_a_checkpoint_has_a_known_outcome_if_the_hub_dies` | Six seeds for one, and the exact outcome. | Stricter. |
+| `upkeep::a_bad_copy_of_a_run_is_found_and_mended…` | The block is damaged again if a reader has mended it first. | Sound. The scrub must still mend exactly one. |
+| the audit's `replace-beside-rot` | The scrub need mend nothing if the rot left with its disk. | Sound. The draw is the same, and `check` must pass either way. |
+| the audit's `look_for_reason` | It is judged only in strict runs. | It is new, so no earlier demand is lost. CI does not make it. |
+| `promises::a_session_is_cancelled_and_ended_from_another_instance` | It demands the severity too. | Stricter. |

@@ -33,7 +33,8 @@ pub(crate) async fn serve(
     }));
     let outcome = login.await.ok().and_then(Result::ok).unwrap_or(Err(End::Closed));
     let end = match outcome {
-        Ok((socket, session)) => {
+        Ok((mut socket, session)) => {
+            socket.canceller = session.canceller().clone();
             session.set_client_address(&peer);
             let (engine, welcome, batch) = Default::default();
             let mut connection =

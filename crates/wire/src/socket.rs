@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Runtime, Stream};
-use conclave_sql::{Charge, Client, CopyInput, Disconnected, Engine, Response, TransactionStatus};
+use conclave_sql::{
+    Canceller, Charge, Client, CopyInput, Disconnected, Engine, Response, TransactionStatus,
+};
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -75,6 +77,10 @@ pub(crate) struct Socket {
     pub is_trusted: bool,
     /// Who has logged in, and the session's pid.
     pub user: Option<(String, u32)>,
+    /// The session's, once there is one.
+    pub canceller: Canceller,
+    /// The session's termination has ended a request. The client hears of it once, as the connection's end.
+    is_cut_short: bool,
     /// For a role, the engine from whose memory it pays for its messages and its output.
     pub payer: Option<Engine>,
     charge: Charge,
@@ -99,6 +105,8 @@ impl Socket {
             budget: None,
             is_trusted: false,
             user: None,
+            canceller: Canceller::default(),
+            is_cut_short: false,
             payer: None,
             charge: Charge::default(),
             received_bytes: 0,
@@ -301,6 +309,10 @@ impl Socket {
 impl Client for Socket {
     fn send(&mut self, response: Response<'_>) {
         if let Response::Error(error) = &response {
+            if error.state == SqlState::ADMIN_SHUTDOWN && self.canceller.termination().is_some() {
+                self.is_cut_short = true;
+                return;
+            }
             self.shared.count_error(error);
             if error.state == SqlState::INSUFFICIENT_PRIVILEGE
                 && let Some((user, pid)) = &self.user
@@ -312,7 +324,9 @@ impl Client for Socket {
     }
 
     fn ready(&mut self, status: TransactionStatus) {
-        encode::ready(status, &mut self.output);
+        if !self.is_cut_short {
+            encode::ready(status, &mut self.output);
+        }
     }
 
     fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {

@@ -203,6 +203,11 @@ fn long_statements() -> Vec<String> {
     let slow_length = "length(translate(repeat('x', 16000000), 'x', 'y'))";
     vec![
         "SELECT a @> a FROM (SELECT to_jsonb(many) a FROM wide) list".into(),
+        format!(
+            "SELECT FROM {} WHERE {}",
+            Vec::from_iter((0..32).map(|n| format!("pg_class t{n}"))).join(","),
+            Vec::from_iter((0..16000).map(|n| format!("t{}.oid = t31.relam", n % 31))).join(" AND ")
+        ),
         "SELECT array_replace(many, long, '1') FROM wide".into(),
         "SELECT array_position(many::text[]::char[], 'b'::char(10000000)) FROM wide".into(),
         "SELECT max(ARRAY[CASE g WHEN 1 THEN long ELSE '1' END]) FROM wide, generate_series(1, 9999) g".into(),
@@ -221,6 +226,11 @@ fn long_statements() -> Vec<String> {
             Vec::from_iter((0..1600).map(|n| format!("g + {n}"))).join(",")
         ),
         format!("CALL touch({slow_length});").repeat(100),
+        (0..24).fold("SELECT g FROM generate_series(1, 2) g".into(), |inner, level| {
+            format!("SELECT g FROM ({inner}) t GROUP BY g ORDER BY g {}", ["ASC", "DESC"][level % 2])
+        }),
+        "INSERT INTO made VALUES (repeat('a,', 1000))".into(),
+        "INSERT INTO indexed VALUES (repeat('a,', 1000))".into(),
         format!("PREPARE p({}) AS SELECT 1; EXECUTE p({})", repeated("int", 100), repeated(slow_length, 100)),
     ]
 }
@@ -238,10 +248,17 @@ fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
          GRANT SELECT ON wide TO bank",
     );
     assert!(!setup.is_error(), "{setup}");
+    let slow = "array_position(string_to_array(list, ',')::char[], 'b'::char(10000000))";
+    let setup = administrator.query(&format!(
+        "CREATE TABLE made (list text, n int GENERATED ALWAYS AS ({slow}) STORED);
+         CREATE TABLE indexed (list text); CREATE INDEX ON indexed ({slow});
+         GRANT INSERT ON made, indexed TO bank"
+    ));
+    assert!(!setup.is_error(), "{setup}");
     let allowed = Duration::from_millis(100);
     for (position, statement) in long_statements().into_iter().enumerate() {
-        // The first meets a bound of its own after a second, which a cancellation might not be in time for.
-        for is_cancelled in [false, true].into_iter().take(position + 1) {
+        // The first two end after a second or so, which a cancellation might not be in time for.
+        for is_cancelled in [false, true].into_iter().take(position.max(1)) {
             let mut bank = log_in_as_bank(&cluster, 1);
             if !is_cancelled {
                 bank.query(&format!("SET statement_timeout = {}", allowed.as_millis()));

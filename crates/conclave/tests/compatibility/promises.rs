@@ -252,7 +252,7 @@ fn a_session_is_cancelled_and_ended_from_another_instance() {
     let mut overseer = Peer::log_in(&cluster, 1);
     succeed(&mut overseer, "CREATE TABLE effects (id int)");
     let mut sleeper = Peer::log_in(&cluster, 2);
-    for (signal, end) in [("cancel", "57014"), ("terminate", "57P01")] {
+    for (signal, end) in [("cancel", "ERROR 57014"), ("terminate", "FATAL 57P01")] {
         sleeper.send(&query("INSERT INTO effects VALUES (1); SELECT pg_sleep(3600)"));
         let send = format!(
             "SELECT pg_{signal}_backend(pid) FROM pg_stat_activity \
@@ -261,7 +261,7 @@ fn a_session_is_cancelled_and_ended_from_another_instance() {
         let is_sent = || overseer.query(&send).has("row 't'").then_some(());
         cluster.await_until("the sleeper is signalled", is_sent);
         let answer = sleeper.exchange(&[]);
-        assert!(answer.to_string().contains(end), "{answer}");
+        assert!(answer.has(end) && !answer.has("ERROR 57P01"), "{answer}");
     }
     assert!(sleeper.exchange(&[]).has("closed"));
     assert!(overseer.query("SELECT count(*) FROM effects").has("row '0'"));

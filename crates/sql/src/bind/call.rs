@@ -214,11 +214,7 @@ impl Binder<'_> {
         self.uses.has_effects |= !task.is_reproducible();
         self.uses.has_calls |=
             !matches!(task, Task::Builtin(Builtin::Random | Builtin::RandomUuid));
-        if let Task::Identity | Task::Builtin(Builtin::NextValue | Builtin::StoredNextValue) = task
-        {
-            let name = operands[0].as_constant().and_then(Value::as_str);
-            self.uses.sequences.push(name.map(|it| unqualified(&parse_name(it)).to_owned()));
-        }
+        self.note_order(&task, &operands);
         self.uses.reads_session |= matches!(
             task,
             Task::Builtin(
@@ -234,6 +230,24 @@ impl Binder<'_> {
         let expression = Expression::task(task, operands, result);
         self.volatile_count += usize::from(expression.is_volatile());
         expression
+    }
+
+    /// Notes what the task does or asks that makes it matter when it is performed.
+    fn note_order(&mut self, task: &Task, operands: &[Expression]) {
+        use Builtin::*;
+        let sequence = || {
+            let name = operands.first()?.as_constant()?.as_str()?;
+            Some(unqualified(&parse_name(name)).to_owned())
+        };
+        match task {
+            Task::Identity | Task::Builtin(NextValue | StoredNextValue) => {
+                self.uses.sequences.push(sequence())
+            }
+            Task::Builtin(CurrentValue | LastValue) => self.uses.recalled.push(sequence()),
+            Task::Builtin(Random | RandomUuid | Clock | CurrentSetting | CurrentUser) => {}
+            Task::Builtin(_) => self.uses.acts = true,
+            Task::Subquery(_) | Task::Routine { .. } | Task::IsUnchanged(_) | Task::System(_) => {}
+        }
     }
 
     fn type_of(&self, call: &FunctionCall, value: &Expression) -> Result<Expression> {

@@ -62,7 +62,10 @@ impl Binder<'_> {
             return node;
         }
         self.uses.skips_changed = true;
-        let mut assignments = self.take_volatile(outputs);
+        // A subquery may run a change in `WITH` on, and the lock sees that.
+        let asks_for_changes = !self.preludes.is_empty();
+        let is_early = |it: &Expression| it.is_volatile() || (asks_for_changes && it.has_task());
+        let mut assignments = self.take_outputs(outputs, is_early);
         // A condition on a computed slot is one that the planner cannot move below the sort.
         let mut conditions = Vec::new();
         for (table, base) in scans {

@@ -395,7 +395,7 @@ impl Binder<'_> {
         node = self.without_changed_rows(node, &mut outputs, mark);
         // The rows that are skipped have their effects too.
         if query.offset.is_some() {
-            node = node.projected(self.take_volatile(&mut outputs), false);
+            node = node.projected(self.take_outputs(&mut outputs, Expression::is_volatile), false);
         }
         if query.limit.is_some() || query.offset.is_some() {
             let mut bind = |expr: &Option<_>, clause| match expr {
@@ -409,13 +409,17 @@ impl Binder<'_> {
         Ok((Query { node, outputs }, names))
     }
 
-    /// Gives the volatile outputs slots, and returns what must be put into those.
-    pub(super) fn take_volatile(&mut self, outputs: &mut [Expression]) -> Vec<(Slot, Expression)> {
+    /// Gives some of the outputs slots, and returns what must be put into those.
+    pub(super) fn take_outputs(
+        &mut self,
+        outputs: &mut [Expression],
+        is_taken: impl Fn(&Expression) -> bool,
+    ) -> Vec<(Slot, Expression)> {
         let take = |output: &mut Expression| {
             let slot = self.allocate(1).start;
             (slot, std::mem::replace(output, Expression::slot(slot, output.declared)))
         };
-        outputs.iter_mut().filter(|it| it.is_volatile()).map(take).collect()
+        outputs.iter_mut().filter(|it| is_taken(it)).map(take).collect()
     }
 
     pub(super) fn row_count(

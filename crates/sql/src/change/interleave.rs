@@ -116,39 +116,37 @@ impl Changer<'_, '_> {
         swap(&mut self.firing, &mut common.firing);
     }
 
-    /// Whether anything could tell that a change in `WITH` was complete before its rows were read.
+    /// Whether anything could tell that a change in `WITH` was complete before its rows were read. A
+    /// needless yes would refuse large work.
     pub(super) fn must_interleave(&self, plan: &Plan) -> bool {
         if plan.preludes.iter().all(|it| it.is_postponed) {
             return false;
         }
         let routines = &plan.uses.routines;
         let is_watched = |modify: &Modify| {
-            let mut triggers = modify.table.triggers.iter().filter(|it| it.is_enabled);
-            triggers.any(|it| it.is_before || it.condition.is_some())
+            modify.triggers().any(|it| it.is_before || it.condition.is_some())
                 || self.executor.may_watch(routines, &modify.table)
         };
         let gives_way = |modify: &Modify| {
             matches!(modify.action, Action::Insert { on_conflict: Some(_), .. })
                 && modify.shares_table(plan)
         };
-        plan.uses.has_effects
+        plan.uses.minds_own_order()
             || plan.uses.skips_changed
-            || (routines.len() > 1 && self.executor.may_write(routines))
+            || self.executor.may_mind_order(routines)
             || plan.modifications().any(|it| is_watched(it) || gives_way(it))
-            || plan.modifications().filter(|it| it.table.has_enabled_triggers()).count() > 1
+            || plan.modifications().filter(|it| it.triggers().next().is_some()).count() > 1
             || self.order_of_rows_shows(plan)
     }
 
     /// In which keys are free, and in which row gets which value of a sequence. PostgreSQL leaves that to
     /// its plan if there is a join, and large work checks its keys at the end.
     fn order_of_rows_shows(&self, plan: &Plan) -> bool {
-        let (work, drawn) = (&*self.executor.work, &plan.uses.sequences);
-        let draws_twice = HashSet::from_iter(drawn).len() < drawn.len()
-            || (drawn.len() > 1 && drawn.contains(&None));
+        let work = &*self.executor.work;
         let joins = |it: &Modify| it.source.any(&|node| matches!(node, Node::Join(_)));
         !work.is_draft()
             && !work.prefers_loads
-            && (draws_twice || plan.modifications().any(|it| it.shares_table(plan)))
+            && (plan.uses.draws_twice() || plan.modifications().any(|it| it.shares_table(plan)))
             && !plan.modifications().any(joins)
     }
 

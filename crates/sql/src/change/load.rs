@@ -14,7 +14,7 @@ use super::Changer;
 use super::modify::{Changes, Staged, Staging};
 use super::reuse::Recipe;
 use super::rewrite::touches_every_row;
-use super::write::check_key_length;
+use super::write::{check_key_length, encode_entry};
 use crate::activity::{Meter, Stage};
 use crate::catalog::{ForeignKey, Object, Path, Table};
 use crate::execute::{Built, Concern, Executor, Frame, RowStore, Space, TableReader, Title, Work};
@@ -56,8 +56,8 @@ impl Loader {
         }
     }
 
-    pub async fn push(&mut self, row: &[Value], work: &mut Work) -> Flow<()> {
-        self.replace(None, Some(row), work).await
+    pub async fn push(&mut self, row: &[Value], executor: &mut Executor<'_>) -> Flow<()> {
+        self.replace(None, Some(row), executor).await
     }
 
     /// If there are both rows, they agree in all unique keys.
@@ -65,8 +65,9 @@ impl Loader {
         &mut self,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
-        work: &mut Work,
+        executor: &mut Executor<'_>,
     ) -> Flow<()> {
+        let (interrupts, work) = (executor.interrupts(), &mut *executor.work);
         let (table, [row_key, old_key, buffer]) = (&self.table, &mut self.buffers);
         self.meter.count_written(1);
         table.encode_key(old.or(new).expect("there is a row"), row_key);
@@ -81,8 +82,10 @@ impl Loader {
                 continue;
             };
             let index = &table.indexes[position];
-            let had = old.map(|row| index.encode(row, row_key, old_key)).transpose()?.flatten();
-            let has = new.map(|row| index.encode(row, row_key, buffer)).transpose()?.flatten();
+            let encode = |row: Option<&[Value]>, key: &mut Vec<u8>| {
+                row.map_or(Ok(None), |row| encode_entry(interrupts, index, (row, row_key), key))
+            };
+            let (had, has) = (encode(old, old_key)?, encode(new, buffer)?);
             if had.is_some() && has.is_some() && old_key == buffer {
                 continue;
             }
@@ -314,21 +317,21 @@ impl Changer<'_, '_> {
         let mut reader = TableReader::whole(table);
         self.let_go().await?;
         while let Some(row) = reader.next(self.executor).await? {
-            loader.push(row, self.executor.work).await?;
+            loader.push(row, self.executor).await?;
         }
         self.let_go().await?;
         let mut count = staged.len() as u64;
         for position in 0..staged.len() {
             let row = staged.get(position).expect("it is there");
             self.check_row(table, row)?;
-            loader.push(row, self.executor.work).await?;
+            loader.push(row, self.executor).await?;
             self.executor.tick().await?;
         }
         drop(staged);
         self.executor.set_loading(true);
         while self.next_change(modify, changes, frame).await? {
             self.check_row(table, modify.new_row(frame))?;
-            loader.push(modify.new_row(frame), self.executor.work).await?;
+            loader.push(modify.new_row(frame), self.executor).await?;
             count += 1;
         }
         self.executor.set_loading(false);

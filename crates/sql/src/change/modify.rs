@@ -3,11 +3,12 @@
 //! A statement must not see its own changes, so they are all worked out before any is made. Only
 //! if a function or a trigger could tell is each made at once, as in PostgreSQL.
 
-use conclave_transaction::{AccessSet, Intent};
+use conclave_transaction::{AccessSet, Intent, Savepoint};
 use conclave_types::HashSet;
 use conclave_value::Value;
 
 use super::Changer;
+use super::write::encode_entry;
 use crate::catalog::{Path, Table, Trigger, encode_columns};
 use crate::execute::{Concern, Cursor, Frame, Outcome, Returned, RowStore};
 use crate::memory::Charge;
@@ -51,15 +52,19 @@ impl Modify {
             it.is_enabled && it.is_for_each_row && (it.is_before || it.condition.is_some())
         };
         let is_volatile_routine = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. }));
+        (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
+            || (uses.routines.len() > 1 && self.late_parts().any(|it| it.any(&is_volatile_routine)))
+    }
+
+    /// What is evaluated only as each row is changed.
+    fn late_parts(&self) -> impl Iterator<Item = &Expression> {
         let on_conflict = match &self.action {
             Action::Insert { on_conflict: Some(clause), .. } => Some(clause),
             _ => None,
         };
         let assigned = on_conflict.into_iter().flat_map(|it| it.assignments.iter().flatten());
         let filter = on_conflict.into_iter().flat_map(|it| &it.filter);
-        let mut late = self.returning.iter().chain(filter).chain(assigned.map(|(_, value)| value));
-        (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
-            || (uses.routines.len() > 1 && late.any(|it| it.any(&is_volatile_routine)))
+        self.returning.iter().chain(filter).chain(assigned.map(|(_, value)| value))
     }
 
     pub(super) fn is_upsert(&self) -> bool {
@@ -187,6 +192,7 @@ impl Changer<'_, '_> {
         self.upserted = modify.is_upsert().then(HashSet::default);
         self.shares_table = modify.shares_table(plan);
         if modify.is_interleaved(&plan.uses)
+            || self.session_shows_order(modify, &plan.uses)
             || self.executor.may_watch(&plan.uses.routines, &modify.table)
         {
             return self.apply_each(modify, frame, returned).await;
@@ -200,6 +206,15 @@ impl Changer<'_, '_> {
         let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
         self.executor.watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
         outcome
+    }
+
+    /// As `RETURNING currval(…)` does, if all rows are worked out before the first is changed.
+    fn session_shows_order(&self, modify: &Modify, uses: &Uses) -> bool {
+        let has_two_parties = uses.routines.len() > 1 || uses.minds_order() || uses.reads_session;
+        modify.late_parts().any(Expression::has_task)
+            && (uses.minds_own_order()
+                || uses.draws_twice()
+                || (has_two_parties && self.executor.may_mind_order(&uses.routines)))
     }
 
     async fn change_staged(
@@ -286,7 +301,7 @@ impl Changer<'_, '_> {
         if !modify.table.generated.is_empty()
             && !modify.table.triggers.iter().any(|it| it.is_enabled)
         {
-            modify.table.generate(&mut frame.slots[modify.new..])?;
+            self.generate(&modify.table, &mut frame.slots[modify.new..])?;
         }
         Ok(())
     }
@@ -431,7 +446,9 @@ impl Changer<'_, '_> {
         let (old, new) =
             (has_old.then(|| modify.before_image(frame)), has_new.then(|| modify.new_row(frame)));
         if let (Some(old), true) = (old, frame.verifies) {
-            Box::pin(self.verify_unchanged(&modify.table, old)).await?;
+            // An upsert has found its row as it is now.
+            let found_at = frame.as_of.filter(|_| !modify.is_insert());
+            Box::pin(self.verify_unchanged(&modify.table, old, found_at)).await?;
         }
         self.write_row(&modify.table, old, new).await?;
         if let (Some(upserted), Some(new)) = (&mut self.upserted, new) {
@@ -441,9 +458,15 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
-    pub(super) async fn verify_unchanged(&mut self, table: &Table, old: &[Value]) -> Flow<()> {
+    pub(super) async fn verify_unchanged(
+        &mut self,
+        table: &Table,
+        old: &[Value],
+        found_at: Option<Savepoint>,
+    ) -> Flow<()> {
         let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
+        self.verify_unwritten(table, &key, found_at)?;
         let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
         let is_there = value
             .map(|value| table.decode(&key, value, |_| true, &mut current))
@@ -455,8 +478,18 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
+    /// A row has been changed even if it was given the values that it had.
+    fn verify_unwritten(&self, table: &Table, key: &[u8], since: Option<Savepoint>) -> Flow<()> {
+        let transaction = &self.executor.work.transaction;
+        if since.is_some_and(|point| transaction.has_written_since(table.tree, key, point)) {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
     /// An upsert finds a row as it is now, and so must ask whether another part of `WITH` made it so.
     async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
+        self.verify_unwritten(table, key, frame.as_of)?;
         let mut read = async |as_of| -> Flow<_> {
             let row = self.executor.get(table, table.tree, key, Intent::Write, as_of).await?;
             Ok(row.map(Vec::from))
@@ -494,7 +527,7 @@ impl Changer<'_, '_> {
         let row =
             self.assigned_row(modify.before_image(frame).to_vec(), assignments, frame).await?;
         frame.restore(modify.new.., &row);
-        modify.table.generate(&mut frame.slots[modify.new..])?;
+        self.generate(&modify.table, &mut frame.slots[modify.new..])?;
         Ok(Some(true))
     }
 
@@ -522,9 +555,12 @@ impl Changer<'_, '_> {
             // A key with a null in it is never found: its entries go on with the row's key.
             match table.index(path).filter(|index| !index.is_plain()) {
                 None => encode_columns(table.columns_of(path), modify.new_row(frame), &mut key),
-                Some(index)
-                    if index.encode(modify.new_row(frame), &[0], &mut key)? == Some(&[0]) => {}
-                Some(_) => continue,
+                Some(index) => {
+                    let (interrupts, row) = (self.executor.interrupts(), modify.new_row(frame));
+                    if encode_entry(interrupts, index, (row, &[0]), &mut key)? != Some(&[0]) {
+                        continue;
+                    }
+                }
             }
             if path != Path::Primary {
                 let Some(row_key) = self

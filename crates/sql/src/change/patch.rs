@@ -94,7 +94,7 @@ impl Changer<'_, '_> {
             let old = (!modify.is_insert()).then(|| modify.before_image(frame));
             let new = (!is_delete).then(|| modify.new_row(frame));
             new.map(|row| self.check_row(table, row)).transpose()?;
-            loader.replace(old, new, self.executor.work).await?;
+            loader.replace(old, new, self.executor).await?;
             if let Some(rows) = &mut returned {
                 self.executor.add_row(&modify.returning, frame, rows).await?;
             }

@@ -117,7 +117,7 @@ impl Changer<'_, '_> {
             row.extend_from_slice(before);
             self.convert((old, rebuild), &mut row, Some(&mut frame)).await?;
             self.check_row(&proven, &row)?;
-            loader.push(&row, self.executor.work).await?;
+            loader.push(&row, self.executor).await?;
         }
         loader.finish(self.executor).await
     }
@@ -142,7 +142,7 @@ impl Changer<'_, '_> {
                 row[*column] = value?;
             }
         }
-        new.generate(row)?;
+        self.generate(new, row)?;
         if new.key.is_empty() {
             let database = self.executor.engine.database();
             row.push(opaque_key.unwrap_or_else(|| Value::Bytes(database.unique_key()[..].into())));
@@ -215,9 +215,10 @@ impl Changer<'_, '_> {
             self.check_row(&proven, row)?;
         }
         let is_exact = repeats || rebuild.filler.is_none();
+        let interrupts = self.executor.interrupts();
         let of_path = |&path: &Path| {
-            let going = entries_of(&rebuild.new, path, &before)?;
-            let coming = entries_of(&rebuild.new, path, &after)?;
+            let going = interrupts.run(|| entries_of(&rebuild.new, path, &before))??;
+            let coming = interrupts.run(|| entries_of(&rebuild.new, path, &after))??;
             let all =
                 [&going, &coming].map(|it| BTreeSet::from_iter(it.iter().filter(|_| is_exact)));
             // Two rows may have the same entry under a new primary key, and both must be tried.

@@ -463,9 +463,9 @@ impl Changer<'_, '_> {
                 if !goes_on {
                     continue;
                 }
-                Box::pin(self.verify_unchanged(child, row)).await?;
+                Box::pin(self.verify_unchanged(child, row, None)).await?;
             }
-            changed.as_deref_mut().map(|row| child.generate(row)).transpose()?;
+            changed.as_deref_mut().map(|row| self.generate(child, row)).transpose()?;
             self.write_row(child, Some(row), changed.as_deref()).await?;
         }
         if has_triggers {

@@ -46,7 +46,7 @@ impl Changer<'_, '_> {
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
                 self.check_row(table, modify.new_row(frame))?;
-                loader.push(modify.new_row(frame), self.executor.work).await?;
+                loader.push(modify.new_row(frame), self.executor).await?;
             }
             count += 1;
             self.executor.tick().await?;
@@ -98,7 +98,7 @@ impl Changer<'_, '_> {
             if batch.get(position).is_some_and(|(old_key, _)| old_key == key) {
                 position += 1;
             } else {
-                loader.push(row, self.executor.work).await?;
+                loader.push(row, self.executor).await?;
             }
         }
         // A hold is void after an eviction. Then this error is never confirmed.

@@ -45,6 +45,26 @@ fn arguments(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> Flo
     Ok(vec![new_row?, old_row?, Value::text(event_of(old, new))])
 }
 
+impl Modify {
+    /// The events that it stands for, and what it assigns.
+    fn events(&self) -> (&'static [&'static str], &[(usize, Expression)]) {
+        match &self.action {
+            Action::Insert {
+                on_conflict: Some(OnConflict { assignments: Some(all), .. }), ..
+            } => (&["INSERT", "UPDATE"], all),
+            Action::Insert { .. } => (&["INSERT"], &[]),
+            Action::Update { assignments, .. } => (&["UPDATE"], assignments),
+            Action::Delete { .. } => (&["DELETE"], &[]),
+        }
+    }
+
+    /// Those of its table that it may fire.
+    pub(super) fn triggers(&self) -> impl Iterator<Item = &Trigger> {
+        let is_own = |event: &String| self.events().0.contains(&event.as_str());
+        self.table.triggers.iter().filter(move |it| it.is_enabled && it.events.iter().any(is_own))
+    }
+}
+
 impl Changer<'_, '_> {
     /// Whether something must see each row as it is changed, which a bulk load does not allow.
     pub(super) fn needs_each_row(&self, modify: &Modify) -> bool {
@@ -59,14 +79,7 @@ impl Changer<'_, '_> {
 
     /// The events that the statement stands for.
     pub(super) fn begin_events(&mut self, modify: &Modify) -> &'static [&'static str] {
-        let (events, assignments): (&[_], &[_]) = match &modify.action {
-            Action::Insert {
-                on_conflict: Some(OnConflict { assignments: Some(all), .. }), ..
-            } => (&["INSERT", "UPDATE"], all),
-            Action::Insert { .. } => (&["INSERT"], &[]),
-            Action::Update { assignments, .. } => (&["UPDATE"], assignments),
-            Action::Delete { .. } => (&["DELETE"], &[]),
-        };
+        let (events, assignments) = modify.events();
         self.assigned = assignments.iter().map(|(column, _)| *column).collect();
         events
     }
@@ -183,7 +196,7 @@ impl Changer<'_, '_> {
                 };
             }
         }
-        new.map(|row| table.generate(row)).transpose()?;
+        new.map(|row| self.generate(table, row)).transpose()?;
         Ok(true)
     }
 

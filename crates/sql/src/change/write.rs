@@ -8,6 +8,7 @@ use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Changer;
 use crate::catalog::{Index, Path, Table};
+use crate::execute::Interrupts;
 use crate::stop::{Flow, error, fail};
 
 /// An error quotes as much of each value as PostgreSQL's does.
@@ -87,10 +88,24 @@ fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
     }
 }
 
+/// [`Index::encode`], whose expressions may take long.
+pub(super) fn encode_entry<'a>(
+    interrupts: Interrupts,
+    index: &Index,
+    (row, row_key): (&[Value], &'a [u8]),
+    key: &mut Vec<u8>,
+) -> Flow<Option<&'a [u8]>> {
+    Ok(interrupts.run(|| index.encode(row, row_key, key))??)
+}
+
 impl Changer<'_, '_> {
     pub(super) fn check_row(&self, table: &Table, row: &[Value]) -> Flow<()> {
         let context = &self.executor.work.context;
         Ok(self.executor.interrupts().run(|| check_row(table, row, context))??)
+    }
+
+    pub(super) fn generate(&self, table: &Table, row: &mut [Value]) -> Flow<()> {
+        Ok(self.executor.interrupts().run(|| table.generate(row))??)
     }
 
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
@@ -167,10 +182,13 @@ impl Changer<'_, '_> {
     }
 
     async fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
         let (transaction, key) =
             (&mut self.executor.work.transaction, &mut self.executor.work.value);
         // An entry with a value may be a long one, which can be deleted only once it has been read.
-        let Some(value) = index.encode(row, row_key, key)? else { return Ok(()) };
+        let Some(value) = encode_entry(interrupts, index, (row, row_key), key)? else {
+            return Ok(());
+        };
         if !value.is_empty() {
             transaction.get(index.tree, key, Intent::Write).await?;
         }
@@ -184,12 +202,15 @@ impl Changer<'_, '_> {
         row: &[Value],
         row_key: &[u8],
     ) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
         let (index, transaction, key) = (
             &table.indexes[position],
             &mut self.executor.work.transaction,
             &mut self.executor.work.value,
         );
-        let Some(value) = index.encode(row, row_key, key)? else { return Ok(()) };
+        let Some(value) = encode_entry(interrupts, index, (row, row_key), key)? else {
+            return Ok(());
+        };
         check_key_length(table, Path::Index(position), key)?;
         if !value.is_empty() && is_taken(transaction, index.tree, key, self.is_batch).await? {
             return Err(table

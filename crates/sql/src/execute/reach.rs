@@ -22,6 +22,13 @@ impl Executor<'_> {
         })
     }
 
+    /// Whether it may matter in which order the routines are called, and their statement's other functions.
+    pub fn may_mind_order(&self, routines: &[RoutineId]) -> bool {
+        self.may_reach(self.catalog(), routines, &|it, _| {
+            it.writes || it.is_dynamic || it.minds_order
+        })
+    }
+
     /// Whether a cursor may work its rows out before they are asked for.
     pub fn may_read_ahead(&self, plan: &Plan) -> bool {
         matches!(&plan.body, Body::Query(query) if query.is_steady())

@@ -262,8 +262,9 @@ impl Expression {
         self.any(&|part| part.as_slot().is_some_and(&is_among))
     }
 
+    /// A planner asks this of every condition for every pair of inputs.
     pub fn reads_any(&self, slots: &[Slot]) -> bool {
-        self.reads(|slot| slots.contains(&slot))
+        self.reads(|slot| !fuel::note(4 + slots.len() / 4) || slots.contains(&slot))
     }
 
     pub fn has_task(&self) -> bool {

@@ -3,11 +3,11 @@
 use std::mem::take;
 
 use conclave_transaction::{Direction, Intent};
-use conclave_value::{Comparison, Type, Value};
+use conclave_value::{Comparison, Type, Value, fuel};
 
 use super::access::{Merit, Order};
 use super::estimate::{UNKNOWN_FRACTION, cost};
-use super::optimize::{Planner, is_movable};
+use super::optimize::{ABANDONED, Planner, is_movable};
 use super::*;
 
 /// The search for an order keeps so many of the best beginnings of each length, divided by the
@@ -84,7 +84,8 @@ impl Planner<'_> {
         conditions: &mut Vec<Expression>,
         order: Order,
     ) -> (Node, bool) {
-        let mut joined: Option<(Node, bool)> = None;
+        let (mut joined, mut size) = (None::<(Node, bool)>, 0);
+        conditions.iter().for_each(|condition| condition.visit(&mut |_| size += 1));
         while !inputs.is_empty() {
             let slots: Vec<_> = inputs.iter().map(Node::slots).collect();
             let is_ready = |condition: &Expression, next: usize| {
@@ -100,7 +101,9 @@ impl Planner<'_> {
                 let narrowing = merit(&inputs[next], &ready).narrowing();
                 (narrowing, is_connected, is_unreachable, std::cmp::Reverse(next))
             };
-            let next = (0..inputs.len()).max_by_key(promise).expect("an input is left");
+            let Some(next) = fuel::paced(0..inputs.len(), size).max_by_key(promise) else {
+                return ABANDONED;
+            };
             let ready = conditions.extract_if(.., |condition| is_ready(condition, next)).collect();
             let input = inputs.remove(next);
             joined = Some(match joined {

@@ -112,6 +112,10 @@ pub(crate) struct Uses {
     pub reads_context: bool,
     /// The sequences that it draws from, once for each place. One without a name may be any.
     pub sequences: Vec<Option<String>>,
+    /// Those whose latest values it asks for, in the same way.
+    pub recalled: Vec<Option<String>>,
+    /// It sets a sequence or a setting, takes an advisory lock, signals or sleeps.
+    pub acts: bool,
     /// It changes a table that it, or a routine that it calls, may read afterwards; or its triggers may.
     pub rereads: bool,
     /// How deeply running it can recurse, in units of a few hundred bytes of stack.
@@ -132,6 +136,26 @@ impl Uses {
         self.reads_session || self.has_effects || !self.sequences.is_empty()
     }
 
+    /// Whether it may draw from one sequence in two places.
+    pub fn draws_twice(&self) -> bool {
+        let drawn = &self.sequences;
+        conclave_types::HashSet::from_iter(drawn).len() < drawn.len()
+            || (drawn.len() > 1 && drawn.contains(&None))
+    }
+
+    /// Whether one of its calls may tell that another has been made.
+    pub fn minds_own_order(&self) -> bool {
+        let is_drawn = |name: &Option<String>| {
+            self.sequences.iter().any(|it| it == name || it.is_none() || name.is_none())
+        };
+        self.acts || self.recalled.iter().any(is_drawn)
+    }
+
+    /// The same, for the calls of whatever runs beside it.
+    pub fn minds_order(&self) -> bool {
+        self.acts || !self.recalled.is_empty() || !self.sequences.is_empty()
+    }
+
     pub fn add(&mut self, other: Self) {
         self.needs.extend(other.needs);
         self.lent.extend(other.lent);
@@ -145,6 +169,8 @@ impl Uses {
         self.may_set_path |= other.may_set_path;
         self.reads_session |= other.reads_session;
         self.sequences.extend(other.sequences);
+        self.recalled.extend(other.recalled);
+        self.acts |= other.acts;
         self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;
     }

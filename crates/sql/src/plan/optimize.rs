@@ -12,17 +12,21 @@ use std::mem::take;
 
 use conclave_transaction::Intent;
 
-use conclave_value::Type;
+use conclave_value::{Type, fuel};
 
 use super::access::Order;
+use super::effort::BINDING_FUEL;
 use super::*;
 
 /// Of the conditions that are copied into every branch of a union, of which there may be hundreds.
 const COPIED_PARTS_MAX: usize = 8192;
 
-/// Planning cannot be cancelled, so it takes on only so many subqueries, and by cost so many parts.
+/// Planning cannot pause, so it takes on only so many subqueries, and by cost so many parts.
 const DECORRELATED_MAX: usize = 32;
 const COSTED_PARTS_MAX: usize = 8192;
+
+/// What planning gives once it has been stopped, and its result will be thrown away (see [`fuel`]).
+pub(super) const ABANDONED: (Node, bool) = (Node::Once, true);
 
 #[derive(Clone, Copy)]
 pub(super) struct Planner<'a> {
@@ -112,6 +116,9 @@ impl Planner<'_> {
 
     /// Optimizes "the rows of `node` that meet `conditions`", and says whether they come in `order`.
     pub fn place(self, node: Node, mut conditions: Vec<Expression>, order: Order) -> (Node, bool) {
+        if !fuel::note(BINDING_FUEL * (8 + conditions.len())) {
+            return ABANDONED;
+        }
         let is_unordered = order.keys.is_empty();
         let (node, is_ordered) = match node {
             Node::Scan(mut scan) => {
@@ -257,6 +264,8 @@ impl Planner<'_> {
         let keys: Vec<_> = grouping.keys.iter().map(|(_, key)| key.clone()).collect();
         let key_slots: Vec<_> = keys.iter().filter_map(whole_value_slot).collect();
         let input = take(&mut grouping.input);
+        // It may be placed twice, and so may each grouping within it.
+        fuel::note(BINDING_FUEL * input.size());
         let row = Node::Aggregate(Box::new(grouping.clone())).slots();
         let is_on_keys = |condition: &mut Expression| {
             !keys.is_empty()

@@ -64,6 +64,7 @@ pub(super) fn compile(
         uses: Vec::new(),
         records: Vec::new(),
         involves_session: false,
+        minds_order: false,
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
         memory_bytes: 0,
@@ -110,12 +111,14 @@ impl Compiler<'_> {
         program.tables.extend(uses.tables.iter().cloned());
         program.is_dynamic |= uses.may_set_path;
         program.involves_session |= uses.involves_session();
+        program.minds_order |= uses.minds_order();
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
             program.callees.extend(&plan.uses.routines);
             program.tables.extend(plan.uses.tables.iter().cloned());
             program.is_dynamic |= plan.uses.may_set_path;
             program.involves_session |= plan.uses.involves_session();
+            program.minds_order |= plan.uses.minds_order();
             program.writes |= plan.writes();
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());

@@ -71,6 +71,8 @@ pub(crate) struct Program {
     pub is_dynamic: bool,
     /// See [`Uses::involves_session`].
     pub involves_session: bool,
+    /// See [`Uses::minds_order`].
+    pub minds_order: bool,
 }
 
 /// Where a row's values go.

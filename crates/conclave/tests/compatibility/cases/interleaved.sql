@@ -65,3 +65,26 @@ INSERT INTO older VALUES (3), (50)
 CREATE TABLE rate (k numeric PRIMARY KEY, f float8 UNIQUE); CREATE TABLE rated (k numeric REFERENCES rate ON UPDATE CASCADE, f float8 REFERENCES rate (f) ON UPDATE CASCADE, plain numeric REFERENCES rate)
 INSERT INTO rate VALUES (1.0, 0); INSERT INTO rated VALUES (1.0, 0, 1.0)
 UPDATE rate SET k = 1.00, f = '-0'; TABLE rated
+-- A row has been changed even if it was given the values that it had. PostgreSQL passes over the second change.
+CREATE TABLE due (n int PRIMARY KEY, state text); INSERT INTO due VALUES (1, 'open'), (2, 'kept')
+refused: WITH d AS (DELETE FROM due) UPDATE due SET state = 'kept' WHERE n = 2
+refused: WITH u AS (UPDATE due SET state = state RETURNING n) UPDATE due SET state = 'paid' WHERE n IN (TABLE u)
+refused: WITH u AS (UPDATE due SET state = state RETURNING n) INSERT INTO due SELECT n, 'paid' FROM u ON CONFLICT (n) DO UPDATE SET state = excluded.state
+CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE due SET state = state; RETURN OLD; END $$
+CREATE TRIGGER touch BEFORE DELETE ON due FOR EACH ROW EXECUTE FUNCTION touch()
+refused: DELETE FROM due
+TABLE due; DROP TRIGGER touch ON due
+BEGIN; UPDATE due SET state = state; WITH u AS (UPDATE due SET state = state WHERE n = 1) DELETE FROM due WHERE n = 2; TABLE due; ROLLBACK
+-- A lock comes after the values of its row, which may ask for the change.
+BEGIN; WITH d AS (DELETE FROM due RETURNING n) SELECT n, (SELECT count(*) FROM d) FROM due FOR UPDATE; ROLLBACK
+-- A routine may ask the session, however deep it lies.
+CREATE FUNCTION last_id() RETURNS bigint LANGUAGE sql STABLE AS $$ SELECT currval('ids') $$; CREATE FUNCTION latest() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT last_id()'
+WITH h AS (INSERT INTO head (n) VALUES (1), (2), (3) RETURNING id) SELECT id, latest() FROM h
+WITH h AS (INSERT INTO head (n) VALUES (1), (2), (3) RETURNING id) SELECT id, currval('ids'::regclass) FROM h
+WITH h AS (INSERT INTO head (n) VALUES (1), (2), (3) RETURNING id) SELECT id, currval('ids') FROM h
+WITH h AS (INSERT INTO head (n) VALUES (1), (2), (3) RETURNING set_config('my.n', n::text, true)) SELECT current_setting('my.n') FROM h
+-- So may the RETURNING of a plain change, before the next row is worked out.
+INSERT INTO head (n) VALUES (1), (2), (3) RETURNING id, currval('ids'), lastval()
+INSERT INTO head (n) SELECT generate_series(1, 3) RETURNING id, latest()
+INSERT INTO head (n) SELECT generate_series(1, 3) RETURNING id, nextval('ids')
+INSERT INTO due SELECT g, set_config('my.n', g::text, true) FROM generate_series(1, 3) g ON CONFLICT (n) DO UPDATE SET state = current_setting('my.n'); TABLE due

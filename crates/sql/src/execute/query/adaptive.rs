@@ -90,9 +90,8 @@ async fn plan(executor: &mut Executor<'_>, query: &Adaptive, frame: &Frame) -> F
         executor.pause().await?;
     }
     let (context, parallel_rows) = (&executor.work.context, engine.settings().parallel_rows);
-    let plan = async {
-        plan_by_cost(query, &Sizes::new(query, samples, &frame.slots, context, parallel_rows))
-    };
+    let sizes = || Sizes::new(query, samples.clone(), &frame.slots, context, parallel_rows);
+    let (interrupts, plan) = (executor.interrupts(), || plan_by_cost(query, &sizes()));
     // It may take some milliseconds.
-    Ok(engine.runtime().aside(plan).await)
+    engine.runtime().aside(async { interrupts.run(plan) }).await
 }

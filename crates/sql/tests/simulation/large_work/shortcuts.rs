@@ -149,3 +149,37 @@ fn the_first_report_after_a_reload_finds_the_new_trees() {
         }
     });
 }
+
+/// Row by row, it would have the limits of an ordinary transaction.
+#[test]
+fn a_large_move_is_made_in_bulk_unless_something_could_tell() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run(
+            "CREATE TABLE pending (id int PRIMARY KEY); CREATE TABLE settled (n serial, note text);
+            CREATE SEQUENCE batches; SELECT nextval('batches');
+            CREATE FUNCTION half(n int) RETURNS int LANGUAGE sql AS 'SELECT n / 2';
+            CREATE FUNCTION fee(n int) RETURNS int LANGUAGE sql AS 'SELECT half(n) + 1';
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+        )
+        .await;
+        a.run(&fill("pending", "g", 1, 3000)).await;
+        let trigger =
+            "CREATE TRIGGER t BEFORE UPDATE ON pending FOR EACH ROW EXECUTE FUNCTION keep()";
+        for (setup, note) in
+            [("", "fee(id)"), ("", "currval('batches')"), ("", "pg_backend_pid()"), (trigger, "id")]
+        {
+            a.run(setup).await;
+            let before = world.probe_count("transaction: patches were listed");
+            a.run(&format!(
+                "WITH gone AS (DELETE FROM pending RETURNING id)
+                INSERT INTO settled (note) SELECT {note} FROM gone"
+            ))
+            .await;
+            assert!(world.probe_count("transaction: patches were listed") > before, "{note}");
+            assert_eq!(a.run("SELECT count(*) % 3000 FROM settled").await, "0");
+            a.run(&fill("pending", "g", 1, 3000)).await;
+        }
+    });
+}
