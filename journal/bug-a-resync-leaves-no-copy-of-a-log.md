@@ -9,10 +9,8 @@ And a check could put a filler over the last copy of a block that an earlier lif
 **Fix.** When a resync that has set aside blocks of a ring is over, that ring is checked and mended at once, from what its writers remember. A check counts blocks that are set aside.
 An old cut mark does no harm, so one that is set aside is used. An old directory may lack a whole log, so it is used only with `--give-up-damaged-log-ends`.
 
-**Still open.** If the writer dies first, the directory and the place after the end need that flag, as does that place in a hedge log. The disks then look the same as if a commit had gone to the
-bad disk alone. The lives in the epoch record cannot vouch for a directory, since a node has a new life before it has a log. Making logs wait for a second copy would stop
-the cluster whenever two disks of different groups are away. For the same reason nothing notices if the only online copy drops a log's last writes.
+**If the writer died first,** the directory and the place after the end still needed that flag. That was [mended later](bug-a-lone-log-drops-its-last-writes.md), by notes on all disks.
 
-**Tests.** In redo, `set_aside::*`, two of them as known issues.
+**Tests.** In redo, `set_aside::*`.
 
 **Cost.** One more read of a ring after a resync that has met such damage.

@@ -6,9 +6,9 @@
 
 **Fix.** While any disk is not online, the control node tries again at each epoch before it reports damage.
 
-**Still open.** If every instance crashed meanwhile, the resync cannot know that the returning copy is current, and sets it aside. A block with records is still used, since it names its place.
-A filler or a directory is not: it may stand where a later write was. That stays an error, in about 1 seed of 150
-(`known_issue_damage_at_the_end_of_the_only_online_log_outlasts_the_return_of_its_mirror`). Mending it needs a witness of each log's last write.
+**Mended [later](bug-a-lone-log-drops-its-last-writes.md).** If every instance crashed meanwhile, the resync cannot know that the returning copy is current, and sets it aside. A block with records is still used, since it names its place.
+A filler or a directory is not: it may stand where a later write was. That stayed an error, in about 1 seed of 150.
+Mending it needed a witness of each log's last write.
 
 **Test.** `a_log_that_is_damaged_on_its_only_online_copy_waits_for_the_other` (redo).
 

@@ -33,6 +33,8 @@
 //! 11. A disk whose record is of another format, or of a history that has parted from this one, is
 //!     taken for absent. Nothing is learnt from it, and nothing is written to it. One that has parted
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
+//! 12. Every online disk holds every note that was raised ([`Membership::raise_notes`]), unless it has lost
+//!     that write. A disk is given those that it missed before it comes online.
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
@@ -97,7 +99,7 @@ use conclave_types::codec::Malformed;
 use conclave_types::{DiskId, NodeId};
 
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
-pub use conclave_disk::{BootId, Stamp};
+pub use conclave_disk::{BootId, Note, Notes, Stamp, Topic};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format, resume_restore};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_disk::{Endpoint, Stamp};
+use conclave_disk::{Endpoint, Note, Notes, Stamp, Topic};
 use conclave_mesh::Mesh;
 use conclave_runtime::Runtime;
 use conclave_transport::Credentials;
@@ -137,11 +137,32 @@ impl Membership {
 
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
-        if matches!(change, Change::Resynced { .. }) {
+        if let Change::Resynced { disk, .. } = change {
+            self.hand_on_notes(disk).await?;
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
         self.agent().amend(move |draft, evidence| change.apply(draft, evidence)).await
+    }
+
+    /// Gives the notes to `disk`, which is about to come online (invariant 12).
+    async fn hand_on_notes(&self, disk: DiskId) -> Result<(), Evicted> {
+        let (mut notes, view) = (self.notes().await?, self.view());
+        if view.disks.get(&disk).and_then(|it| it.behind).is_some_and(|it| it.rolled_back) {
+            notes.merge(&Notes::of(Topic::OldCopy, Note([view.epoch.0, 0, 0])));
+        }
+        self.raise_notes(&notes).await
+    }
+
+    /// Raises notes durably on every disk of the group, in one round. If it succeeds, whoever reads them
+    /// after this member's eviction finds them.
+    pub async fn raise_notes(&self, notes: &Notes) -> Result<(), Evicted> {
+        self.agent().raise_notes(self.me(), notes).await
+    }
+
+    /// The highest notes that any disk of the group holds.
+    pub async fn notes(&self) -> Result<Notes, Evicted> {
+        self.agent().notes().await
     }
 
     /// Once this returns, a copy of any disk of the group that was made before the call is

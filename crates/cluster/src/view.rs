@@ -109,6 +109,20 @@ impl View {
         self.disks.iter().find(|(_, disk)| is_witness(disk)).map(|(&id, _)| id)
     }
 
+    /// If so many failure groups lack a disk that a log may have just one copy online, an epoch since
+    /// which that has been so without a break.
+    pub fn single_copy_since(&self) -> Option<Epoch> {
+        let mut lacking_since = BTreeMap::new();
+        for disk in self.disks.values() {
+            let Some(Behind { since, .. }) = disk.behind else { continue };
+            let earliest = lacking_since.entry(disk.failure_group).or_insert(since);
+            *earliest = since.min(*earliest);
+        }
+        let mut epochs = Vec::from_iter(lacking_since.into_values());
+        epochs.sort_unstable();
+        epochs.get(usize::from(self.log_copies).saturating_sub(2)).copied()
+    }
+
     /// How many copies every log is sure to have on the disks that are `present`.
     pub(crate) fn log_copies_on(&self, present: impl Fn(DiskId) -> bool) -> usize {
         let lacking = self.disks.iter().filter(|(id, _)| !present(**id));

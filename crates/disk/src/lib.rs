@@ -30,6 +30,7 @@
 //! 8. Once a fence is acknowledged, whatever can be read of the writes that ended before it is
 //!    durable. A write that failed, or whose flush never came, may lie in the device's cache; so
 //!    a fence flushes the device if there has been one, and so does every start.
+//! 9. [`Notes`] only rise, and none is taken from a member that a fence has dropped.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.
@@ -47,7 +48,7 @@ pub use error::{Error, StartError};
 pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
-    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Priority,
-    RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, VolumeId,
-    Vote,
+    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Note, Notes, Priority,
+    RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, Topic,
+    VolumeId, Vote,
 };

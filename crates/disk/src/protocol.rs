@@ -13,7 +13,7 @@ use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Error, FenceRecord, Priority, Stamp};
+use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Stamp};
 
 number_type! {
     /// Pairs an answer with its request.
@@ -88,6 +88,7 @@ pub(crate) enum MemoryRequest {
     Survey,
     Beat { member: Member, payload: Bytes },
     Confirm { member: Member },
+    Notes,
 }
 
 /// Answered once its effect would survive a power cut.
@@ -97,6 +98,7 @@ pub(crate) enum DurableRequest {
     Prepare { ballot: Ballot, base: Bytes },
     Accept { ballot: Ballot, value: Bytes },
     RaiseStamps { stamp: Stamp, recorded: Stamp },
+    RaiseNotes { member: Member, notes: Notes },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,7 +149,7 @@ mod tests {
     fn fuzz_answers() {
         conclave_simulator::fuzz_codec!(
             Reply,
-            crate::Survey,
+            (crate::Survey, Notes),
             (crate::Slots, crate::Confirmation, crate::Vote)
         );
     }

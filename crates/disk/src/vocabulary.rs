@@ -1,9 +1,10 @@
 //! The things that a disk and its clients talk about.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_types::{DiskId, Epoch, Member, number_type};
+use conclave_types::{DiskId, Epoch, Member, NodeId, number_type};
 use serde::{Deserialize, Serialize};
 
 /// The most bytes that one request may read or write.
@@ -35,6 +36,53 @@ number_type! {
 pub struct Stamp {
     pub epoch: Epoch,
     pub count: u64,
+}
+
+/// What a [`Note`] is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    /// How far a node's log has been acknowledged.
+    Log(NodeId),
+    /// The last write of the list of a node's logs.
+    Directory(NodeId),
+    /// How far the storage metadata has been written.
+    Metadata,
+    /// The last epoch in which a blank or old disk was brought up to date.
+    OldCopy,
+}
+
+/// Numbers that only rise, the first counting most. A disk keeps them as a witness of writes that went
+/// to other disks, and never looks inside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Note(pub [u64; 3]);
+
+/// The highest note on each topic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes(BTreeMap<Topic, Note>);
+
+impl Notes {
+    pub fn of(topic: Topic, note: Note) -> Self {
+        Self([(topic, note)].into())
+    }
+
+    /// Zeros, if there is none.
+    pub fn on(&self, topic: Topic) -> Note {
+        self.0.get(&topic).copied().unwrap_or_default()
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (&topic, &note) in &other.0 {
+            self.0.insert(topic, note.max(self.on(topic)));
+        }
+    }
+
+    /// Whether a disk has room for all these topics.
+    pub(crate) fn are_in_range(&self) -> bool {
+        self.0.keys().all(|topic| match topic {
+            Topic::Log(node) | Topic::Directory(node) => node.0 <= NODES_MAX,
+            Topic::Metadata | Topic::OldCopy => true,
+        })
+    }
 }
 
 /// The class of a data request. Each has its own connection and its own share of the device's

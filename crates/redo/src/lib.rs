@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `log`, `tail`, `writer`, `pacing` | appending, and group commit |
 //! | `hedge`, `backlog` | writing round a slow disk |
+//! | `witness` | noting a log's end on the other disks |
 //! | `ring`, `block`, `ahead`, `check` | the file, and telling damage from the end of a log |
 //! | `registrar`, `seal`, `read` | starting, sealing, reading and retiring logs |
 //!
@@ -34,6 +35,11 @@
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
 //! 7. **No log is sealed from one copy that may have gone back.** A cold start keeps two copies. If
 //!    another is lost before the logs are sealed, sealing waits for its disk, or for the operator's word.
+//! 8. **One copy's word is not enough for the end of a log.** While a log may have a single copy online,
+//!    its end is noted on every disk before it is reported durable. A log that is shorter than its note
+//!    is an error. If its writer died before noting anything, sealing waits for a second copy.
+//! 9. **Every write of a directory is noted on every disk before it is used.** So a copy is current,
+//!    even one that is set aside, just if it is not older than the note.
 
 mod ahead;
 mod backlog;
@@ -47,6 +53,7 @@ mod registrar;
 mod ring;
 mod seal;
 mod tail;
+mod witness;
 mod writer;
 
 use std::sync::Arc;

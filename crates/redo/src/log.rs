@@ -291,6 +291,7 @@ impl Log {
         assert!(position <= self.end(), "redo invariant 5: a log is cut beyond its end");
         // Sealing takes the block that holds the cut to be in the ring.
         self.settled(position).await?;
+        self.durable(position).await?;
         let (log, turn) = (self.clone(), self.cutting.clone().lock_owned().await);
         let (done, outcome) = tokio::sync::oneshot::channel();
         // As a task, so that a caller who gives up cannot end the turn while the write may yet land.

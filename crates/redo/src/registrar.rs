@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_cluster::{Membership, View};
+use conclave_cluster::{Membership, Note, Notes, Topic, View};
 use conclave_mesh::Channel;
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use crate::block::Kind;
-use crate::ring::{Register, Ring, SetAside};
-use crate::seal::{self, DamagedEnd};
+use crate::ring::{Register, Ring};
+use crate::seal::{self, GivenUp, Orphan};
 use crate::{Error, Life, LogSpan, Lsn};
 
 /// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
@@ -40,6 +40,8 @@ struct Directory {
     sealed: Vec<LogSpan>,
     /// The life whose log is not sealed, if there is one.
     open: Option<Incarnation>,
+    /// The epoch in which that life asked for it.
+    opened_in: Epoch,
     /// Where that log starts, or the next will.
     next_start: Lsn,
     /// The last logs to be sealed, retired or not, oldest first and with what was cut from them.
@@ -63,6 +65,18 @@ impl Directory {
             kept_from: Some(self.next_start),
         });
         ended.chain(open)
+    }
+
+    /// The order of the last write of `node`'s directory that anybody can have relied on.
+    fn noted_order(node: NodeId, notes: &Notes) -> [u64; 2] {
+        let Note([epoch, writes, _]) = notes.on(Topic::Directory(node));
+        [epoch, writes]
+    }
+
+    async fn note(&self, node: NodeId, membership: &Membership) -> Result<(), Error> {
+        let [epoch, writes] = self.order();
+        let notes = Notes::of(Topic::Directory(node), Note([epoch, writes, 0]));
+        Ok(membership.raise_notes(&notes).await?)
     }
 }
 
@@ -156,7 +170,10 @@ pub(crate) async fn create_ring(
     node: NodeId,
     capacity_bytes: u64,
 ) -> Result<Ring, Error> {
-    let directory = Directory { written_in: group.epoch(), ..Directory::default() };
+    // The node's last ring may have been discarded in this very epoch.
+    let [_, writes] = Directory::noted_order(node, &group.notes().await?);
+    let directory =
+        Directory { written_in: group.epoch(), writes: writes + 1, ..Directory::default() };
     Ring::create(group, node, capacity_bytes, &directory).await
 }
 
@@ -166,7 +183,7 @@ pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGrou
     let gives_up = membership.settings().give_up_damaged_log_ends
         && membership.view().control == membership.me();
     let registrar = Arc::new(Registrar {
-        old_directories: if gives_up { SetAside::Accept } else { SetAside::Refuse },
+        accepts_old_directories: gives_up,
         runtime: runtime.clone(),
         membership: membership.clone(),
         group: group.clone(),
@@ -191,7 +208,7 @@ struct Registrar {
     membership: Membership,
     group: DiskGroup,
     /// One may lack a whole log, so only the operator can accept it.
-    old_directories: SetAside,
+    accepts_old_directories: bool,
     shelves: OnceCell<parking_lot::Mutex<BTreeMap<NodeId, Shelf>>>,
 }
 
@@ -256,7 +273,7 @@ impl Registrar {
         Ok(match request {
             Request::Start { capacity_bytes } => {
                 let shelf = shelves.lock().entry(from.node).or_default().clone();
-                reply(self.start(shelf.lock_owned().await, from, capacity_bytes).await?)
+                reply(self.start(shelf.lock_owned().await, (from, epoch), capacity_bytes).await?)
             }
             Request::ListSealed => reply(tidy_all().await?.iter().flat_map(|(_, it)| &it.sealed)),
             Request::ListLives => {
@@ -294,7 +311,7 @@ impl Registrar {
     async fn start(
         &self,
         mut shelf: OwnedMutexGuard<Option<Kept>>,
-        member: Member,
+        (member, epoch): (Member, Epoch),
         capacity_bytes: u64,
     ) -> Reply {
         let kept = match &mut *shelf {
@@ -309,9 +326,9 @@ impl Registrar {
         }
         let mut directory = kept.directory.clone();
         if directory.open != Some(member.incarnation) {
-            self.seal(&kept.ring, &mut directory, DamagedEnd::Refuse).await?;
-            directory.open = Some(member.incarnation);
-            kept.store(directory, self.group.epoch()).await?;
+            self.seal(&kept.ring, &mut directory, GivenUp::default()).await?;
+            (directory.open, directory.opened_in) = (Some(member.incarnation), epoch);
+            kept.store(directory, &self.membership).await?;
         }
         let start = kept.directory.next_start;
         Ok([&kept.directory.sealed[..], &[LogSpan { member, start, end: start }]].concat())
@@ -338,10 +355,10 @@ impl Registrar {
         if directory.open.is_some_and(|incarnation| {
             !self.membership.view().contains(Member { node, incarnation })
         }) {
-            self.seal(&kept.ring, &mut directory, DamagedEnd::Refuse).await?;
+            self.seal(&kept.ring, &mut directory, GivenUp::default()).await?;
         }
         directory.sealed.retain(|log| Some(log.member) != retired);
-        kept.store(directory, self.group.epoch()).await?;
+        kept.store(directory, &self.membership).await?;
         Ok(kept.directory.clone())
     }
 
@@ -368,8 +385,13 @@ impl Registrar {
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
         loop {
             let view = self.membership.view();
-            let (mut directory, equal) =
-                ring.read_register::<Directory>(self.old_directories).await?;
+            let noted = Directory::noted_order(ring.node, &self.membership.notes().await?);
+            let (mut directory, equal) = match ring.read_register::<Directory>(noted).await {
+                Err(Error::Corrupt { .. }) if self.accepts_old_directories => {
+                    (ring.read_register([0, 0]).await?.0, false)
+                }
+                found => found?,
+            };
             let is_inherited = directory.written_in < view.founded;
             if is_inherited && !self.seal_after_cold_start(&ring, &mut directory, &view).await? {
                 continue;
@@ -379,8 +401,11 @@ impl Registrar {
             }
             if !equal || is_inherited {
                 (directory.written_in, directory.writes) =
-                    (self.group.epoch(), directory.writes + 1);
+                    (self.group.epoch(), directory.writes.max(noted[1]) + 1);
                 ring.write_register(&directory).await?;
+            }
+            if directory.order() > noted {
+                directory.note(ring.node, &self.membership).await?;
             }
             return Ok(Kept { ring, directory });
         }
@@ -402,20 +427,53 @@ impl Registrar {
             self.membership.view_after(view.epoch).await?;
             return Ok(false);
         }
-        let damaged_end =
-            if settings.give_up_damaged_log_ends { DamagedEnd::GiveUp } else { DamagedEnd::Refuse };
-        let sealed = self.seal(ring, directory, damaged_end).await;
-        if self.membership.view().disks.values().any(|disk| disk.since > view.epoch) {
+        let given_up = GivenUp {
+            damaged_ends: settings.give_up_damaged_log_ends,
+            missing_disks: settings.give_up_missing_disks,
+        };
+        let sealed = self.seal(ring, directory, given_up).await;
+        if self.have_disks_changed_since(view) {
             return Ok(false);
         }
         sealed.map(|()| true)
+    }
+
+    fn have_disks_changed_since(&self, view: &View) -> bool {
+        self.membership.view().disks.values().any(|disk| disk.since > view.epoch)
+    }
+
+    /// Waits until the disks that are online can show where `member`'s log ends (invariant 8).
+    async fn find_span(
+        &self,
+        ring: &Ring,
+        (member, directory): (Member, &Directory),
+        given_up: GivenUp,
+    ) -> Result<LogSpan, Error> {
+        loop {
+            let (view, notes) = (self.membership.view(), self.membership.notes().await?);
+            let log =
+                Orphan { member, start: directory.next_start, opened_in: directory.opened_in };
+            match seal::find_span(&self.runtime, ring, log, (&view, &notes), given_up).await? {
+                _ if self.have_disks_changed_since(&view) => {}
+                Some(span) => return Ok(span),
+                None => {
+                    self.runtime.probe("redo: sealing waits for a second copy");
+                    tracing::warn!(
+                        %member,
+                        "waiting for the disks that are away, which may hold the last commits; \
+                         see --give-up-missing-disks"
+                    );
+                    self.membership.view_after(view.epoch).await?;
+                }
+            }
+        }
     }
 
     async fn seal(
         &self,
         ring: &Ring,
         directory: &mut Directory,
-        damaged_end: DamagedEnd,
+        given_up: GivenUp,
     ) -> Result<(), Error> {
         let Some(incarnation) = directory.open.take() else { return Ok(()) };
         let member = Member { node: ring.node, incarnation };
@@ -424,8 +482,7 @@ impl Registrar {
             "redo invariant 4: {member} is not fenced"
         );
         self.runtime.probe("redo: sealing begins");
-        let span =
-            seal::find_span(&self.runtime, ring, member, directory.next_start, damaged_end).await?;
+        let span = self.find_span(ring, (member, directory), given_up).await?;
         tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
         if directory.ended.len() == MOST_REMEMBERED {
             directory.ended.remove(0);
@@ -443,10 +500,16 @@ impl Registrar {
 }
 
 impl Kept {
-    async fn store(&mut self, mut directory: Directory, epoch: Epoch) -> Result<(), Error> {
+    async fn store(
+        &mut self,
+        mut directory: Directory,
+        membership: &Membership,
+    ) -> Result<(), Error> {
         if directory != self.directory {
-            (directory.written_in, directory.writes) = (epoch, directory.writes + 1);
+            (directory.written_in, directory.writes) =
+                (membership.view().epoch, directory.writes + 1);
             self.ring.write_register(&directory).await?;
+            directory.note(self.ring.node, membership).await?;
             self.directory = directory;
         }
         Ok(())

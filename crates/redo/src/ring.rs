@@ -50,11 +50,21 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Default {
     fn order(&self) -> [u64; 2];
 }
 
-/// What to make of a register whose only sound copies are set aside, and so may be old.
+/// What the copies of a place show, where no copy has the block that belongs there.
+pub(crate) struct Gap {
+    pub(crate) track: Track,
+    pub(crate) online_copies: usize,
+    pub(crate) state: GapState,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SetAside {
-    Refuse,
-    Accept,
+pub(crate) enum GapState {
+    /// Some copy holds what was there before the log came.
+    Unwritten,
+    /// So do all copies but one, but they are set aside: the block may have gone to that one alone.
+    SetAside,
+    /// The block may well have been written.
+    Rotten,
 }
 
 /// How far the node's latest life to cut its log has done so.
@@ -203,10 +213,11 @@ impl Ring {
         Error::Corrupt { node: self.node, detail }
     }
 
-    /// The newest value on any copy, and whether all copies surely hold it.
+    /// The newest value on any copy, be that set aside, and whether all copies surely hold it. It must be
+    /// of the `least` order.
     pub(crate) async fn read_register<R: Register>(
         &self,
-        set_aside: SetAside,
+        least: [u64; 2],
     ) -> Result<(R, bool), Error> {
         let copies =
             self.file.read_copies(R::PLACE * BLOCK_BYTES, BLOCK_SIZE, Priority::Redo).await?;
@@ -218,12 +229,12 @@ impl Ring {
             let decode = |copy| block::decode::<R>(R::KIND, self.node, &view(copy));
             copies.current.iter().filter_map(decode).max_by_key(R::order)
         };
-        if let Some(value) = newest(Bytes::clone) {
+        if let Some(value) = newest(Bytes::clone).filter(|value| value.order() >= least) {
             return Ok((value, copies.agree()));
         }
         let advice = match newest(block::revived) {
-            Some(value) if set_aside == SetAside::Accept => return Ok((value, false)),
-            Some(_) => ", but for one that may be old; see --give-up-damaged-log-ends",
+            Some(value) if value.order() >= least => return Ok((value, false)),
+            Some(_) => ", but for one that is old; see --give-up-damaged-log-ends",
             None => "",
         };
         Err(self.damage(format!("no copy of its {:?} block is sound{advice}", R::KIND)))
@@ -346,25 +357,30 @@ impl Ring {
         self.write(Track::Ring, numbers.start, block::filler(self.node).repeat(count).into()).await
     }
 
-    /// The tracks in which the place of a block that no copy has is damaged on all of them, so that
-    /// the block may well have been written.
+    /// Looks at the place, in each track, of a block that no copy has.
     ///
     /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
     /// log, and in a hedge log perhaps zeros.
-    pub(crate) async fn rotten_tracks(&self, number: u64) -> Result<Vec<Track>, Error> {
+    pub(crate) async fn gaps(&self, number: u64) -> Result<Vec<Gap>, Error> {
         let hedge_logs = (0..HEDGE_LOGS).map(Track::HedgeLog);
-        let has_rotted = |track| async move {
+        let look = |track| async move {
             let is_intact = |copy: &Bytes| {
                 block::is_filler(copy, self.node)
                     || Header::read(copy, self.node).is_some()
                     || track != Track::Ring && copy.iter().all(|&byte| byte == 0)
             };
             let (offset, length) = self.pieces(track, number..number + 1).next().expect("a block");
-            let copies = self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
-            Ok::<_, Error>((!copies.current.iter().any(is_intact)).then_some(track))
+            let Copies { current, complete, .. } =
+                self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
+            let destroyed = current.iter().filter(|copy| !is_intact(&block::revived(copy)));
+            let state = match current.iter().any(is_intact) {
+                true => GapState::Unwritten,
+                false if complete && destroyed.count() < 2 => GapState::SetAside,
+                false => GapState::Rotten,
+            };
+            Ok::<_, Error>(Gap { track, online_copies: current.len(), state })
         };
-        let rotten = try_join_all(hedge_logs.chain([Track::Ring]).map(has_rotted)).await?;
-        Ok(rotten.into_iter().flatten().collect())
+        try_join_all(hedge_logs.chain([Track::Ring]).map(look)).await
     }
 
     /// The offset and length in the file of each stretch of these blocks: two if they wrap.

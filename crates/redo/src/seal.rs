@@ -5,58 +5,83 @@
 
 use std::ops::Range;
 
+use conclave_cluster::{Notes, Topic, View};
 use conclave_runtime::Runtime;
-use conclave_types::Member;
+use conclave_types::{Epoch, Member};
 use futures::future::try_join_all;
 
 use crate::block::{self, Header};
-use crate::ring::{CutMark, Found, Ring, SetAside, Track};
+use crate::ring::{CutMark, Found, GapState, Ring, Track};
+use crate::witness::Progress;
 use crate::{Error, LogSpan, Lsn};
 
 /// How many blocks each round of the search looks at. Three rounds cover 32 GiB.
 const PROBES: u64 = 32;
 
-/// The extent of the log that `member`, which has been fenced, began at `start`. On return every
+/// A log that is to be sealed. Its writer has been fenced.
+pub(crate) struct Orphan {
+    pub(crate) member: Member,
+    pub(crate) start: Lsn,
+    /// The epoch that its writer had reached when it began.
+    pub(crate) opened_in: Epoch,
+}
+
+/// What the operator has given up.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct GivenUp {
+    /// Whatever may have followed the last sound block.
+    pub(crate) damaged_ends: bool,
+    pub(crate) missing_disks: bool,
+}
+
+/// The extent of the log, unless only a disk that is not online in `view` could tell. On return every
 /// copy holds the blocks that were in flight and are part of it.
 pub(crate) async fn find_span(
     runtime: &Runtime,
     ring: &Ring,
-    member: Member,
-    start: Lsn,
-    damaged_end: DamagedEnd,
-) -> Result<LogSpan, Error> {
+    Orphan { member, start, opened_in }: Orphan,
+    (view, notes): (&View, &Notes),
+    given_up: GivenUp,
+) -> Result<Option<LogSpan>, Error> {
     // An old mark gives a longer log, or else shows that its start has been overwritten.
-    let (mark, _) = ring.read_register::<CutMark>(SetAside::Accept).await?;
+    let (mark, _) = ring.read_register::<CutMark>([0, 0]).await?;
     let start =
         if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
     let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
     let known_settled = search.find_late_block().await?.map_or(0, |header| header.settled);
     let end = search.scan(known_settled.max(start.next_block())).await?;
+    let noted = Progress::of(member, notes);
+    if end < noted.blocks {
+        runtime.probe("redo: a log is shorter than its note");
+        give_up_end(ring, end, "was acknowledged, and is on no copy", given_up)?;
+    }
     if search.lap.contains(&end) {
-        check_end(ring, end, damaged_end).await?;
-    }
-    Ok(LogSpan { member, start, end: Lsn::at(end, 0) })
-}
-
-/// What becomes of a log if the place after its last sound block is damaged on every copy.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum DamagedEnd {
-    Refuse,
-    /// On the operator's word. Nothing can show whether a block was there.
-    GiveUp,
-}
-
-async fn check_end(ring: &Ring, end: u64, damaged_end: DamagedEnd) -> Result<(), Error> {
-    for track in ring.rotten_tracks(end).await? {
-        if damaged_end == DamagedEnd::Refuse {
-            return Err(ring.damage(format!(
-                "its last block, {end}, is damaged on every copy that is online; bring the others \
-                 back, or see --give-up-damaged-log-ends"
-            )));
+        let gaps = ring.gaps(end).await?;
+        let is_witnessed = view.single_copy_since() <= Some(noted.epoch.max(opened_in));
+        if !is_witnessed && !given_up.missing_disks && gaps.iter().any(|it| it.online_copies < 2) {
+            return Ok(None);
         }
-        tracing::error!(node = %ring.node, block = end, "the damaged end of a redo log is given up");
-        ring.write(track, end, block::filler(ring.node).into()).await?;
+        // A copy that has gone back may lack a block that needed no note.
+        let has_gone_back = notes.on(Topic::OldCopy).0[0] >= opened_in.0;
+        for gap in gaps.iter().filter(|gap| gap.state != GapState::Unwritten) {
+            if gap.state == GapState::Rotten || has_gone_back {
+                give_up_end(ring, end, "is damaged on every copy", given_up)?;
+            }
+            ring.write(gap.track, end, block::filler(ring.node).into()).await?;
+        }
     }
+    Ok(Some(LogSpan { member, start, end: Lsn::at(end, 0) }))
+}
+
+/// Fails, unless the operator lets the log end before block `end`, which has this `flaw`.
+fn give_up_end(ring: &Ring, end: u64, flaw: &str, given_up: GivenUp) -> Result<(), Error> {
+    if !given_up.damaged_ends {
+        return Err(ring.damage(format!(
+            "its last block, {end}, {flaw} that is online; bring the others back, or see \
+             --give-up-damaged-log-ends"
+        )));
+    }
+    tracing::error!(node = %ring.node, block = end, "the damaged end of a redo log is given up");
     Ok(())
 }
 

@@ -12,7 +12,6 @@ use conclave_types::BLOCK_SIZE;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::Error;
 use crate::ahead::Ahead;
 use crate::backlog::Backlog;
 use crate::hedge::Hedge;
@@ -20,6 +19,8 @@ use crate::log::{Counted, Log};
 use crate::pacing::Pacer;
 use crate::ring::Track;
 use crate::tail::Batch;
+use crate::witness::{Progress, Witness};
+use crate::{Error, Lsn};
 
 /// Writes until the member is evicted. The log closes when this ends, or is dropped.
 pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output = ()> {
@@ -29,6 +30,8 @@ pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output =
         ahead: Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64),
         backlog: Backlog::new(first),
         hedge: Hedge::new(log.ring.hedge_log_blocks, log.settings.hedge_after),
+        witness: Witness::default(),
+        membership: membership.clone(),
         sent: first,
         in_flight: 0,
         log,
@@ -50,6 +53,8 @@ struct Writer {
     ahead: Ahead,
     backlog: Backlog,
     hedge: Hedge,
+    witness: Witness,
+    membership: Membership,
     /// The blocks before this one have been sent to the ring, and so many writes have yet to end.
     sent: u64,
     in_flight: usize,
@@ -73,11 +78,16 @@ impl Writer {
     async fn write_for_ever(&mut self) -> Result<Infallible, Error> {
         let log = self.log.clone();
         let (mut writes, mut filling) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (membership, mut noting) = (self.membership.clone(), FuturesUnordered::new());
+        let mut next_view = Box::pin(membership.view_after(membership.view().epoch));
         let mut timer_fired = false;
         loop {
             if log.runtime.planted(Bug::WriterSleeps) && writes.is_empty() && filling.is_empty() {
                 return pending().await;
             }
+            self.acknowledge(None);
+            let progress = self.witness.begin(self.backlog.durable);
+            noting.extend(progress.map(|progress| note(&log, &membership, progress)));
             let now = log.runtime.now();
             let take_at = self.take_from_tail(now, std::mem::take(&mut timer_fired));
             let turn_at = self.watch_the_time(now);
@@ -95,6 +105,11 @@ impl Writer {
                 biased;
                 Some(write) = writes.next() => self.end_write(write?),
                 Some(filled) = filling.next() => filled.map(|()| self.ahead.finish())?,
+                Some(noted) = noting.next() => {
+                    noted?;
+                    self.witness.finish().inspect(|&position| log.acknowledge(position));
+                }
+                view = &mut next_view => next_view.set(membership.view_after(view?.epoch)),
                 () = log.work.notified() => {}
                 () = timer => timer_fired = true,
             }
@@ -183,9 +198,16 @@ impl Writer {
         })
     }
 
+    /// Reports what is durable, perhaps up to a new `last_end`, unless that has to be noted first.
+    fn acknowledge(&mut self, last_end: Option<Lsn>) {
+        self.witness.look(&self.membership.view(), self.backlog.end());
+        let released = self.witness.release(self.backlog.durable, last_end);
+        released.inspect(|&position| self.log.acknowledge(position));
+    }
+
     fn end_write(&mut self, Write { track, blocks, begun_at }: Write) {
         let acknowledged = self.backlog.note_written(track, &blocks);
-        acknowledged.inspect(|&position| self.log.acknowledge(position));
+        self.acknowledge(acknowledged);
         match track {
             Track::Ring => {
                 self.in_flight -= 1;
@@ -211,6 +233,12 @@ impl Drop for Writer {
 async fn perform(log: &Log, write: Write, bytes: Bytes) -> Result<Write, Error> {
     let _counted = Counted::new(&log.writes_under_way);
     log.ring.write(write.track, write.blocks.start, bytes).await.map(|()| write)
+}
+
+async fn note(log: &Log, membership: &Membership, progress: Progress) -> Result<(), Error> {
+    log.runtime.probe("redo: the end of a log is noted on every disk");
+    let _counted = Counted::new(&log.writes_under_way);
+    Ok(membership.raise_notes(&progress.as_notes(log.me)).await?)
 }
 
 async fn fill(log: &Log, blocks: Range<u64>) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::{Change, Disk, DiskState, Membership, ProposeError};
+use conclave_cluster::{Change, Disk, DiskState, Membership, Notes, ProposeError};
 use conclave_runtime::Runtime;
 use conclave_types::Epoch;
 
@@ -123,6 +123,11 @@ impl DiskGroup {
     /// The epoch that this member has reached.
     pub fn epoch(&self) -> Epoch {
         self.node.membership.view().epoch
+    }
+
+    /// See [`Membership::notes`].
+    pub async fn notes(&self) -> Result<Notes, Error> {
+        Ok(self.node.membership.notes().await?)
     }
 
     /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.

@@ -37,9 +37,11 @@
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
 //!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
-//!    A move that meets damage waits for a leaving disk that has failed, until the operator gives that up.
+//!    A move waits for a leaving disk that has failed, until the operator gives that up.
 //! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
 //!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
+//!    Nor is a lost write. Every write that a copy misses is noted on all disks, and without such a note
+//!    a takeover waits for two copies. By the note it can also use one that has yet to catch up.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database

@@ -6,6 +6,7 @@
 mod confirm;
 mod disks;
 mod enforce;
+mod notes;
 mod peers;
 mod publish;
 mod stamp;

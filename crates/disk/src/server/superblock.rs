@@ -21,22 +21,24 @@ use serde::{Deserialize, Serialize};
 
 use super::pulse;
 use crate::{
-    Error, FenceRecord, NODES_MAX, RECORD_BYTES_MAX, Register, Stamp, StartError, VolumeId,
+    Error, FenceRecord, NODES_MAX, Notes, RECORD_BYTES_MAX, Register, Stamp, StartError, VolumeId,
 };
 
 /// How much of the start of its device a disk keeps for itself.
 pub const RESERVED_BYTES: u64 = 1 << 20;
 
 const MAGIC: &[u8; 8] = b"CONCLDSK";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// It is still read, so that an instance can say why it refuses what such a disk holds.
+const VERSION_WITHOUT_NOTES: u32 = 1;
 const COPY_BYTES: usize = 256 << 10;
 const PREFIX_BYTES: usize = 28;
 const CHECKED_FROM: usize = 12;
 const SEQUENCE_AT: usize = 16;
 const LENGTH_AT: usize = 24;
 
-// A record, a base and a value, and under 64 bytes for each node in all the lists together.
-const _: () = assert!(3 * RECORD_BYTES_MAX + 64 * NODES_MAX as usize + BLOCK_SIZE <= COPY_BYTES);
+// A record, a base and a value, and under 160 bytes for each node in all the lists together.
+const _: () = assert!(3 * RECORD_BYTES_MAX + 160 * NODES_MAX as usize + BLOCK_SIZE <= COPY_BYTES);
 
 /// Fixed when a blank device is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub(super) struct State {
     pub record: Option<FenceRecord>,
     pub revoked: Revoked,
     pub register: Register,
+    pub notes: Notes,
 }
 
 /// For each node, the lowest incarnation that has not been fenced.
@@ -87,6 +90,7 @@ impl State {
             record: None,
             revoked: Revoked::default(),
             register: Register::default(),
+            notes: Notes::default(),
         }
     }
 
@@ -96,6 +100,17 @@ impl State {
 
     pub fn members(&self) -> &[Member] {
         self.record.as_ref().map_or(&[], |record| &record.members)
+    }
+
+    pub fn raise_notes(&mut self, member: Member, notes: &Notes) -> Result<(), Error> {
+        if !self.members().contains(&member) {
+            return Err(Error::NotAdmitted { epoch: self.epoch() });
+        }
+        if !notes.are_in_range() {
+            return Err(Error::Invalid("a note is about a node that is out of range".to_owned()));
+        }
+        self.notes.merge(notes);
+        Ok(())
     }
 
     pub fn install(&mut self, record: FenceRecord) -> Result<(), Error> {
@@ -319,10 +334,12 @@ fn decode(copy: &[u8]) -> Result<Option<(u64, State)>, StartError> {
     if checked.map(crc32c::crc32c) != Some(checksum) {
         return Ok(None);
     }
-    if version != FORMAT_VERSION {
-        return Err(StartError::UnknownVersion(version));
-    }
-    Ok(codec::decode(&rest[..length]).ok().map(|state| (sequence, state)))
+    let body = match version {
+        FORMAT_VERSION => rest[..length].to_vec(),
+        VERSION_WITHOUT_NOTES => [&rest[..length], &codec::encode(&Notes::default())].concat(),
+        _ => return Err(StartError::UnknownVersion(version)),
+    };
+    Ok(codec::decode(&body).ok().map(|state| (sequence, state)))
 }
 
 #[cfg(test)]

@@ -111,6 +111,8 @@ fn a_crash_in_a_hedged_write_does_not_pass_for_damage_once_the_other_disk_is_los
         membership.propose(conclave_cluster::Change::Distrust { disk, boot }).await.unwrap();
         world.within(60 * SECOND, cluster.whole()).await;
         stop_disk_2(&cluster).await;
+        // Or else sealing waits for that disk, and never judges the lone copy.
+        world.sleep(SECOND).await;
         cluster.node(2).kill();
         cluster.members([1]).await;
         let redo = cluster.next_life(1).await.layers.redo;
@@ -162,10 +164,9 @@ fn a_log_that_is_damaged_on_its_only_online_copy_waits_for_the_other() {
     });
 }
 
-/// After a crash of every member nothing shows that the mirror's filler is current, so it is set aside.
+/// After a crash of every member the resync sets the mirror's filler aside, and the notes vouch for it.
 #[test]
-#[should_panic(expected = "damaged on every copy")]
-fn known_issue_damage_at_the_end_of_the_only_online_log_outlasts_the_return_of_its_mirror() {
+fn damage_at_the_end_of_the_only_online_log_ends_with_the_return_of_its_mirror() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;

@@ -74,8 +74,9 @@ fn one_sound_copy_of_a_block_in_a_hedge_log_is_enough() {
             written.push((commit(&writer.layers.redo, &record).await.unwrap(), record));
         }
         cluster.node(2).cut_power();
-        for (_, record) in &written {
-            let mut copies = copies_of(&cluster, record);
+        // All are found first, since a flipped bit can turn one record's number into another's.
+        let places = Vec::from_iter(written.iter().map(|(_, record)| copies_of(&cluster, record)));
+        for mut copies in places {
             assert!(copies.len() >= 3);
             copies.swap_remove(world.random_in(0..copies.len() as u64) as usize);
             copies.iter().for_each(|(drive, offset)| drive.corrupt(*offset));

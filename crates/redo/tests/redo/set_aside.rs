@@ -8,7 +8,7 @@ use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 
 use crate::damage::{both_copies_of, fill, ring_of};
 use crate::ends::stop_disk_2;
-use crate::{Cluster, SECOND, read_all, restart, start};
+use crate::{Cluster, Layers, SECOND, commit, read_all, restart, start};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const GARBAGE: [u8; BLOCK_SIZE] = [0xa5; BLOCK_SIZE];
@@ -108,9 +108,13 @@ fn a_check_keeps_the_last_copy_of_a_block_of_an_earlier_life() {
 }
 
 #[test]
-fn only_the_operator_can_accept_a_directory_that_may_be_old() {
+fn only_the_operator_can_accept_a_directory_that_is_old() {
     simulate(0..1, |world| async move {
         let scene = Scene::set(&world).await;
+        let [(drive, offset), _] = scene.copies(Place::Directory);
+        let old = drive.peek(offset, BLOCK_SIZE);
+        restart(&scene.cluster, 2).await;
+        drive.poke(offset, &old);
         scene.set_aside(Place::Directory);
         scene.restart_all();
         assert!(matches!(scene.recover().await, Err(Error::Corrupt { .. })));
@@ -121,29 +125,35 @@ fn only_the_operator_can_accept_a_directory_that_may_be_old() {
     });
 }
 
-/// Its writer died before the resync was over, and nothing shows what it wrote to the bad disk alone.
+/// Its writer died before the resync was over, and had noted nothing that it wrote to the bad disk alone.
 #[test]
-#[should_panic(expected = "a log with a good copy is an error")]
-fn known_issue_a_log_that_is_set_aside_after_its_writer_died_needs_the_operator() {
-    simulate(0..1, |world| async move {
+fn what_is_set_aside_after_its_writer_died_is_used_if_no_note_speaks_against_it() {
+    simulate(0..2, |world| async move {
         let scene = Scene::set(&world).await;
-        scene.set_aside(Place::AfterTheEnd);
+        scene.set_aside([Place::AfterTheEnd, Place::Directory][world.seed() as usize % 2]);
         scene.restart_all();
         assert!(scene.recover().await.is_ok(), "a log with a good copy is an error");
     });
 }
 
-/// What is left on the disks is just what a death before that commit leaves.
 #[test]
-#[should_panic(expected = "a commit is lost")]
-fn known_issue_the_only_online_copy_of_a_log_can_lose_its_last_write() {
-    simulate(0..1, |world| async move {
+fn a_filler_that_is_set_aside_does_not_hide_a_commit_that_its_disk_missed_or_lost() {
+    simulate(0..2, |world| async move {
         let scene = Scene::set(&world).await;
-        let [(drive, offset), _] = scene.copies(Place::LastBlock);
-        stop_disk_2(&scene.cluster).await;
-        drive.poke(offset, &drive.peek(offset + BLOCK, BLOCK_SIZE));
-        scene.cluster.node(2).kill();
-        scene.cluster.members([1]).await;
-        scene.recover().await.ok();
+        let [(bad, offset), (mirror, _)] = scene.copies(Place::AfterTheEnd);
+        let (before, goes_back) = (mirror.snapshot(), world.seed() % 2 == 1);
+        if !goes_back {
+            stop_disk_2(&scene.cluster).await;
+        }
+        let Layers { redo, group } = scene.cluster.next_life(2).await.layers;
+        commit(&redo, b"a payment").await.unwrap();
+        group.raise_stamp().await.unwrap();
+        scene.cluster.nodes().iter().for_each(|node| node.kill());
+        scene.cluster.disk(2).kill();
+        mirror.restore(before);
+        bad.poke(offset, &GARBAGE);
+        scene.cluster.disk(2).restart();
+        scene.restart_all();
+        assert!(matches!(scene.recover().await, Err(Error::Corrupt { .. })), "a commit is lost");
     });
 }

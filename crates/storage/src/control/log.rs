@@ -7,13 +7,16 @@
 //!
 //! Damage must not pass for either. So the place after a frame holds a filler before the frame is
 //! written, and once a checkpoint is durable a filler strikes out the one in the other half.
+//! Nor must a lost write, so the log has to pass through the point that was last noted (`witness`).
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use conclave_cluster::Disk;
 use conclave_disk::Priority;
 use conclave_types::{BLOCK_SIZE, codec};
 
+use super::witness::{Point, awaits_second_copy, holders, incomplete_since, is_alone};
 use crate::metadata::catalog::{Catalog, Contents, Record};
 use crate::metadata::frame::{self, CheckpointNumber, Header};
 use crate::metadata::map::Sequence;
@@ -28,6 +31,7 @@ const FILLERS_AHEAD: u64 = 16 * BLOCK;
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
 pub(crate) struct Log {
+    node: Arc<Node>,
     file: File,
     salt: u32,
     checkpoint_after_bytes: u64,
@@ -35,6 +39,8 @@ pub(crate) struct Log {
     /// Where in its half the checkpoint ends, and where the log does.
     checkpoint_end: u64,
     end: u64,
+    /// See [`Point::checksum`].
+    checksum: u32,
     /// The places from `end` up to here hold fillers.
     filled: u64,
 }
@@ -49,33 +55,114 @@ pub(super) struct Found {
     rewrite: Option<Bytes>,
 }
 
+/// How the log is read.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    /// It must pass through this point.
+    noted: Point,
+    /// Nothing after that point has taken effect.
+    ends_there: bool,
+    /// Disks that have yet to catch up are read too.
+    with_returning: bool,
+    gives_up_end: bool,
+}
+
 impl Log {
     fn new(node: &Arc<Node>, checkpoint: CheckpointNumber) -> Self {
         let (file, salt) = (File::metadata(node), node.root.salt);
         let checkpoint_after_bytes = node.settings.checkpoint_after_bytes.min(file.size() / 8);
         Self {
+            node: node.clone(),
             file,
             salt,
             checkpoint_after_bytes,
             checkpoint,
             checkpoint_end: 0,
             end: 0,
+            checksum: 0,
             filled: 0,
         }
     }
 
     pub async fn format(node: &Arc<Node>) -> Result<(), Error> {
         let empty = codec::encode(&Contents::default());
-        Self::new(node, CheckpointNumber(0)).write_checkpoint(empty).await
+        // An earlier attempt on these disks may have left a note.
+        let (noted, _) = Point::noted(node).await?;
+        let first =
+            if noted == Point::default() { noted.checkpoint } else { noted.checkpoint.next() };
+        Self::new(node, first).write_checkpoint(empty).await
     }
 
     /// Reads the log and makes its copies equal. The last control node must have been fenced.
     pub(super) async fn recover(node: &Arc<Node>) -> Result<(Self, Catalog), Error> {
+        loop {
+            let (view, away_since) = (node.membership.view(), incomplete_since(node));
+            let (noted, noted_in) = Point::noted(node).await?;
+            let ends_there = away_since.is_some_and(|since| since <= noted_in);
+            let needs_a_second_copy =
+                !ends_there && is_alone(node, &view, |it| it.behind.is_none());
+            if needs_a_second_copy && awaits_second_copy(node, &view) {
+                tracing::warn!(
+                    "waiting for the disks that are away, which may hold the last changes to files; \
+                     see --give-up-missing-disks"
+                );
+                node.disks.view_when(|later| later.epoch > view.epoch).await?;
+                continue;
+            }
+            let reading =
+                Reading { noted, with_returning: needs_a_second_copy, ..Reading::default() };
+            let damage = match Self::read_as(node, reading).await {
+                _ if holders(node, &node.membership.view()).any(|it| it.since > view.epoch) => {
+                    continue;
+                }
+                Err(damage @ Error::Damaged(_)) => damage,
+                found => return Self::make_equal(node, found?, away_since.is_some()).await,
+            };
+            let salvage = Reading { ends_there, with_returning: true, ..reading };
+            if let Some(found) = Self::salvage(node, salvage).await? {
+                return Self::start_afresh(found, noted).await;
+            }
+            if holders(node, &view).all(Disk::in_group) && node.membership.view() == view {
+                return Err(damage);
+            }
+            // An error would stop every instance, and none would be left to take that disk back.
+            tracing::warn!(%damage, "waiting for the disks that are away, which may have it whole");
+            node.disks.view_when(|later| later.epoch > view.epoch).await?;
+        }
+    }
+
+    /// Reads a log that the online disks do not have whole, if it can be shown or the operator says so.
+    async fn salvage(node: &Arc<Node>, reading: Reading) -> Result<Option<Found>, Error> {
         // The operator's word counts only for the takeover with which this member begins.
         let gives_up = node.membership.settings().give_up_damaged_log_ends
             && node.first_view.control == node.membership.me();
-        let Found { mut log, catalog, rewrite, .. } =
-            Self::read_up_to_damage(node, gives_up).await?;
+        let last_resort = gives_up.then(|| Reading { gives_up_end: true, ..Reading::default() });
+        for reading in [reading].into_iter().chain(last_resort) {
+            match Self::read_as(node, reading).await {
+                Err(Error::Damaged(_)) => {}
+                found => return found.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves behind a log that was salvaged, whatever lies in it or after it.
+    async fn start_afresh(found: Found, noted: Point) -> Result<(Self, Catalog), Error> {
+        let Found { mut log, catalog, .. } = found;
+        log.node.runtime.probe("storage: the metadata was salvaged");
+        log.checkpoint = log.checkpoint.next();
+        while log.checkpoint <= noted.checkpoint {
+            log.checkpoint = log.checkpoint.next().next();
+        }
+        log.write_checkpoint(codec::encode(catalog.contents())).await?;
+        Ok((log, catalog))
+    }
+
+    async fn make_equal(
+        node: &Node,
+        Found { mut log, catalog, rewrite, .. }: Found,
+        was_incomplete: bool,
+    ) -> Result<(Self, Catalog), Error> {
         node.runtime.probe("storage: step log read");
         // A torn frame may lie there, or damage on some copy.
         log.filled = log.end;
@@ -85,16 +172,18 @@ impl Log {
             log.file.write(log.start(), frames, Priority::Redo).await?;
         }
         log.strike_out_other_half().await?;
+        log.note_if(was_incomplete).await?;
         Ok((log, catalog))
     }
 
     /// Reads the log and changes nothing.
     pub(super) async fn read(node: &Arc<Node>) -> Result<Found, Error> {
-        Self::read_up_to_damage(node, false).await
+        Self::read_as(node, Reading::default()).await
     }
 
-    async fn read_up_to_damage(node: &Arc<Node>, gives_up_end: bool) -> Result<Found, Error> {
-        let mut halves = [0, 1].map(|number| Half::new(Self::new(node, CheckpointNumber(number))));
+    async fn read_as(node: &Arc<Node>, reading: Reading) -> Result<Found, Error> {
+        let half = |number| Half::new(Self::new(node, CheckpointNumber(number)), reading);
+        let mut halves = [0, 1].map(half);
         let [first, second] = &mut halves;
         let checkpoints =
             futures::future::try_join(first.checkpoint(), second.checkpoint()).await?;
@@ -112,15 +201,27 @@ impl Log {
             Catalog::new(&node.maps.metadata_map(), node.root.extent_size, decode(&payload)?)?;
         half.log.checkpoint = number;
         half.log.checkpoint_end = half.log.end;
-        while let Some((_, payload)) = half.next_frame(|header| header.checkpoint == number).await?
-        {
+        let mut is_current = number > reading.noted.checkpoint || reading.noted == Point::default();
+        loop {
+            is_current |= half.log.point() == reading.noted;
+            if is_current && reading.ends_there {
+                break;
+            }
+            let Some((_, payload)) = half.next_frame(|header| header.checkpoint == number).await?
+            else {
+                half.check_end().await?;
+                break;
+            };
             let (after, records): (Sequence, Vec<Record>) = decode(&payload)?;
             if after != catalog.contents().sequence {
                 return Err(Error::Damaged(format!("the log is out of order at record {after}")));
             }
             records.iter().for_each(|record| catalog.apply(record));
         }
-        half.check_end(gives_up_end).await?;
+        if !is_current {
+            let damage = "no copy of the log has its last writes; see --give-up-damaged-log-ends";
+            return Err(Error::Damaged(damage.to_owned()));
+        }
         let rewrite = (half.copies_differ || !half.complete).then(|| half.frames.into());
         Ok(Found { log: half.log, catalog, copies_differ: half.copies_differ, rewrite })
     }
@@ -137,7 +238,7 @@ impl Log {
         after: Sequence,
         records: &[Record],
     ) -> Result<(), Error> {
-        let start = self.end;
+        let (start, was_incomplete) = (self.end, self.is_incomplete());
         self.write_frame(&codec::encode(&(after, records))).await?;
         // The loss of the last frame cannot always be noticed, so a change to a file is never that.
         // Nor is a frame of several blocks, whose damage looks like a tear.
@@ -145,7 +246,25 @@ impl Log {
             let last = Sequence(after.0 + records.len() as u64);
             self.write_frame(&codec::encode(&(last, &records[..0]))).await?;
         }
-        Ok(())
+        self.note_if(was_incomplete).await
+    }
+
+    /// Notes the log's end if some copy is not online.
+    pub(super) async fn note(&self) -> Result<(), Error> {
+        if self.is_between_halves() { Ok(()) } else { self.note_if(false).await }
+    }
+
+    fn is_incomplete(&self) -> bool {
+        incomplete_since(&self.node).is_some()
+    }
+
+    /// Notes the log's end on every disk, if that `is_due` or some copy of the log is not online.
+    async fn note_if(&self, is_due: bool) -> Result<(), Error> {
+        if is_due || self.is_incomplete() { self.point().note(&self.node).await } else { Ok(()) }
+    }
+
+    fn point(&self) -> Point {
+        Point { checkpoint: self.checkpoint, end: self.end, checksum: self.checksum }
     }
 
     pub(super) fn wants_checkpoint(&self) -> bool {
@@ -166,9 +285,11 @@ impl Log {
     }
 
     async fn write_checkpoint(&mut self, contents: Vec<u8>) -> Result<(), Error> {
-        (self.end, self.filled) = (0, frame::frame_size(contents.len()) as u64);
+        let was_incomplete = self.is_incomplete();
+        (self.end, self.checksum, self.filled) = (0, 0, frame::frame_size(contents.len()) as u64);
         self.write_frame(&contents).await?;
         self.checkpoint_end = self.end;
+        self.note_if(was_incomplete).await?;
         self.strike_out_other_half().await
     }
 
@@ -194,8 +315,8 @@ impl Log {
         let end = self.end + frame.len() as u64;
         assert!(end <= self.half_size(), "the metadata log has outgrown its half");
         self.fill_beyond(end).await?;
-        self.file.write(self.start() + self.end, frame, Priority::Redo).await?;
-        self.end = end;
+        self.file.write(self.start() + self.end, frame.clone(), Priority::Redo).await?;
+        (self.end, self.checksum) = (end, frame::chain(self.checksum, &frame));
         Ok(())
     }
 
@@ -216,6 +337,7 @@ fn decode<'a, T: serde::Deserialize<'a>>(payload: &'a [u8]) -> Result<T, Error> 
 struct Half {
     /// Its `end` is that of the frames taken so far.
     log: Log,
+    reading: Reading,
     /// What has been read of each copy.
     copies: [Vec<u8>; 3],
     complete: bool,
@@ -225,9 +347,9 @@ struct Half {
 }
 
 impl Half {
-    fn new(log: Log) -> Self {
+    fn new(log: Log, reading: Reading) -> Self {
         let (copies, frames) = Default::default();
-        Self { log, copies, complete: true, frames, copies_differ: false }
+        Self { log, reading, copies, complete: true, frames, copies_differ: false }
     }
 
     async fn read_up_to(&mut self, end: usize) -> Result<(), Error> {
@@ -235,7 +357,10 @@ impl Half {
         let end = end.next_multiple_of(READ_STEP).min(size);
         if read < end {
             let offset = self.log.start() + read as u64;
-            let more = self.log.file.read_copies(offset, end - read, Priority::Redo).await?;
+            let more = match self.reading.with_returning {
+                true => self.log.file.read_even_returning(offset, end - read).await?,
+                false => self.log.file.read_copies(offset, end - read, Priority::Redo).await?,
+            };
             self.complete &= more.complete;
             for (copy, more) in self.copies.iter_mut().zip(more.current.iter().cycle()) {
                 copy.extend_from_slice(more);
@@ -264,7 +389,9 @@ impl Half {
     }
 
     async fn checkpoint(&mut self) -> Result<Option<(CheckpointNumber, Vec<u8>)>, Error> {
-        self.next_frame(|_| true).await
+        // A returning disk may have a later one, that a dead control node left there alone.
+        let Reading { noted, ends_there, .. } = self.reading;
+        self.next_frame(|header| !ends_there || header.checkpoint == noted.checkpoint).await
     }
 
     /// Takes the newest whole frame that any copy has at the end of those taken so far.
@@ -287,7 +414,8 @@ impl Half {
             if let Some(whole) = frames.clone().find(is_whole) {
                 self.copies_differ |= frames.clone().any(|frame| frame != whole);
                 self.frames.extend_from_slice(whole);
-                self.log.end = end as u64;
+                (self.log.end, self.log.checksum) =
+                    (end as u64, frame::chain(self.log.checksum, whole));
                 return Ok(header
                     .payload(whole)
                     .map(|payload| (header.checkpoint, payload.to_vec())));
@@ -298,7 +426,8 @@ impl Half {
 
     /// Fails unless the log ends at a filler, or at a torn frame that a filler follows. With
     /// `gives_up_end` it may also end at damage, if no frame follows that.
-    async fn check_end(&mut self, gives_up_end: bool) -> Result<(), Error> {
+    async fn check_end(&mut self) -> Result<(), Error> {
+        let gives_up_end = self.reading.gives_up_end;
         let (end, checkpoint) = (self.log.end as usize, self.log.checkpoint);
         let ours = |header: &Header| header.checkpoint == checkpoint;
         let torn = self.headers_at(end).find(ours).map(|header| header.frame_size());

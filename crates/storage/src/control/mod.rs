@@ -11,6 +11,7 @@ mod moves;
 mod rebalance;
 mod resync;
 mod watch;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -98,6 +99,7 @@ impl Control {
             control.commit(Record::Leave(None)).await?;
         }
         control.spawn(control.clone().end_dead_turns());
+        control.spawn(control.clone().note_departures());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
         for file in shrinking {

@@ -313,13 +313,9 @@ impl Mover<'_> {
             return Ok(false);
         };
         let index = self.planned.rows.first + u64::from(row) * self.planned.rows.step;
-        let awaited = self.control.goal().and_then(|it| it.may_return(self.view, self.planned));
         let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
-            if awaited.is_some() {
-                disks.require_sound((&span, &verifier), priority).await?;
-            }
             disks.fill(target.plus(row), (&span, &verifier), priority).await
         });
         Ok(!join_all(copies).await.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))

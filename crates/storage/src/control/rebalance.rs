@@ -185,14 +185,9 @@ impl Control {
             }
             drop(reshaping);
             *self.obstacle.lock() = None;
-            let awaited = goal.may_return(&view, &planned);
             let moved = match file.id {
-                METADATA_FILE => self.move_metadata(&view, planned, changing).await,
-                _ => self.make_move(&view, &file, planned, changing).await,
-            };
-            let moved = match (moved, awaited) {
-                (Err(Error::Unreadable), Some(disk)) => return Err(Obstacle::Away(disk).into()),
-                (moved, _) => moved?,
+                METADATA_FILE => self.move_metadata(&view, planned, changing).await?,
+                _ => self.make_move(&view, &file, planned, changing).await?,
             };
             if !moved {
                 self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
@@ -274,10 +269,10 @@ impl Control {
     }
 }
 
-/// A disk whose copy `planned` would free unread. It is waited for, unless it is offline and the
-/// operator has asked for its removal, which leaves its contents as they are.
+/// A disk whose copy `planned` would free unread. It is waited for, unless it was dead already when
+/// the operator asked for its removal: its mirror may have damage that storage cannot see.
 fn may_hold_a_last_copy(view: &View, goal: &Goal, planned: &Move) -> Option<DiskId> {
-    let is_given_up = |disk: &DiskId| goal.leaving.contains(disk) && !view.disks[disk].in_group();
+    let is_given_up = |disk: &DiskId| goal.given_up.contains(disk) && !view.disks[disk].in_group();
     planned.lost().map(|copy| copy.disk).find(|disk| !view.is_online(*disk) && !is_given_up(disk))
 }
 

@@ -48,6 +48,21 @@ pub struct Copies {
 }
 
 impl Copies {
+    /// Of consecutive pieces of a file.
+    fn join(mut pieces: Vec<Self>) -> Self {
+        if pieces.len() == 1 {
+            return pieces.remove(0);
+        }
+        let joined = |index: usize| {
+            let nearest = |piece: &Self| piece.current[index.min(piece.current.len() - 1)].clone();
+            Bytes::from(pieces.iter().map(nearest).collect::<Vec<_>>().concat())
+        };
+        let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
+        let complete = pieces.iter().all(|piece| piece.complete);
+        let is_shadowed = pieces.iter().any(|piece| piece.is_shadowed);
+        Self { current: (0..count).map(joined).collect(), complete, is_shadowed }
+    }
+
     /// The copies of the block at `index` among those that were read.
     pub fn of_block(&self, index: usize) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
         self.current.iter().map(move |copy| &copy[index * BLOCK_SIZE..][..BLOCK_SIZE])
@@ -201,19 +216,28 @@ impl File {
         self.require_blocks(offset, length)?;
         let access = self.access_to(offset, length).await?;
         let spans = access.spans(offset..offset + length as u64);
-        let mut pieces = self.node.disks.read_copies(&spans, priority).await?;
-        if pieces.len() == 1 {
-            return Ok(pieces.remove(0));
+        Ok(Copies::join(self.node.disks.read_copies(&spans, priority).await?))
+    }
+
+    /// Like [`File::read_copies`], and then from the disks that are catching up, unless they have gone back.
+    /// It is for the caller to show that what those hold is current.
+    pub(crate) async fn read_even_returning(
+        &self,
+        offset: u64,
+        length: usize,
+    ) -> Result<Copies, Error> {
+        let (disks, access) = (&self.node.disks, self.access_to(offset, length).await?);
+        let spans = access.spans(offset..offset + length as u64);
+        let mut pieces = disks.read_copies(&spans, Priority::Redo).await?;
+        let view = disks.view()?;
+        for (span, piece) in spans.iter().zip(&mut pieces) {
+            let returning =
+                view.group().filter(|(_, it)| it.behind.is_some_and(|it| !it.rolled_back));
+            for (disk, _) in returning {
+                piece.current.extend(disks.read_returning(disk, span, Priority::Redo).await?);
+            }
         }
-        let joined = |index: usize| {
-            let nearest =
-                |piece: &Copies| piece.current[index.min(piece.current.len() - 1)].clone();
-            Bytes::from(pieces.iter().map(nearest).collect::<Vec<_>>().concat())
-        };
-        let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
-        let complete = pieces.iter().all(|piece| piece.complete);
-        let is_shadowed = pieces.iter().any(|piece| piece.is_shadowed);
-        Ok(Copies { current: (0..count).map(joined).collect(), complete, is_shadowed })
+        Ok(Copies::join(pieces))
     }
 
     /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by

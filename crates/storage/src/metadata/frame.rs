@@ -64,6 +64,11 @@ pub(crate) fn frame_size(payload_length: usize) -> usize {
     (HEADER_SIZE + payload_length).next_multiple_of(BLOCK_SIZE)
 }
 
+/// The checksum of a series of frames, given that of all but the last.
+pub(crate) fn chain(so_far: u32, last: &[u8]) -> u32 {
+    crc32c::crc32c_append(so_far, &last[4..HEADER_SIZE])
+}
+
 pub(crate) fn filler(salt: u32) -> Bytes {
     encode(salt, CheckpointNumber(0), &[])
 }

@@ -230,18 +230,6 @@ impl Disks {
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
-    /// Fails if some block of `span` is damaged on every online mirror.
-    pub async fn require_sound(
-        &self,
-        (span, verifier): (&Span, &Verifier<'_>),
-        priority: Priority,
-    ) -> Result<(), Error> {
-        let sources = self.sources(span, priority).await?;
-        let is_damaged =
-            |index| matches!(verifier.best(&sources, index).1, Quality::Junk | Quality::SetAside);
-        if (0..span.len() / BLOCK_SIZE).any(is_damaged) { Err(Error::Unreadable) } else { Ok(()) }
-    }
-
     /// Makes durable all that `disk` has shown. Returns whether it could, as [`Disks::copy_to`] does.
     pub async fn flush(&self, disk: DiskId) -> Result<bool, Error> {
         let routes = self.routes()?;

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::balance::{Distribution, Shift};
 pub(crate) use self::votes::votes_after;
 use crate::metadata::layout::{DiskShape, Geometry};
-use crate::metadata::map::Move;
 
 /// The fewest disks that can hold three votes.
 const DISKS_MIN: usize = 3;
@@ -125,12 +124,6 @@ pub(crate) struct Goal {
 }
 
 impl Goal {
-    /// A disk whose copy `planned` frees unread, although it has failed only since its removal began.
-    pub fn may_return(&self, view: &View, planned: &Move) -> Option<DiskId> {
-        let mut losers = planned.lost().map(|copy| copy.disk);
-        losers.find(|disk| !view.is_online(*disk) && !self.given_up.contains(disk))
-    }
-
     /// The disks that stay, paired as they will be.
     pub fn geometry(&self, view: &View, extent_size: u64) -> Geometry {
         Geometry::of(view, extent_size).only(self.pairs.clone())

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use conclave_cluster::NodeAddresses;
+use conclave_cluster::{DiskState, NodeAddresses};
 use conclave_disk::{Event, RESERVED_BYTES};
 use conclave_simulator::{World, simulate};
 use conclave_storage::{Error, Options};
 use conclave_types::{DiskId, NodeId};
 use parking_lot::Mutex;
 
+use crate::mirrors::until_state;
 use crate::*;
 
 #[test]
@@ -206,5 +207,83 @@ fn a_resync_does_not_copy_garbage_over_the_other_copy_of_the_metadata() {
         cluster.stop_everything();
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
+    });
+}
+
+/// Makes three files on two disks. Disk 2 dies with all nodes, or else before a fourth `is_written_alone`.
+/// Returns where disk 1 has the record of the third.
+async fn files_with_a_disk_away(world: &World, is_written_alone: bool) -> (Cluster, u64) {
+    let (cluster, copies) = files_on(world, 2, ["first", "third", "second"]).await;
+    cluster.disk(2).kill();
+    if is_written_alone {
+        until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
+        cluster.group(1).await.create("fourth", BLOCK, Options::plain()).await.unwrap();
+    }
+    cluster.nodes().iter().for_each(|node| node.kill());
+    (cluster, copies.iter().find(|(disk, _)| disk.0 == 1).unwrap().1)
+}
+
+/// Starts node 1, and disk 2 much later. Returns how many files there are then.
+async fn files_after_its_return(cluster: &Cluster) -> usize {
+    cluster.node(1).restart();
+    cluster.world.sleep(PATIENCE / 3).await;
+    cluster.disk(2).restart();
+    cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    assert_sound(cluster).await;
+    cluster.group(1).await.list().await.unwrap().len()
+}
+
+#[test]
+fn what_is_destroyed_on_the_only_online_copy_is_taken_from_one_that_returns() {
+    let coverage = simulate(0..4, |world| async move {
+        let is_written_alone = world.seed() % 2 == 1;
+        let (cluster, offset) = files_with_a_disk_away(&world, is_written_alone).await;
+        let place = [offset, offset - 2 * BLOCK][world.seed() as usize / 2 % 2];
+        cluster.drive(1).poke(place, &[0xa5; 2 * BLOCK_SIZE]);
+        assert_eq!(files_after_its_return(&cluster).await, 3 + usize::from(is_written_alone));
+    });
+    coverage.assert_reached(&["storage: the metadata was salvaged"]);
+}
+
+/// Puts fillers over the two frames of a change.
+fn drop_change(cluster: &Cluster, offset: u64) {
+    let drive = cluster.drive(1);
+    drive.poke(offset, &drive.peek(offset + 2 * BLOCK, BLOCK_SIZE).repeat(2));
+}
+
+#[test]
+fn so_is_a_change_that_it_has_dropped() {
+    simulate(0..2, |world| async move {
+        let (cluster, offset) = files_with_a_disk_away(&world, false).await;
+        drop_change(&cluster, offset);
+        assert_eq!(files_after_its_return(&cluster).await, 3);
+    });
+}
+
+#[test]
+fn a_takeover_does_not_wait_for_a_copy_whose_departure_was_noted() {
+    simulate(0..2, |world| async move {
+        let (cluster, _) = files_on(&world, 2, ["first", "second", "third"]).await;
+        cluster.disk(2).kill();
+        world.sleep(PATIENCE / 10).await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
+    });
+}
+
+#[test]
+fn a_change_that_only_that_copy_took_is_an_error_until_the_operator_gives_it_up() {
+    simulate(0..2, |world| async move {
+        let (cluster, offset) = files_with_a_disk_away(&world, true).await;
+        match world.seed() % 2 {
+            0 => drop_change(&cluster, offset + 2 * BLOCK),
+            _ => cluster.drive(1).poke(offset + 2 * BLOCK, &[0xa5; 2 * BLOCK_SIZE]),
+        }
+        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
+        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
+        cluster.node(1).restart();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_sound(&cluster).await;
     });
 }

@@ -215,8 +215,7 @@ fn a_disk_that_restarts_while_it_leaves_is_not_given_up_with_the_last_good_copy(
 
 /// Storage cannot tell zeros from a place that was never written.
 #[test]
-#[should_panic(expected = "the last good copy is gone")]
-fn known_issue_a_disk_that_restarts_while_it_leaves_is_given_up_beside_zeros() {
+fn nor_is_it_given_up_beside_zeros() {
     simulate(0..1, |world| restart_while_leaving(world, &[0; BLOCK_SIZE]));
 }
 

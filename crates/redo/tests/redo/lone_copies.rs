@@ -1,0 +1,183 @@
+//! The only online copy of a log drops its last write, and the writer dies.
+
+use std::collections::BTreeSet;
+
+use conclave_cluster::{DiskState, Note, Topic};
+use conclave_disk::ControlClient;
+use conclave_redo::{Error, Lsn};
+use conclave_simulator::{World, simulate};
+use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
+
+use crate::damage::{copies_of, fill, ring_of};
+use crate::{Cluster, SECOND, commit, read_all, restart, start};
+
+type Records = Vec<(Lsn, Vec<u8>)>;
+
+/// Node 2 has written a log, in two copies or in three.
+struct Scene {
+    cluster: Cluster,
+    written: Records,
+    /// The disk of the copy that stays, and those of the others.
+    lone: DiskId,
+    others: Vec<DiskId>,
+}
+
+impl Scene {
+    async fn set(world: &World) -> Self {
+        let cluster = start(world, 2, [2, 8][world.seed() as usize % 2], ring_of(1 << 20)).await;
+        let life = cluster.next_life(2).await;
+        let written = vec![(commit(&life.layers.redo, b"first").await.unwrap(), b"first".to_vec())];
+        let files = life.layers.group.list().await.unwrap();
+        let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+        let mut others = Vec::from_iter(ring.extents().next().unwrap().iter().map(|it| it.disk));
+        // One of the pair has to stay, and the lower disks have the votes.
+        let lone = others.remove(usize::from(others[1] < others[0]));
+        Self { cluster, written, lone, others }
+    }
+
+    async fn stop_others(&self) {
+        self.others.iter().for_each(|disk| self.cluster.disk(disk.0).kill());
+        let membership = self.cluster.next_life(1).await.membership;
+        let is_offline = |disk| membership.view().disks[disk].state == DiskState::Offline;
+        self.cluster.world.until(60 * SECOND, || self.others.iter().all(is_offline)).await;
+    }
+
+    /// The lone copy takes the write, and then shows what it held before.
+    async fn commit_and_drop(&mut self) {
+        let (redo, record) = (self.cluster.next_life(2).await.layers.redo, b"a payment".to_vec());
+        self.written.push((commit(&redo, &record).await.unwrap(), record.clone()));
+        let drive = self.cluster.drive(self.lone.0);
+        let is_there = |at: &u64| drive.peek(*at, 64).windows(record.len()).any(|it| it == record);
+        let offsets = BTreeSet::from_iter(copies_of(&self.cluster, &record).iter().map(|it| it.1));
+        let offset = offsets.into_iter().find(is_there).unwrap();
+        drive.poke(offset, &drive.peek(offset + BLOCK_SIZE as u64, BLOCK_SIZE));
+    }
+
+    async fn recover(&self) -> Result<Records, Error> {
+        self.cluster.members([1]).await;
+        let (redo, mut found) = (self.cluster.next_life(1).await.layers.redo, Vec::new());
+        for span in redo.sealed_logs().await?.into_iter().filter(|it| it.member.node == NodeId(2)) {
+            found.extend(read_all(&redo, span, 4 * BLOCK_SIZE).await?);
+        }
+        Ok(found)
+    }
+
+    /// The other disks return long after the recovery could have ended.
+    async fn recover_while_others_return(&self) -> Result<Records, Error> {
+        let bring_back = async {
+            self.cluster.world.sleep(20 * SECOND).await;
+            self.others.iter().for_each(|disk| drop(self.cluster.disk(disk.0).restart()));
+        };
+        let both = async { tokio::join!(biased; self.recover(), bring_back) };
+        self.cluster.world.within(90 * SECOND, both).await.0
+    }
+}
+
+#[test]
+fn a_commit_that_no_other_copy_took_is_an_error_until_the_operator_gives_it_up() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.stop_others().await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
+        scene.cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        assert!(scene.recover().await.unwrap() == scene.written[..1]);
+    });
+}
+
+#[test]
+fn a_commit_from_before_the_others_left_is_taken_from_them() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        scene.stop_others().await;
+        world.sleep(SECOND).await;
+        scene.cluster.node(2).kill();
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn so_it_is_if_they_left_as_its_writer_died() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+/// The disks that are left look just as they do in the test above.
+#[test]
+#[should_panic(expected = "recovery waits")]
+fn known_issue_a_writer_that_dies_with_the_mirrors_of_its_log_is_recovered_without_them() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::set(&world).await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        let recovery = world.runtime().timeout(20 * SECOND, scene.recover()).await;
+        assert!(recovery.is_ok(), "recovery waits");
+    });
+}
+
+#[test]
+fn the_operator_can_give_those_disks_up() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::set(&world).await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.node(1).kill();
+        scene.cluster.give_up_missing_disks(1);
+        assert!(world.within(20 * SECOND, scene.recover()).await.unwrap() == scene.written);
+    });
+}
+
+#[test]
+fn a_lone_copy_that_has_all_that_was_noted_waits_for_nobody() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.stop_others().await;
+        scene.written.extend(fill(&scene.cluster).await);
+        restart(&scene.cluster, 2).await;
+        scene.cluster.node(2).kill();
+        assert!(world.within(20 * SECOND, scene.recover()).await.unwrap() == scene.written);
+    });
+}
+
+#[test]
+fn a_note_outlasts_the_only_disk_that_took_it() {
+    simulate(0..1, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.stop_others().await;
+        scene.commit_and_drop().await;
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        let config = scene.cluster.shape.config();
+        let endpoint = scene.cluster.next_life(1).await.membership.endpoint(scene.others[0]);
+        let (runtime, settings) = (world.runtime(), &config.settings.disk);
+        let client = ControlClient::new(&runtime, &config.credentials, endpoint.unwrap(), settings);
+        let Note([_, blocks, _]) = client.notes().await.unwrap().1.on(Topic::Log(NodeId(2)));
+        assert_eq!(blocks, 2);
+    });
+}
+
+#[test]
+fn a_directory_that_has_dropped_a_whole_log_is_an_error() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::set(&world).await;
+        let (drive, first) = copies_of(&scene.cluster, b"first").remove(0);
+        let offset = first - 2 * BLOCK_SIZE as u64;
+        scene.stop_others().await;
+        let (old, _) = (drive.peek(offset, BLOCK_SIZE), restart(&scene.cluster, 2).await);
+        fill(&scene.cluster).await;
+        scene.cluster.nodes().iter().for_each(|node| node.kill());
+        drive.poke(offset, &old);
+        scene.cluster.node(1).restart();
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a log is lost");
+    });
+}
