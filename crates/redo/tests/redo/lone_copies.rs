@@ -172,7 +172,11 @@ fn a_directory_that_has_dropped_a_whole_log_is_an_error() {
         let (drive, first) = copies_of(&scene.cluster, b"first").remove(0);
         let offset = first - 2 * BLOCK_SIZE as u64;
         scene.stop_others().await;
-        let (old, _) = (drive.peek(offset, BLOCK_SIZE), restart(&scene.cluster, 2).await);
+        world.sleep(SECOND).await;
+        scene.cluster.node(2).kill();
+        scene.recover().await.unwrap();
+        let old = drive.peek(offset, BLOCK_SIZE);
+        scene.cluster.node(2).restart();
         fill(&scene.cluster).await;
         scene.cluster.nodes().iter().for_each(|node| node.kill());
         drive.poke(offset, &old);
