@@ -61,7 +61,8 @@
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
 //!     - *`setval`* takes effect with the commit or the confirmed rollback. But no answer leaves earlier
 //!       that may show a value which rests on it: then it is carried out first, as it is in any small transaction
-//!       that stays open, and every later run must call it just so (`execute::place`).
+//!       that stays open, and every later run must call it just so (`execute::place`). One that has been answered
+//!       moves its sequence onwards even if the transaction is lost (`execute::promise`).
 //!     - *Advisory locks:* when answers leave, the session has just those that the run claims
 //!       (`execute::advisory`).
 //!     - *Holds and places in row queues* only make others wait, and end with the transaction.

@@ -194,6 +194,7 @@ impl Binder<'_> {
         let is_fixed = self.references.len() == first_reference
             && !array.reads(|slot| slot >= self.parameters.len())
             && !array.is_volatile();
+        let function = super::scalar::collated(resolved.function, [&left, &array]);
         let left = self.widen(left, resolved.arguments[0])?;
         let is_membership = match resolved.function.comparison() {
             Some(Comparison::Equal) => !all,
@@ -209,7 +210,7 @@ impl Binder<'_> {
         let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
-            let operation = Operation::Quantified(resolved.function, all);
+            let operation = Operation::Quantified(function, all);
             return Ok(Expression::condition(operation, vec![left, array]));
         }
         let tests = vec![resolve_operator("=", Some(left.base()), left.base())?.function];

@@ -80,7 +80,7 @@ impl Binder<'_> {
                     (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
                     _ => self.expression(operand)?,
                 };
-                self.convert(operand, *target, Coercion::Explicit)
+                self.convert(keep_name(operand, target.base), *target, Coercion::Explicit)
             }
             ExprKind::Coalesce(operands) => {
                 self.of_one_type(Operation::Coalesce, operands, "COALESCE")
@@ -314,9 +314,15 @@ impl Binder<'_> {
 
     pub(super) fn apply(
         &mut self,
-        resolved: Resolved<&'static Function>,
+        mut resolved: Resolved<&'static Function>,
         arguments: Vec<Expression>,
     ) -> Result<Expression> {
+        resolved.function = collated(resolved.function, &arguments);
+        let keep = |(value, &base): (Expression, &Type)| match resolved.result.is_string() {
+            true => keep_name(value, base),
+            false => value,
+        };
+        let arguments = arguments.into_iter().zip(&resolved.arguments).map(keep).collect();
         let arguments = self.convert_all(arguments, &resolved.arguments)?;
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
@@ -654,4 +660,32 @@ fn fold(expression: &Expression) -> Option<Result<Expression>> {
 
 pub(super) fn types_of(values: &[Expression]) -> Vec<Type> {
     values.iter().map(Expression::base).collect()
+}
+
+/// A `name` has the collation "C", and hands it on to any text that is made from it.
+pub(super) fn collated<'a>(
+    function: &'static Function,
+    arguments: impl IntoIterator<Item = &'a Expression>,
+) -> &'static Function {
+    function.for_names().filter(|_| arguments.into_iter().any(is_from_name)).unwrap_or(function)
+}
+
+/// A cast from `name` to text is otherwise left out, and with it the trace of where the value has come from.
+fn keep_name(value: Expression, target: Type) -> Expression {
+    let is_lost = value.base() == Type::Name && matches!(target, Type::Text | Type::Varchar);
+    match Cast::find(Type::Name, Type::Text, Coercion::Implicit) {
+        Some(cast) if is_lost && value.as_constant().is_none() => {
+            Expression::new(Operation::Cast(cast), vec![value], Type::Text)
+        }
+        _ => value,
+    }
+}
+
+fn is_from_name(value: &Expression) -> bool {
+    let base = value.base().element().unwrap_or(value.base());
+    // A subquery's operands are not what it gives.
+    let is_subquery =
+        matches!(&value.operation, Operation::Task(it) if matches!(**it, Task::Subquery(_)));
+    base == Type::Name
+        || (base.is_string() && !is_subquery && value.operands.iter().any(is_from_name))
 }

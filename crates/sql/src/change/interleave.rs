@@ -140,12 +140,15 @@ impl Changer<'_, '_> {
     }
 
     /// In which keys are free, and in which row gets which value of a sequence. PostgreSQL leaves that to
-    /// its plan if there is a join, and large work checks its keys at the end.
+    /// its plan if those rows are joined. A transaction that has proved too large runs again in bulk.
     fn order_of_rows_shows(&self, plan: &Plan) -> bool {
         let work = &*self.executor.work;
-        let joins = |it: &Modify| it.source.any(&|node| matches!(node, Node::Join(_)));
-        !work.is_draft()
-            && !work.prefers_loads
+        let is_returned = |node: &Node| matches!(node, Node::Prelude { .. });
+        let joins = |it: &Modify| {
+            it.source.any(&|node| matches!(node, Node::Join(_)) && node.any(&is_returned))
+        };
+        let must_fit = work.prefers_loads || (work.is_draft() && !work.is_replayable);
+        !must_fit
             && (plan.uses.draws_twice() || plan.modifications().any(|it| it.shares_table(plan)))
             && !plan.modifications().any(joins)
     }

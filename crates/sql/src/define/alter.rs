@@ -148,7 +148,7 @@ impl Definer<'_, '_> {
             AlterAction::AddConstraint(constraint) => self.add_constraint(old, constraint).await,
             AlterAction::DropConstraint { name, if_exists, cascade } => {
                 match old.find_constraint(name) {
-                    Some(part) => self.drop_part(&old.name, part, *cascade).await,
+                    Some(part) => self.drop_named_part(old, part, *cascade).await,
                     None => self.excuse(no_constraint(old, name), *if_exists),
                 }
             }
@@ -277,6 +277,25 @@ impl Definer<'_, '_> {
     async fn rekey(&mut self, old: &Arc<Table>, mut new: Table) -> Flow<()> {
         new.lay_out();
         self.changer().rebuild(old, new, &old.paths().collect::<Vec<_>>(), None).await
+    }
+
+    /// Of several equal unique keys, a foreign key goes with the one that it was made on.
+    pub(super) async fn drop_named_part(
+        &mut self,
+        table: &Table,
+        part: Oid,
+        cascade: bool,
+    ) -> Flow<()> {
+        for referrer in self.catalog().referrers(table).to_vec() {
+            let keys = keys_under(table, referrer.key());
+            let Some(&path) = keys.iter().find(|&&it| table.oid_of(it) == part) else { continue };
+            if keys.len() == 1 {
+                self.drop_referrer(&referrer, table.name_of(path), cascade).await?;
+            } else if cascade {
+                crate::stop::unsupported!("CASCADE for one of two equal keys under a foreign key");
+            }
+        }
+        self.drop_part(&table.name, part, cascade).await
     }
 
     /// Drops the table's constraint or index that has this oid.
@@ -426,4 +445,15 @@ impl Definer<'_, '_> {
         }
         self.follow_rename(&old.name, name).await
     }
+}
+
+/// The unique keys that a foreign key may have been made on: the oldest on its columns if it named those, or
+/// else the primary key. Which it did is not kept.
+fn keys_under(parent: &Table, key: &ForeignKey) -> Vec<Path> {
+    let fits =
+        |&it: &Path| parent.columns_of(it) == key.parent_columns && parent.oid_of(it) < key.oid;
+    let mut keys = Vec::from_iter(parent.unique_paths().filter(fits));
+    let oldest = keys.iter().copied().min_by_key(|&it| parent.oid_of(it));
+    keys.retain(|&it| it == Path::Primary || Some(it) == oldest);
+    keys
 }

@@ -148,7 +148,7 @@ impl Definer<'_, '_> {
                 table.name
             );
         }
-        self.drop_part(&table.name, part, cascade).await
+        self.drop_named_part(table, part, cascade).await
     }
 
     /// Takes an object out of the catalog with its trees, whatever depends on it.

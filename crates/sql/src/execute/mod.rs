@@ -19,6 +19,7 @@ mod order;
 mod oversight;
 mod pack;
 mod place;
+mod promise;
 mod query;
 mod reach;
 mod sequence;
@@ -342,7 +343,6 @@ impl<'a> Executor<'a> {
         if uses.locks_rows {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
             self.work.expect_writes();
-            self.work.effects.places.has_locked_rows = true;
             self.leave_snapshot()?;
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);

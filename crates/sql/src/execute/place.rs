@@ -4,7 +4,7 @@
 //! lost run leaves nothing behind, and its place is stored by the commit.
 //!
 //! A `setval` of any other is *pending* at first ([`Move`]): it too is only in memory, and is stored by the commit,
-//! or apart after a confirmed rollback. But **no answer leaves before the commit while values rest on a pending
+//! or apart after a confirmed rollback or a loss (`promise`). But **no answer leaves before the commit while values rest on a pending
 //! `setval`**, since the transaction may yet be lost. It is *carried out* first: that is a change of schema, so that
 //! every instance drops its stock, and the transaction runs again and draws like any other. Every later run has to
 //! call it again just so. A small transaction that stays open does not wait for a draw, as a run costs it little.
@@ -30,7 +30,9 @@ use super::sequence::{
 };
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
+use crate::Engine;
 use crate::catalog::{Catalog, Object, Sequence, SequenceId};
+use crate::configuration::Configuration;
 use crate::stop::{Flow, Stop, fail, not_serializable, unsupported};
 
 /// Where a sequence stands.
@@ -49,8 +51,6 @@ pub(crate) struct Places {
     looks: Vec<Look>,
     guards: Vec<Guard>,
     pub(super) pending: Pending,
-    /// It has asked for rows `FOR UPDATE` or the like, and those may be what keeps others from drawing.
-    pub(super) has_locked_rows: bool,
 }
 
 /// By the sequences' trees. One that has been drawn from since is also among the run's own.
@@ -85,8 +85,6 @@ struct Look {
 struct Sighting {
     last: Option<i64>,
     is_draw: bool,
-    /// The client may take it that nobody else draws.
-    is_under_lock: bool,
     /// Its place on the tape and its statement, unless it was in an earlier transaction.
     origin: Option<((Source, Position), u32)>,
 }
@@ -202,6 +200,10 @@ impl Work {
     fn moves(&self) -> impl Iterator<Item = (&Move, Place)> {
         let pending = self.effects.places.pending.iter();
         pending.map(|(tree, it)| (it, self.drawn.own.get(tree).copied().unwrap_or(it.to)))
+    }
+
+    pub(super) fn pending_places(&self) -> Vec<(TreeId, Place)> {
+        self.moves().map(|(it, place)| (it.sequence.tree, place)).collect()
     }
 
     /// For a transaction that is lost: `currval` must not show what others will be given.
@@ -400,19 +402,12 @@ impl Executor<'_> {
         else {
             let last =
                 session.drawn.under_lock(sequence.id).filter(|_| has_locks && drawn.is_none());
-            return last.map(|_| Sighting {
-                last,
-                is_draw: true,
-                is_under_lock: true,
-                origin: None,
-            });
+            return last.map(|_| Sighting { last, is_draw: true, origin: None });
         };
         let seen = Place::stored(sequence, look.last);
-        let has_rows = work.effects.places.has_locked_rows || !work.written.is_empty();
         drawn.is_none_or(|value| seen.has_given(sequence, value.into())).then(|| Sighting {
             last: look.last,
             is_draw: look.is_draw(),
-            is_under_lock: look.is_under_lock || has_locks || has_rows,
             origin: Some((look.track, look.statement)),
         })
     }
@@ -422,9 +417,8 @@ impl Executor<'_> {
     async fn keep_onwards(&mut self, moved: &mut Move, sighting: Sighting) -> Flow<()> {
         let (sequence, to) = (&moved.sequence, moved.to);
         let seen = Place::stored(sequence, sighting.last);
-        let is_block = sighting.is_draw
-            && sighting.is_under_lock
-            && to.has_given(sequence, seen.next(sequence));
+        // Whatever keeps the others from drawing may be a row's lock, or outside the database.
+        let is_block = sighting.is_draw && to.has_given(sequence, seen.next(sequence));
         let turns_back = moved.goes_back() && !seen.has_given(sequence, to.next(sequence));
         if seen == moved.from || !(is_block || turns_back) {
             return Ok(());
@@ -707,6 +701,45 @@ impl Executor<'_> {
                 Err(Stop::Conflict) => work.restart(engine).await?,
                 stored => return stored,
             }
+        }
+    }
+}
+
+/// Ends every stock, and moves the sequence on to `place` unless it is further. If it has left the `tree`, it has
+/// been set since, and that stands.
+pub(super) async fn skip_to(
+    engine: &Engine,
+    configuration: Arc<Configuration>,
+    tree: TreeId,
+    place: Place,
+) -> Flow<()> {
+    let fresh = engine.database().create_tree_within(Allowance::Reserve).await?;
+    let mut work = Work::new(engine.database().begin(), engine.latest_catalog(), configuration, 0);
+    loop {
+        let attempt = async {
+            work.expect_writes();
+            work.read_catalog(engine).await?;
+            // Wider limits have been lost with the transaction.
+            let fits = |it: &&Arc<Sequence>| {
+                it.tree == tree && (it.minimum..=it.maximum).contains(&place.last)
+            };
+            let Some(old) = work.catalog.sequence_by_id(place.id).filter(fits).cloned() else {
+                return Ok(());
+            };
+            let stands = Place::stored(&old, last_in(&mut work.transaction, &old).await?);
+            let place = if stands.has_given(&old, place.next(&old)) { stands } else { place };
+            work.transaction.drop_tree(tree)?;
+            let tree = work.attach(fresh.clone())?;
+            let new = Sequence { tree, first: place.last.into(), ..Sequence::clone(&old) };
+            work.put_object(Object::Sequence(Arc::new(new))).await?;
+            if place.is_called {
+                work.transaction.put(tree, ROW_KEY, &place.last.to_le_bytes())?;
+            }
+            Ok(work.transaction.commit().await?)
+        };
+        match attempt.await {
+            Err(Stop::Conflict) => work.restart(engine).await?,
+            outcome => return outcome,
         }
     }
 }

@@ -162,6 +162,7 @@ impl Executor<'_> {
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
         OptionFuture::from(origin.identity.locks.settle(&self.work.effects.locks)).await;
+        self.work.make_promises(self.engine);
         self.work.deliver(origin.client, true);
         self.work.answered_steps = self.work.step;
         self.await_client(|client| client.flush()).await?;

@@ -28,6 +28,7 @@ pub(crate) struct Tape {
     copies: Vec<CopyData>,
     pub(crate) loads: Vec<Load>,
     pub(super) holds: Option<Holds>,
+    pub(super) promises: Option<Box<super::promise::Promises>>,
     /// Until the next answers leave, the statements from this one on repeat no ordered value for their sake.
     pub redraws_from: Option<u32>,
     /// The session's held cursors as the last answers have left them, if the transaction has touched them.

@@ -416,6 +416,7 @@ impl Session {
         let (has_copied, mut is_refusal) = (take(&mut script.work.has_copied), false);
         let (ending, failed) = match result {
             Ok(ended) => {
+                script.work.drop_promises();
                 if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
                     released.await;
                 }
@@ -429,6 +430,10 @@ impl Session {
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
                 if self.was_blocked {
                     script.work.transaction.dismiss_queues();
+                }
+                // Otherwise they are kept a little later, when the script is dropped.
+                if !is_refusal {
+                    Box::pin(script.work.keep_promises(engine)).await;
                 }
                 client.send(Response::Error(error));
                 (script.ending_when_lost(), Some(script.unanswered()))

@@ -179,6 +179,9 @@ impl Script {
         access_set: &mut AccessSet,
     ) -> Flow<Ended> {
         access_set.clear();
+        if self.first > 0 {
+            self.heed_leading_timeouts(origin.identity);
+        }
         self.work.is_interactive = !self.will_end();
         if self.work.is_interactive {
             engine.runtime().hurry();
@@ -225,6 +228,19 @@ impl Script {
             self.phase = Phase::Running;
         }
         self.run(engine, Some(origin), access_set).await
+    }
+
+    /// A replay may come before any of the new steps, but is on behalf of the first that is no `SET`.
+    fn heed_leading_timeouts(&mut self, identity: &Identity) {
+        let steps = self.new_steps().iter().filter(|it| !it.is_framing());
+        let mut configuration = self.work.configuration.clone();
+        for (name, value) in steps.map_while(Step::setting) {
+            if ["lock_timeout", "statement_timeout"].contains(&name) {
+                // A bad value is reported by its own step.
+                _ = Arc::make_mut(&mut configuration).set(name, value, &identity.user);
+            }
+        }
+        self.patience = Patience::of(&configuration);
     }
 
     async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
@@ -505,11 +521,13 @@ impl Script {
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
+            if position > self.first && step.setting().is_none() {
+                self.patience = Patience::of(&executor.work.configuration);
+            }
             executor.make_room_for_step().await?;
             executor.replay_patience = (!is_new).then_some(self.patience);
             mark = executor.work.answers.mark();
-            let outcome = take_step(&mut self.block, step, is_new, &mut executor).await;
-            match outcome {
+            match take_step(&mut self.block, step, is_new, &mut executor).await {
                 Ok(()) => {}
                 Err(Stop::Error(error)) => {
                     answer_with(error, &mut executor)?;
@@ -630,6 +648,7 @@ impl Script {
         client: &mut dyn Client,
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
+        self.work.make_promises(engine);
         self.work.deliver(client, true);
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
         Step::announce(answered, &self.work.catalog);

@@ -135,6 +135,12 @@ impl Step {
         if let ast::Statement::Transaction(control) = self.tree()? { Some(control) } else { None }
     }
 
+    /// The name and the value, if it is a `SET`.
+    pub fn setting(&self) -> Option<(&str, &str)> {
+        let ast::Statement::Set { name, value, .. } = self.tree()? else { return None };
+        Some((name, value.as_deref()?))
+    }
+
     pub fn runs(&self, is_meant: impl Fn(&TransactionControl) -> bool) -> bool {
         matches!(self, Self::Run(_)) && self.control().is_some_and(is_meant)
     }

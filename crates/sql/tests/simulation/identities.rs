@@ -116,13 +116,70 @@ fn prepare_takes_the_users_types() {
 
 /// PostgreSQL's `name` has the collation "C", under which only the letters of ASCII have a case.
 #[test]
-#[should_panic(expected = "a name has the case of a text")]
-fn known_issue_the_letters_of_a_name_have_a_case_beyond_ascii() {
+fn only_the_ascii_letters_of_a_name_have_a_case() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
-        let changed = a.query("SELECT 1 WHERE upper('é'::name) <> 'é'").await;
-        assert_eq!(changed, Ok(Vec::new()), "a name has the case of a text");
+        a.run("CREATE TABLE t (n name, s text); INSERT INTO t VALUES ('aéÉb', 'é')").await;
+        let cases =
+            "upper(n), lower(n), initcap(n), upper(s || n), upper(n::text), upper(s || length(n))";
+        assert_eq!(a.run(&format!("SELECT {cases} FROM t")).await, "AéÉB|aéÉb|AéÉB|éAéÉB|AéÉB|É4");
+        let matches = "n ILIKE 'AéÉ%', n ILIKE 'aÉ%', n NOT ILIKE 'aÉ%', n ILIKE ANY ('{aÉ%}')";
+        assert_eq!(a.run(&format!("SELECT {matches}, s ILIKE 'É' FROM t")).await, "t|f|t|f|t");
     });
+}
+
+/// Nothing but an expression's own operands tells where a text has come from.
+#[test]
+#[should_panic(expected = "a name has the case of a text")]
+fn known_issue_a_text_from_a_subquery_remembers_that_it_was_a_name() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        let changed = a.run("SELECT upper(n) FROM (SELECT 'é'::name::text AS n) s").await;
+        assert_eq!(changed, "é", "a name has the case of a text");
+    });
+}
+
+/// Its place in history is its snapshot, so whoever comes after a later writer should find it.
+#[test]
+#[should_panic(expected = "no serial order")]
+fn known_issue_a_copy_exists_as_soon_as_it_has_missed_a_commit() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(LARGE).await;
+        a.run("BEGIN; CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20)").await;
+        b.run("DELETE FROM t WHERE id = 1").await;
+        let is_absent =
+            b.query("SET lock_timeout = 500; SELECT FROM u").await == Err("42P01".into());
+        let has_missed = a.query("COMMIT").await.is_ok()
+            && b.run("SELECT count(*) FROM u WHERE id = 1").await != "0";
+        assert!(!(is_absent && has_missed), "no serial order");
+    });
+}
+
+/// The two parts of a statement draw their values in turns, where the second reads this `source`.
+async fn take_turns(world: World, before: &str, source: &str) {
+    let (_cluster, mut a, _) = pair(&world).await;
+    a.run("CREATE TABLE t (id serial, n int); CREATE TABLE u (id int)").await;
+    a.run(&format!(
+        "BEGIN; {before}; WITH new AS (INSERT INTO t (n) SELECT generate_series(1, 2) RETURNING id)
+        INSERT INTO u SELECT nextval('t_id_seq') FROM {source}; COMMIT"
+    ))
+    .await;
+    assert_eq!(a.run("SELECT id FROM u ORDER BY id").await, "2 4", "the parts take turns");
+}
+
+#[test]
+fn a_change_in_with_waits_for_its_reader_in_a_draft_too() {
+    for before in ["", "LOCK t"] {
+        simulate(0..1, move |world| take_turns(world, before, "new"));
+    }
+}
+
+/// PostgreSQL takes turns here, but not under a merge join.
+#[test]
+#[should_panic(expected = "the parts take turns")]
+fn known_issue_a_change_in_with_waits_for_a_join_that_reads_it() {
+    simulate(0..1, |world| take_turns(world, "", "new, generate_series(1, 1)"));
 }
 
 /// Copies a table that never stands still, and then makes this `change` in the same transaction.
@@ -163,5 +220,34 @@ fn known_issue_a_copy_of_a_busy_table_cannot_also_replace_a_view() {
 fn a_copy_of_a_locked_table_may_replace_a_view() {
     simulate(0..1, |world| {
         copy_a_busy_table(world, "LOCK t; CREATE OR REPLACE VIEW latest AS SELECT n FROM u")
+    });
+}
+
+#[test]
+fn a_foreign_key_goes_with_the_unique_key_that_it_was_made_on() {
+    const UNIQUE: &str = "ALTER TABLE p ADD CONSTRAINT u UNIQUE (id)";
+    const PRIMARY: &str = "ALTER TABLE p ADD CONSTRAINT k PRIMARY KEY (id)";
+    const FOREIGN: &str = "ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES p (id) ON DELETE CASCADE";
+    let cases = [
+        ([PRIMARY, FOREIGN, UNIQUE], "CONSTRAINT k", Err("2BP01")),
+        ([PRIMARY, FOREIGN, UNIQUE], "CONSTRAINT k CASCADE", Ok("1")),
+        ([PRIMARY, UNIQUE, FOREIGN], "CONSTRAINT k CASCADE", Ok("1")),
+        ([PRIMARY, UNIQUE, FOREIGN], "CONSTRAINT u CASCADE", Ok("0")),
+        ([UNIQUE, FOREIGN, PRIMARY], "CONSTRAINT u CASCADE", Ok("1")),
+        ([UNIQUE, FOREIGN, PRIMARY], "CONSTRAINT k CASCADE", Ok("0")),
+        ([UNIQUE, PRIMARY, FOREIGN], "CONSTRAINT k", Ok("0")),
+        ([UNIQUE, PRIMARY, FOREIGN], "CONSTRAINT k CASCADE", Err("0A000")),
+        ([UNIQUE, PRIMARY, FOREIGN], "COLUMN id CASCADE", Ok("1")),
+    ];
+    simulate(0..1, move |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        for (keys, part, children) in cases {
+            a.run("DROP TABLE IF EXISTS c, p; CREATE TABLE p AS SELECT 1 AS id, 2 AS n").await;
+            a.run(&format!("CREATE TABLE c AS TABLE p; {}", keys.join(";"))).await;
+            let text = format!("ALTER TABLE p DROP {part}; DELETE FROM p; SELECT count(*) FROM c");
+            let expected = children.map(|it| vec![it.to_owned()]).map_err(str::to_owned);
+            assert_eq!(a.query(&text).await, expected, "{part} after {keys:?}");
+        }
+        assert_sound(&cluster, 2).await;
     });
 }

@@ -147,3 +147,24 @@ fn arguments_are_read_in_the_zone_of_their_statement() {
         assert_eq!(b.run("SELECT at FROM t").await, "2020-01-01 00:00:00+00");
     });
 }
+
+#[test]
+fn a_timeout_limits_a_replay_that_the_same_message_causes() {
+    for (timeout, state) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
+        for before in ["", "SHOW search_path;"] {
+            simulate(0..1, move |world| async move {
+                let (_cluster, mut a, mut b) = pair(&world).await;
+                a.run(SETUP).await;
+                a.run("BEGIN; INSERT INTO small VALUES (1)").await;
+                b.run("BEGIN; LOCK small").await;
+                let text = format!("{before} SET {timeout} = 200; TABLE rate");
+                let limit = std::time::Duration::from_secs(2);
+                tokio::select! {
+                    biased;
+                    refusal = a.refusal(&text) => assert_eq!(refusal, state),
+                    () = world.sleep(limit) => panic!("it waits on: {text}"),
+                }
+            });
+        }
+    }
+}

@@ -289,3 +289,85 @@ fn a_block_that_is_reserved_under_the_lock_of_a_row_is_nobody_elses() {
         });
     }
 }
+
+#[test]
+fn a_block_that_an_open_transaction_reserves_under_a_row_is_nobody_elses() {
+    for lock in ["SELECT FROM t FOR UPDATE", "UPDATE t SET n = 1"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; INSERT INTO t VALUES (0); ALTER SEQUENCE s CACHE 100")).await;
+            let before = [a.run(DRAW).await, b.run(DRAW).await].join(" ");
+            let mut block = Vec::new();
+            for _ in 0..2 {
+                a.run(&format!("BEGIN; {lock}")).await;
+                let first: i64 = a.run("SELECT nextval('s')").await.parse().unwrap();
+                match a.query(&format!("SELECT setval('s', {})", first + 499)).await {
+                    Ok(_) => block.extend((first..first + 500).map(|it| it.to_string())),
+                    Err(state) => assert_eq!(state, "40001"),
+                }
+                a.run("COMMIT").await;
+            }
+            assert!(!block.is_empty(), "a second try succeeds");
+            assert_distinct(&[&before, &block.join(" "), &b.run(DRAW).await]);
+        });
+    }
+}
+
+/// Nothing tells the database that the two belong together. PostgreSQL has the same only with `CACHE`.
+#[test]
+#[should_panic(expected = "was given twice")]
+fn known_issue_a_block_that_is_reserved_in_two_transactions_is_nobody_elses() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("SELECT max(nextval('s')) FROM generate_series(1, 300)").await;
+        let given = b.run(DRAW).await;
+        let first: i64 = a.run("SELECT nextval('s')").await.parse().unwrap();
+        a.run(&format!("SELECT setval('s', {})", first + 4999)).await;
+        let block = Vec::from_iter((first..first + 5000).map(|it| it.to_string()));
+        assert_distinct(&[&given, &block.join(" ")]);
+    });
+}
+
+const TIME_OUT: &str = "SET statement_timeout = 100; SELECT pg_sleep(9)";
+
+#[test]
+fn a_setval_that_was_answered_outlives_its_transaction() {
+    // With a stock of 1,000, the sequence's row is beyond the new place.
+    let cases = LARGE.into_iter().flat_map(|it| [(it, 1), (it, 1000)]);
+    for ((large, cache), end) in cases.flat_map(|it| [0, 1, 2].map(|end| (it, end))) {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE {cache}")).await;
+            a.run("CREATE TABLE u AS SELECT 1 AS n").await;
+            b.run(DRAW).await;
+            a.run(&format!("BEGIN; {large}; TABLE u")).await;
+            a.run("SELECT setval('s', 500)").await;
+            match end {
+                0 => _ = a.refusal(TIME_OUT).await,
+                1 => {
+                    b.run("UPDATE u SET n = 2").await;
+                    _ = a.query("UPDATE u SET n = n + 1; COMMIT").await;
+                }
+                _ => {
+                    drop(a);
+                    world.sleep(Duration::from_secs(1)).await;
+                }
+            }
+            let next: i64 = b.run("SELECT nextval('s')").await.parse().unwrap();
+            assert!(next == 501 || (cache > 1 && next > 500), "{large}, {cache}, {end}: {next}");
+        });
+    }
+}
+
+/// Carrying it out at once would run the large work again for every call.
+#[test]
+#[should_panic(expected = "others see it")]
+fn known_issue_a_setval_in_large_work_is_seen_at_once() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; CREATE TABLE new (); SELECT setval('s', 500)").await;
+        assert_eq!(b.run("SELECT nextval('s')").await, "501", "others see it");
+    });
+}

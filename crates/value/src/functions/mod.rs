@@ -158,6 +158,12 @@ impl Function {
         self.names[0]
     }
 
+    /// The form that takes its place if an argument comes from a `name`, which has the collation "C".
+    pub fn for_names(&self) -> Option<&'static Self> {
+        let mut forms = text::FOR_NAMES.iter().chain(pattern::FOR_NAMES);
+        forms.find(|it| (it.names, it.parameters) == (self.names, self.parameters))
+    }
+
     /// Deals with nulls itself.
     #[inline]
     pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {

@@ -17,6 +17,13 @@ static LIKE: &[Function] = overloads! {
     "like_escape"(pattern: Text, escape: Text) -> Text = with_backslashes(pattern, escape)?;
 };
 
+pub(super) static FOR_NAMES: &[Function] = overloads! {
+    "~~*"(text: Text, pattern: Text) -> Bool = like_in_ascii(text, pattern)?;
+    "~~*"(text: Char, pattern: Text) -> Bool = like_in_ascii(text, pattern)?;
+    "!~~*"(text: Text, pattern: Text) -> Bool = !like_in_ascii(text, pattern)?;
+    "!~~*"(text: Char, pattern: Text) -> Bool = !like_in_ascii(text, pattern)?;
+};
+
 static MISSING: &[Function] =
     &[Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea])];
 
@@ -25,6 +32,10 @@ const STEPS_MAX: usize = 4 * VALUE_SIZE_MAX;
 
 fn invalid_escape(message: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+}
+
+fn like_in_ascii(text: &str, pattern: &str) -> Result<bool> {
+    like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
 }
 
 /// Only the latest `%` ever needs to take more text: whatever an earlier one could, so can it.

@@ -53,6 +53,13 @@ static TEXT: &[Function] = overloads! {
     "md5"(text: Text) -> Text = hex(&md5::Md5::digest(text));
 };
 
+/// As under the collation "C", where only the letters of ASCII have a case.
+pub(super) static FOR_NAMES: &[Function] = overloads! {
+    "upper"(text: Text) -> Text = text.to_ascii_uppercase();
+    "lower"(text: Text) -> Text = text.to_ascii_lowercase();
+    "initcap"(text: Text) -> Text = capitalize_ascii(text);
+};
+
 static BYTES: &[Function] = overloads! {
     "||"(a: Bytea, b: Bytea) -> Bytea = [a, b].concat();
     "length" | "octet_length"(bytes: Bytea) -> Int4 = bytes.len();
@@ -132,6 +139,15 @@ fn capitalize(text: &str) -> String {
         } else {
             upper(next)
         }
+    };
+    text.chars().map(map).collect()
+}
+
+fn capitalize_ascii(text: &str) -> String {
+    let mut inside_word = false;
+    let map = |next: char| match std::mem::replace(&mut inside_word, next.is_ascii_alphanumeric()) {
+        true => next.to_ascii_lowercase(),
+        false => next.to_ascii_uppercase(),
     };
     text.chars().map(map).collect()
 }
