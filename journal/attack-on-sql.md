@@ -18,5 +18,5 @@ What still differs, and is no defect:
 
 What is refused:
 
-- A move within one table has the limits of an ordinary transaction, as it had before.
+- A move within one table has the limits of an ordinary transaction, as it had before. It is a known issue; no fix was tried.
 - A regular expression with counted repetitions, such as an IBAN's, takes texts of 64 KiB where it took 256. docs/sql.md has the limit.

@@ -183,3 +183,20 @@ fn a_large_move_is_made_in_bulk_unless_something_could_tell() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "54000")]
+fn known_issue_a_large_move_within_one_table_is_refused() {
+    simulate(0..1, |world| async move {
+        let mut below = conclave_transaction::Settings::small();
+        below.transaction_memory_bytes = 1 << 20;
+        let settings = Settings { operator_memory_bytes: 64 << 20, ..small_settings() };
+        let cluster = start_with(&world, settings, below).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE t (id int PRIMARY KEY, pad text)").await;
+        assert!(a.query(&fill("t", "g, repeat('x', 500)", 1, 4000)).await.is_ok());
+        let renumber =
+            "WITH gone AS (DELETE FROM t RETURNING *) INSERT INTO t SELECT -id, pad FROM gone";
+        assert_eq!(a.query(renumber).await.err(), None);
+    });
+}
