@@ -1,5 +1,7 @@
 # What the fixes cost payments
 
+## The first fixes: 4faee0d against bc354cd
+
 4faee0d and bc354cd ran in turn, three times each, on an otherwise idle 32-core machine: 8 instances, 24 disks, and
 `conclave bench --case customers --accounts 1000000`, for 15 s at each rate. All runs held their rates, and the books were verified.
 
@@ -10,3 +12,31 @@
 
 That shows no cost, but everything was cached. **Not measured:** a history larger than the caches, where each missed page is now read from every
 copy; the highest rate; and a kill of the hub. Each bug's entry gives the other costs of its fix.
+
+## The later fixes: 502bd95 against 9487863
+
+The two ran in turn, three times each, on one machine of 32 cores that ran nothing else, with 8 instances, 24 disks and a fresh cluster for every
+run. The client was that of 9487863. All these runs held their rates, the books were verified, and only the killed hubs were evicted. Nothing was tuned.
+Each cell has the three runs in their order. Processor time, I/Os and bytes are for one transfer.
+
+| case | commit | p99 ms | p99.9 ms | longest ms | stall ms | hub µs | cluster µs | I/Os | disk KB |
+|---|---|---|---|---|---|---|---|---|---|
+| long history (a) | 502bd95 | 14.3, 13.2, 14.7 | 19, 20, 29 | 30, 59, 39 | 14, 13, 25 | 68.4, 66.9, 65.6 | 247, 244, 236 | 0.120, 0.124, 0.129 | 6.25, 6.32, 6.51 |
+| | 9487863 | 15.9, 13.6, 13.2 | 36, 17, 17 | 53, 41, 29 | 32, 8, 9 | 73.9, 70.9, 68.4 | 269, 252, 245 | 0.134, 0.126, 0.130 | 6.49, 6.18, 6.38 |
+| hub killed (b) | 502bd95 | 74, 56, 62 | 204, 185, 187 | 246, 222, 227 | 108, 96, 105 | | | 0.146, 0.144, 0.144 | 4.09, 3.85, 3.86 |
+| | 9487863 | 120, 77, 92 | 279, 213, 224 | 342, 262, 293 | 136, 108, 121 | | | 0.263, 0.272, 0.277 | 4.55, 4.54, 4.56 |
+| high rate (c) | 502bd95 | 33, 62, 18 | 68, 102, 60 | 81, 119, 78 | 60, 44, 58 | 59.8, 54.3, 52.8 | 128, 114, 111 | 0.024, 0.024, 0.024 | 1.96, 1.95, 1.93 |
+| | 9487863 | 32, 19, 15 | 53, 52, 21 | 63, 69, 31 | 46, 45, 13 | 62.0, 60.7, 56.8 | 133, 128, 120 | 0.026, 0.026, 0.026 | 1.98, 1.95, 1.96 |
+
+(a) 40,000 a second for 30 s, on a million accounts and 20 million past transfers, behind caches of 256 MiB. That is a fifth of the scorecard's whole
+history. Loading it took 73, 43 and 40 s at 502bd95, and 46, 40 and 44 s at 9487863. (b) 40,000 a second for 12 s. (c) 120,000 a second for 15 s, all cached.
+
+- **A kill of the hub costs more.** In the median the stall grew from 105 to 121 ms and the longest wait from 227 to 293 ms, and such a run takes nearly
+  twice the I/Os. That would fit c3389cb, with which a page miss reads three more blocks, but no commit was measured alone.
+- **A transfer probably takes more processor time.** The hub's median rose by 6% on the long history and by 12% at the high rate. It was higher in each of
+  the six pairs, by 4 to 12%, though the ranges touch or overlap.
+- Without a fault, the waits show no cost.
+
+```sh
+target/release/conclave-scorecard OLD NEW --short --cases history-even --hold 30s    # and hub-killed for 12s, high-customers for 15s
+```
