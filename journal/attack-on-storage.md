@@ -21,4 +21,11 @@ An independent review read c3389cb, 9ac17ad, 18ff55c and 5047794, ran the 22 rep
 
 **Not tried.** 12 TB, and what the witness costs under load.
 
-**Left.** An owner may die between a page's write and its mark. If one copy is then destroyed and the other set aside, nothing vouches for that, and the page is an error.
+**Left.** An owner may die between a page's write and its mark. If one copy is then destroyed and the other set aside, nothing vouches for that, and the page is an error
+(one seed in 1,500; `known_issue_a_write_that_has_no_mark_yet_is_lost_if_it_is_set_aside`). The logs show that its version existed, but an earlier database may have left a
+page of that version on a disk that missed its zeroing, and to believe that would be a wrong answer. Mending it takes a mark before the write too, or a second kind of
+setting aside; neither was tried.
+
+In a second sweep, of about 500 seeds, that was seed 722. Two others failed. In 604 the end of the storage metadata was destroyed on its only online copy, which
+[a later fix](bug-a-lone-log-drops-its-last-writes.md) is about. In 626 the only copy of a page lay on a bad sector when a recovery needed it, so the page was given up
+before the test healed the sector. A resync also still writes a mirror's zeros over a block that cannot be read.

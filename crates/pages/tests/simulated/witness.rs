@@ -264,3 +264,25 @@ fn zeros_beside_a_later_sheet_that_is_set_aside_are_no_blank_sheet() {
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
     });
 }
+
+/// The logs lead to the copy, but it cannot be told from what an earlier database has left on its disk.
+#[test]
+#[should_panic(expected = "a page with a good copy is an error")]
+fn known_issue_a_write_that_has_no_mark_yet_is_lost_if_it_is_set_aside() {
+    simulate(0..1, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [good, bad] = roles(&rig, &mirrors);
+        let with_block = |(drive, at): (Drive, u64)| (drive.peek(at, BLOCK_SIZE), drive, at);
+        let before = Vec::from_iter(sheets(&rig).into_iter().map(with_block));
+        change(&rig, 3, PAGE).await.unwrap();
+        // Its repair writes the page, and cuts no log. The owner then dies as if before the mark.
+        bad.drive.corrupt(bad.offset);
+        rig.on(3, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
+        assert_eq!(good.block()[16], 3);
+        before.iter().for_each(|(sheet, drive, offset)| drive.poke(*offset, sheet));
+        good.drive.poke(good.offset, &invert_checksum(&good.block()));
+        bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
+        restart_all(&rig).await;
+        assert!(change(&rig, 1, PAGE).await.is_ok(), "a page with a good copy is an error");
+    });
+}
