@@ -364,6 +364,36 @@ mod tests {
         });
     }
 
+    fn blank() -> State {
+        let (cluster, disk, volume) = (ClusterId(1), DiskId(2), VolumeId(3));
+        State::blank(Label { cluster, disk, volume, capacity: 1 << 30 })
+    }
+
+    #[test]
+    fn notes_only_rise_and_a_fenced_member_raises_none() {
+        let member = Member { node: NodeId(1), incarnation: Incarnation(1) };
+        let record =
+            |epoch, members| FenceRecord { epoch: Epoch(epoch), members, payload: Bytes::new() };
+        let notes = |number| Notes::of(crate::Topic::Metadata, crate::Note([number, 0, 0]));
+        let mut state = blank();
+        state.install(record(1, vec![member])).unwrap();
+        [2, 1].iter().for_each(|number| state.raise_notes(member, &notes(*number)).unwrap());
+        state.install(record(2, Vec::new())).unwrap();
+        assert!(state.raise_notes(member, &notes(3)).is_err());
+        assert_eq!(state.notes, notes(2));
+    }
+
+    #[test]
+    fn a_header_from_before_the_notes_is_read() {
+        let mut copy = encode(5, &blank()).to_vec();
+        let length = codec::encode(&blank()).len() - 1;
+        (&mut copy[CHECKED_FROM..]).put_u32_le(VERSION_WITHOUT_NOTES);
+        (&mut copy[LENGTH_AT..]).put_u32_le(length as u32);
+        let checksum = crc32c::crc32c(&copy[CHECKED_FROM..PREFIX_BYTES + length]);
+        (&mut copy[MAGIC.len()..]).put_u32_le(checksum);
+        assert_eq!(decode(&copy).unwrap(), Some((5, blank())));
+    }
+
     #[test]
     fn fuzz_states() {
         conclave_simulator::fuzz_codec!(State);
