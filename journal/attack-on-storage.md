@@ -29,3 +29,22 @@ setting aside; neither was tried.
 In a second sweep, of about 500 seeds, that was seed 722. Two others failed. In 604 the end of the storage metadata was destroyed on its only online copy, which
 [a later fix](bug-a-lone-log-drops-its-last-writes.md) is about. In 626 the only copy of a page lay on a bad sector when a recovery needed it, so the page was given up
 before the test healed the sector. A resync also still writes a mirror's zeros over a block that cannot be read.
+
+## The notes of a log's end, and the fixes above
+
+Another independent review read c4189b1, 8240f5c, b0dcc2c, 68fd01d, 9487863 and feca5d2. It looked for a commit that vanishes in silence, and for a
+cluster without damage that cannot start. It found neither.
+
+**Swept.** 720 new seeds of redo's `faults`, changed to have 2, 3, 6 or 8 disks and always to strike them; in storage, 100 of `mayhem` and 80 of `reshape`. None failed.
+
+**Read, and found sound.** No test was written for these.
+
+- No note is ahead of what was written. Each is made after the write is durable on every online copy. A move of the metadata writes its checkpoint in the old place first.
+- A ring that is made again, a format that is resumed and a log that is salvaged all begin above their notes.
+- A note that reached only some disks names a point that the log has passed, so it does no harm when those return later.
+- A writer that skips views still owes a note for whatever it wrote alone, or else a resync has copied that.
+- In a log that a disk had when it left, a resync puts no filler or earlier lap over a later block, and sealing reads a block that is set aside.
+- Restarted disks stay online only in an epoch that is a cold start, or that forces one.
+
+**Left.** Sealing waits until the second copy has caught up, not just until it answers. After a cold start that is a comparison of the whole disk.
+`status` does not name the disk that is waited for.

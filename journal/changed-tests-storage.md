@@ -33,3 +33,17 @@ Another independent review compared these.
 | `scenario_without_mirror` spares logs and metadata where other disks restart | New, and it hides only what the README lists. `one_bad_disk` of the whole stack damages those too. |
 | `a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error` | Stricter: the checksums now share the data's disks in half the seeds. |
 | `a_move_frees_no_copy_that_a_resync_is_asking_about`, removed | Rightly, since it showed nothing. It is back, and fails on every seed if the resync lets go of the map. The race needs a third copy, and a question that is asked after the move's last. |
+
+## With the notes of a log's end
+
+A third independent review compared these.
+
+| test | the review found |
+|---|---|
+| `a_crash_in_a_hedged_write_does_not_pass_for_damage_…` waits a second before the writer dies | Rightly changed, with the same assertion. The earlier timing now makes recovery wait. That cost is a known issue, with a test of its own. |
+| `only_the_operator_can_accept_a_directory_that_is_old` | As strict. The directory now really is old; one that matches its note must be used without the flag. |
+| `one_sound_copy_of_a_block_in_a_hedge_log_is_enough` | As strict. One real copy of each record is left, as was always meant. The cause of its failure was inferred, not seen. |
+| `known_issue_the_only_online_copy_of_a_log_can_lose_its_last_write`, replaced by `lone_copies` | Stricter. It let any error pass; they demand the commit, or an error where no copy has it. |
+| three known issues in `ends`, `set_aside` and `moves` | Stricter: they must now pass. |
+| `a_directory_that_has_dropped_a_whole_log_is_an_error` | As strict. It loses a log that nothing else tells of, and demands the same error. |
+| `one_bad_disk`: the wait is excused only for another cluster's disk | Stricter. |
