@@ -47,3 +47,8 @@ A third independent review compared these.
 | three known issues in `ends`, `set_aside` and `moves` | Stricter: they must now pass. |
 | `a_directory_that_has_dropped_a_whole_log_is_an_error` | As strict. It loses a log that nothing else tells of, and demands the same error. |
 | `one_bad_disk`: the wait is excused only for another cluster's disk | Stricter. |
+
+**The scrub's step of `a_bad_copy_of_a_run_is_found_and_mended…` (9a0cbd3) is as strict,** by a second review, which read the change and planted no bug.
+Seeds and limits are the same, and the pass must still repair exactly one block and give up on none. The damage is repeated only after a pass that repaired
+nothing while the block was mended, where the old expectation was wrong: readers mend too. A scrub that overlooks the block fails as soon as no reader comes first.
+The probe also counts the scrub's own mending, so a scrub that mends but never counts goes round until the simulator's limit of 600 s fails it, with a less helpful message.
