@@ -77,3 +77,29 @@ These other promises were broken:
 | 1, for one minute | **Not passed:** the disks did 11,000 I/Os a second, where 40,000 are demanded. Nobody was evicted; a kill stalled payments for 0.67 s, and a paused hub for 1.6 s. |
 | 2 | Passed: none of 4,655 writes to reused space went astray. |
 | 3 | Passed: the hub had 95% of the locks and 2.2 GB of redo; payments stalled for 1.35 s, against 8; the disks refused its 6 late writes. |
+
+## On the merged fixes
+
+Another independent review repeated the check: strict, with debug assertions, a quarter of the default load, and five clusters at once on the same shared machine.
+Between them the two runs had every trade, and every fault but `thousands-of-epochs`. The customer's scenarios were not repeated.
+
+| commit | machine's load | what ran | lost, or wrong |
+|---|---|---|---|
+| c334969 | 70 to 170 | 20 rounds, all but those of lone copies, failure groups and the standby, and the repeated one: 221 episodes, 4.4 million commits | **Nothing.** |
+| 8714d5c | 75 to 165 | 21 rounds, with every fault of disks, but not `hundreds-of-epochs`, `hold-rows` or `loiter`: 207 episodes, 3.3 million commits | **Nothing.** |
+
+No process crashed, and no healthy instance was evicted. (The audit does not judge evictions during faults that have no bound.) The rules of c87f086 kept their bounds:
+at c334969 a slow link stalled payments for 1.7 s, a lost mesh for 2.5 s, and a hub's slow or lost disks for 3.0 s. These promises were broken, and the README lists each:
+
+| promise | what happened |
+|---|---|
+| P31 | Beside the trades or large work, drains stalled payments for 0.27 to 1.0 s, against 0.25. Payments took up to 0.6 s there during a backup too. |
+| P31 | After seven kills in a row a victim took 13.9 s to return, against 10. The returns before it took 2 and 6 s, which fits the doubling rest of a crash loop. |
+| P27 | Once, after full disks and at a load of 130, `TRUNCATE` gave no space back for 12.5 s. Sweeps are 10 s apart unless a drop wakes them; the cause was not traced. |
+
+Two rounds failed for the audit's own reasons, and `make audit` can fail so again:
+
+- One of `old-vote-majority` never reached a compaction, which Exercised demands. Its instances took 4.6 s to return at 8714d5c, and 1 s or less at c334969.
+- **`back-up-and-fall-silent` does not measure what it means to,** and once gave up waiting for space. It expects its table in runs, and watches the size of all runs.
+  But beside the clients' changes of schema the load now ends as a draft, whose rows are in pages (all 80,000 were there). So it sees only the other tables' runs come and go.
+  In two episodes whose files were listed, the pinned ones were freed after 16 to 18 s. Watching the table's own file failed, as it has none. The load must be made to end in runs; that is open.
