@@ -27,15 +27,22 @@ Each cell has the three runs in their order. Processor time, I/Os and bytes are 
 | | 9487863 | 120, 77, 92 | 279, 213, 224 | 342, 262, 293 | 136, 108, 121 | | | 0.263, 0.272, 0.277 | 4.55, 4.54, 4.56 |
 | high rate (c) | 502bd95 | 33, 62, 18 | 68, 102, 60 | 81, 119, 78 | 60, 44, 58 | 59.8, 54.3, 52.8 | 128, 114, 111 | 0.024, 0.024, 0.024 | 1.96, 1.95, 1.93 |
 | | 9487863 | 32, 19, 15 | 53, 52, 21 | 63, 69, 31 | 46, 45, 13 | 62.0, 60.7, 56.8 | 133, 128, 120 | 0.026, 0.026, 0.026 | 1.98, 1.95, 1.96 |
+| cold accounts (d) | 502bd95 | 991, 991, 975 | 1,057, 1,040, 1,044 | 1,090, 1,081, 1,090 | 10, 7, 19 | 73.7, 73.3, 73.2 | 294, 291, 297 | 0.906, 0.901, 0.910 | 6.40, 6.34, 6.39 |
+| | 9487863 | 342, 401, 1,139 | 397, 449, 1,212 | 449, 485, 1,278 | 9, 13, 11 | 76.5, 71.1, 78.6 | 293, 272, 305 | 0.873, 0.877, 0.910 | 6.25, 6.28, 6.41 |
 
 (a) 40,000 a second for 30 s, on a million accounts and 20 million past transfers, behind caches of 256 MiB. That is a fifth of the scorecard's whole
 history. Loading it took 73, 43 and 40 s at 502bd95, and 46, 40 and 44 s at 9487863. (b) 40,000 a second for 12 s. (c) 120,000 a second for 15 s, all cached.
+(d) Measured afterwards, on another such machine: the case *even*, with its 10 million accounts, but behind caches of 256 MiB, at 40,000 a second for 12 s.
 
 - **A kill of the hub costs more.** In the median the stall grew from 105 to 121 ms and the longest wait from 227 to 293 ms, and such a run takes nearly
   twice the I/Os. That would fit c3389cb, with which a page miss reads three more blocks, but no commit was measured alone.
 - **A transfer probably takes more processor time.** The hub's median rose by 6% on the long history and by 12% at the high rate. It was higher in each of
   the six pairs, by 4 to 12%, though the ranges touch or overlap.
 - Without a fault, the waits show no cost.
+- **Both commits have long waits on cold accounts.** They settled 41,200 to 43,300 a second, so they were still working off a backlog from the 3 s of warm-up. The
+  I/Os are alike, probably because those rows are read from runs and not from pages.
+
+**Not measured:** a load in which most transfers miss a page, the whole history of 100 million, the highest rate, and anything after 9487863.
 
 ```sh
 target/release/conclave-scorecard OLD NEW --short --cases history-even --hold 30s    # and hub-killed for 12s, high-customers for 15s
