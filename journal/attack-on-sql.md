@@ -20,3 +20,14 @@ What is refused:
 
 - A move within one table has the limits of an ordinary transaction, as it had before. It is a known issue; no fix was tried.
 - A regular expression with counted repetitions, such as an IBAN's, takes texts of 64 KiB where it took 256. docs/sql.md has the limit.
+
+## A third review, of those fixes
+
+It read them, and compared about 80 written statements with PostgreSQL and with 4868311, some on 120,000 to 400,000 rows.
+
+- [A large change in `WITH` overwrote what a trigger had written](bug-a-large-change-in-with-overwrote-a-trigger.md). That is mended.
+- A large change in `WITH` that calls a routine which draws from a sequence gets 54000, and did not on 4868311.
+- The runs that a message needs for its own `LOCK`, index or `setval` count against the timeouts of its earlier statements. So one that fits
+  its `statement_timeout` can get 57014 with nobody else connected. Send those statements one by one.
+- A large change in `WITH` checks its parents before another part's cascade has run, and gets 23503 where PostgreSQL cascades.
+- No stopped plan is kept, a row that kept its values is noticed at size too, and a terminated session answers no later message.

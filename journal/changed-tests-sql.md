@@ -26,3 +26,4 @@ Another independent review compared these with their earlier forms.
 | the audit's `replace-beside-rot` | The scrub need mend nothing if the rot left with its disk. | Sound. The draw is the same, and `check` must pass either way. |
 | the audit's `look_for_reason` | It is judged only in strict runs. | It is new, so no earlier demand is lost. CI does not make it. |
 | `promises::a_session_is_cancelled_and_ended_from_another_instance` | It demands the severity too. | Stricter. |
+| `hostile::no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second` | Four more statements. | Stricter. Each old statement meets the same timeout and cancel as before. |

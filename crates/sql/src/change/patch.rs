@@ -58,6 +58,7 @@ impl Changer<'_, '_> {
         self.executor.engine.database().can_patch()
             && self.executor.work.space != Space::Full
             && (plan.preludes.is_empty() || uses_once(plan, &modify.table))
+            && !self.may_follow_a_trigger(plan, modify)
             && match &modify.action {
                 Action::Insert { on_conflict, .. } => on_conflict.is_none(),
                 Action::Update { .. } => !modify.changes_a_unique_key(),
@@ -65,6 +66,13 @@ impl Changer<'_, '_> {
                     .iter()
                     .all(|it| only_refuses(it.key().on_delete) && !it.key().deferral.is_deferrable),
             }
+    }
+
+    /// Whether a trigger of another part of `WITH` may have changed its rows. A patch would overwrite those unseen.
+    fn may_follow_a_trigger(&self, plan: &Plan, modify: &Modify) -> bool {
+        !modify.is_insert()
+            && self.executor.work.written.contains(&modify.table.tree)
+            && plan.modifications().any(|it| it.triggers().next().is_some())
     }
 
     /// Sorts the staged changes, and the rest of the source's, into patches.

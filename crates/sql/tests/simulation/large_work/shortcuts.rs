@@ -200,3 +200,29 @@ fn known_issue_a_large_move_within_one_table_is_refused() {
         assert_eq!(a.query(renumber).await.err(), None);
     });
 }
+
+/// The change in `WITH` runs last, but finds its rows as they were when the statement began.
+#[test]
+fn a_large_change_in_with_overwrites_nothing_that_a_trigger_has_written() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run(
+            "CREATE TABLE balances (id int PRIMARY KEY, n int); CREATE INDEX ON balances (n);
+            CREATE TABLE credits (id int);
+            CREATE FUNCTION credit() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN UPDATE balances SET n = n + 50 WHERE id = NEW.id; RETURN NEW; END';
+            CREATE TRIGGER t BEFORE INSERT ON credits FOR EACH ROW EXECUTE FUNCTION credit()",
+        )
+        .await;
+        a.run(&fill("balances", "g, 100", 1, 3000)).await;
+        let beside =
+            |change| format!("WITH c AS ({change} WHERE id > 1) INSERT INTO credits VALUES");
+        let (update, delete) =
+            (beside("UPDATE balances SET n = n + 1"), beside("DELETE FROM balances"));
+        assert_eq!(a.refusal(&format!("{update} (5)")).await, "0A000");
+        assert_eq!(a.refusal(&format!("{delete} (5)")).await, "0A000");
+        a.run(&format!("{update} (1)")).await;
+        assert_eq!(a.run("SELECT sum(n) FROM balances").await, "303049");
+    });
+}
