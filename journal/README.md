@@ -288,6 +288,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A replaced function changed what its callers compute](bug-replaced-function-changes-its-callers.md)
 - [What queries had spilled was never given back](bug-reports-fill-the-disks-for-good.md)
 - [A second run kept the older nextval and clock](bug-rerun-keeps-older-serial-and-time.md)
+- [A `LOCK` used up the timeout of an earlier statement](bug-rerun-uses-up-an-earlier-timeout.md)
 - [Later runs misplaced advisory locks](bug-rerun-misplaces-advisory-locks.md)
 - [A batch was judged against a table as it was before a patch](bug-resent-rows-pass-after-a-large-copy.md)
 - [A killed restore gave way to an empty database](bug-restore-killed-gives-empty-database.md)

@@ -72,6 +72,7 @@
 //!     - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!       an overseen hold does not sleep again either, unless it has read the clock (`execute::oversight`).
 //!       All runs before that answer share one timeout, and their number is bounded (`execute::spending`).
+//!       A run that one step ends by its own doing is charged to no other.
 
 mod activity;
 mod answers;

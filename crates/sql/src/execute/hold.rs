@@ -321,7 +321,10 @@ impl Executor<'_> {
         let excludes = if bars_readers { Exclusion::Readers } else { Exclusion::Writers };
         match self.try_hold(trees, excludes).await? {
             Some(obstacle) => self.wait_out(obstacle).await,
-            None => Err(Stop::Conflict),
+            None => {
+                self.work.tape.spending.forgive_other_steps();
+                Err(Stop::Conflict)
+            }
         }
     }
 

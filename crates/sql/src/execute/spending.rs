@@ -34,6 +34,17 @@ impl Spending {
         self.lost_runs = 0;
     }
 
+    /// For a run that the running step ends by its own doing. The others have met no conflict, and will be repeated
+    /// only for its sake.
+    pub fn forgive_other_steps(&mut self) {
+        let running = self.running.map(|(step, _)| step);
+        for (step, spent) in self.by_step.iter_mut().enumerate() {
+            if Some(step) != running {
+                *spent = Duration::ZERO;
+            }
+        }
+    }
+
     /// Charges the step for the time until the next statement begins, in this run or the next. Returns what it
     /// has had so far.
     pub(super) fn begin_step(&mut self, step: usize, now: Instant) -> Duration {

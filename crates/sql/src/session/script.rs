@@ -365,6 +365,9 @@ impl Script {
             let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
             let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
+            if matches!(outcome, Err(Stop::Again | Stop::Long | Stop::TooLarge)) {
+                self.work.tape.spending.forgive_other_steps();
+            }
             let is_long = match outcome {
                 Err(Stop::Interrupted(error)) if self.blame_new_step(&error) => {
                     origin.iter().for_each(|origin| origin.identity.canceller.reset());

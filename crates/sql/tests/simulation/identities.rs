@@ -251,3 +251,16 @@ fn a_foreign_key_goes_with_the_unique_key_that_it_was_made_on() {
         assert_sound(&cluster, 2).await;
     });
 }
+
+/// In PostgreSQL the parts take turns, so each row sees the sequence as its own draw has left it.
+#[test]
+#[should_panic(expected = "later draws show")]
+fn known_issue_a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE SEQUENCE ids; CREATE TABLE t (id int DEFAULT nextval('ids'), n int)").await;
+        let text = "WITH new AS (INSERT INTO t (n) VALUES (1), (2), (3) RETURNING id)
+            SELECT sum((SELECT last_value FROM ids WHERE id > 0) - id) FROM new";
+        assert_eq!(a.run(text).await, "0", "later draws show");
+    });
+}

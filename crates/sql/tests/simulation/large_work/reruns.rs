@@ -112,3 +112,48 @@ fn a_transaction_that_gives_up_a_lock_keeps_what_it_needs_to_run_again() {
         assert_eq!(a.run("COMMIT; SELECT count(*) FROM notes").await, "1");
     });
 }
+
+/// With nobody else connected, each of these ends the run and has the sleep repeated.
+#[test]
+fn a_rerun_that_a_statement_asks_for_costs_earlier_ones_nothing() {
+    for last in [
+        "LOCK busy".to_owned(),
+        "LOCK busy; LOCK big".to_owned(),
+        "CREATE INDEX ON big (pad, id)".to_owned(),
+        "SELECT setval('ids', 1000); SELECT nextval('ids')".to_owned(),
+        "UPDATE big SET pad = 'y'".to_owned(),
+        fill("big", "g, 'x'", 3001, 6000),
+    ] {
+        simulate(0..1, move |world| {
+            let own = format!("BEGIN; SELECT pg_sleep(2); {last}");
+            async move {
+                let cluster = start(&world).await;
+                let mut a = connect(&cluster, 1).await;
+                a.run(SCHEMA).await;
+                a.run("CREATE SEQUENCE ids; CREATE TABLE big (id int PRIMARY KEY, pad text)").await;
+                a.run(&fill("big", "g, 'x'", 1, 3000)).await;
+                a.run("SET statement_timeout = 3000").await;
+                assert_eq!(a.query(&own).await.err(), None, "{own}");
+                assert_eq!(a.query("COMMIT").await.err(), None, "{own}");
+            }
+        });
+    }
+}
+
+/// Each `LOCK` costs a run, and those count as lost.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_request_locks_over_a_thousand_tables_one_by_one() {
+    simulate(0..1, |world| async move {
+        let settings = conclave_transaction::Settings::default();
+        let cluster = start_with(&world, Settings::default(), settings).await;
+        let mut a = connect(&cluster, 1).await;
+        let for_each = |command: &str| {
+            format!(
+                "DO $$ BEGIN FOR i IN 1..1100 LOOP EXECUTE format('{command}', i); END LOOP; END $$"
+            )
+        };
+        assert!(a.query(&for_each("CREATE TABLE t%s ()")).await.is_ok());
+        assert_eq!(a.query(&for_each("LOCK t%s")).await.err(), None);
+    });
+}

@@ -226,3 +226,21 @@ fn a_large_change_in_with_overwrites_nothing_that_a_trigger_has_written() {
         assert_eq!(a.run("SELECT sum(n) FROM balances").await, "303049");
     });
 }
+
+/// In PostgreSQL the cascade follows the whole statement, and finds the rows that it has changed.
+#[test]
+#[should_panic(expected = "23503")]
+fn known_issue_a_cascade_finds_the_rows_of_a_large_change_in_with() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut a = connect(&cluster, 1).await;
+        let schema = "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (100), (101);
+            CREATE TABLE child (id int PRIMARY KEY, fk int REFERENCES parent ON DELETE CASCADE, pad text)";
+        a.run(schema).await;
+        assert!(a.query(&fill("child", "g, 100, repeat('x', 100)", 1, 3000)).await.is_ok());
+        let both =
+            "WITH u AS (UPDATE child SET fk = 101 WHERE id > 0) DELETE FROM parent WHERE id = 101";
+        assert_eq!(a.query(both).await.err(), None);
+        assert_eq!(a.run("SELECT count(*) FROM child").await, "0");
+    });
+}
