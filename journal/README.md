@@ -202,10 +202,41 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 
 - [A bank made every payment of an account wait](bug-a-bank-makes-every-payment-wait.md)
 - [A value of the wrong type reached the ledger](bug-a-bank-makes-the-ledger-unreadable.md)
+- [A block of a sequence that was reserved under a row's lock held values that had been given](bug-a-block-under-the-lock-of-a-row.md)
+- [A change in WITH ran ahead of its reader](bug-a-change-in-with-ran-ahead.md)
+- [A change of the vote disks could end the instance that was asked for it](bug-a-change-meets-an-unrecorded-move.md)
+- [A cold start left a good copy of the logs unread](bug-a-cold-start-leaves-one-copy.md)
+- [A copy appears later than its place in history (open)](bug-a-copy-appears-late.md)
+- [A draft committed a count that had rested on a hold which it gave up](bug-a-count-outlives-its-hold.md)
+- [The replacement of a dead disk waited for that disk](bug-a-dead-disk-is-waited-for.md)
 - [A plain file lost a write, with no disk damaged](bug-a-dead-turn-ends-twice.md)
+- [A draft waited for each key of a list](bug-a-draft-waits-for-each-key.md)
+- [A drain did not end](bug-a-drain-that-does-not-end.md)
+- [A flush could fail a bulk load](bug-a-flush-fails-a-load.md)
+- [A large change in `WITH` overwrote what a trigger had written](bug-a-large-change-in-with-overwrote-a-trigger.md)
+- [A large move with `WITH` was refused](bug-a-large-move-was-refused.md)
+- [A late row was filled beyond a mark that its draft had taken](bug-a-late-row-passes-a-mark.md)
+- [The only online copy of a log dropped its last writes, and nobody noticed](bug-a-lone-log-drops-its-last-writes.md)
+- [An instance that had lost one lane stalled payments for 10 to 13 s](bug-a-lost-lane-stalls-for-ten-seconds.md)
+- [An old page was served while its mirror was away](bug-a-lost-write-of-the-only-copy.md)
+- [A small statement got 54000, because its table's manifest outgrew the cache](bug-a-manifest-larger-than-the-cache.md)
+- [A new role could see and end the sessions of a dropped role of its name](bug-a-new-role-inherits-sessions.md)
+- [A page that had been given up came back without its last changes](bug-a-page-that-was-given-up-returns.md)
+- [A resync left no copy of a log that recovery would use](bug-a-resync-leaves-no-copy-of-a-log.md)
 - [A role filled the log](bug-a-role-fills-the-log.md)
+- [A role could hold a table for 30 s, and most of the time; an honest slow routine could not commit](bug-a-role-holds-a-table-most-of-the-time.md)
+- [A role that was held back got 57P03 or 08007; a loop of changes filled the audit log](bug-a-role-is-refused-for-its-own-load.md)
 - [A role could hold the ledger for as long as it liked](bug-a-role-stops-all-payments.md)
+- [A bank kept payments out by one turn after another](bug-a-role-takes-one-turn-after-another.md)
+- [A row that kept its values was changed twice](bug-a-row-that-kept-its-values-was-changed-twice.md)
+- [A hub that was slow, but alive, left outcomes unknown](bug-a-slow-hub-leaves-an-outcome-unknown.md)
+- [A terminated session seemed to go on](bug-a-terminated-session-seemed-to-go-on.md)
+- [Instances never found a cluster whose disks had all been replaced](bug-all-disks-replaced.md)
+- [A request that aborted its hub was tried on the next](bug-an-abort-is-tried-on-a-second-hub.md)
 - [A role that may only insert could hold a table for as long as it liked](bug-an-inserter-holds-a-table.md)
+- [A resync put an old copy in the place of the last write](bug-an-old-copy-replaces-an-unreadable-one.md)
+- [A `setval` that had been answered was lost, and a reserved block was another's](bug-answered-setval-is-lost.md)
+- [The arguments of a statement took memory without charge or limit](bug-arguments-are-not-charged.md)
 - [A verified backup restored a state that never existed](bug-backup-mixes-two-histories.md)
 - [A backup succeeded although a run that it shared had rotted](bug-backup-shares-a-rotten-run.md)
 - [A wrong filter admitted duplicates, even after the scrub had named it](bug-bad-filter-admits-a-duplicate.md)
@@ -220,6 +251,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A returning disk's checksums were not heard](bug-checksums-of-a-returning-disk.md)
 - [An acknowledged update was dropped after ROLLBACK was prepared](bug-commit-dropped-after-preparing-rollback.md)
 - [An instance that kept crashing was always admitted at once](bug-crashing-instance-stops-everyone.md)
+- [Cursors gave rows that their transaction had changed](bug-cursors-gave-stale-rows.md)
+- [Two ways in which the end of a log stopped recovery for good](bug-damaged-end-stops-recovery.md)
+- [A log that was damaged on its only online copy stopped every instance](bug-damaged-log-stops-every-instance.md)
 - [One damaged manifest stopped all later backups](bug-damaged-old-backup-stops-new-ones.md)
 - [A slow disk was neither present nor absent](bug-dead-disk-beside-a-slow-mirror-stops-everyone.md)
 - [A dead instance's payment committed after its recovery](bug-dead-instance-commits-after-its-recovery.md)
@@ -240,9 +274,14 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An error showed a row of a table in another schema](bug-error-shows-a-forbidden-row.md)
 - [An instance that could not open was readmitted every second](bug-failing-instance-is-readmitted-for-ever.md)
 - [The first long query of a reloaded table got 40001](bug-first-report-after-a-reload-fails.md)
+- [The first statement of a message was not in its block](bug-first-statement-of-a-message.md)
+- [A crash made blank pages unavailable, with no damage at all](bug-first-write-of-a-sheet.md)
 - [Fixes that refused, or ran without end on, SQL that had worked](bug-fixes-that-refused-promised-sql.md)
 - [FOR UPDATE showed an old row](bug-for-update-shows-an-old-row.md)
+- [A foreign key outlived the unique key that it was made on](bug-foreign-key-outlives-its-unique-key.md)
 - [Garbage ended a log in silence](bug-garbage-ends-a-log-in-silence.md)
+- [A growth that members had seen was undone](bug-growth-undone.md)
+- [A hiccup at the moment of another's timeout cost a healthy instance its seat](bug-hiccup-beside-a-cut-costs-a-seat.md)
 - [A hub that died just after a checkpoint left outcomes unknown](bug-hub-dies-after-a-checkpoint.md)
 - [A count that doubled with each change of hub](bug-hub-panics-after-64-drains.md)
 - [An instance that could move no blocks stayed, and the disks were blamed](bug-hub-that-cannot-write-stops-everyone.md)
@@ -251,35 +290,51 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A second copy of an instance had the first evicted](bug-instance-started-twice.md)
 - [A large disk that was away aborted instances](bug-large-disk-away-aborts-instances.md)
 - [A large insert returned no rows when it ran again](bug-large-insert-returns-nothing.md)
+- [A role's large messages starved other clients](bug-large-messages-pass-the-throttle.md)
 - [A draft deleted a parent that had just been given a child](bug-late-child-of-a-parent-that-comes-again.md)
 - [With late heartbeats, the dead stayed members](bug-late-heartbeats-keep-a-dead-instance.md)
 - [With late heartbeats, payments were refused](bug-late-heartbeats-refuse-payments.md)
+- [Late heartbeats still refused work or cost a disk, given a second fault](bug-late-heartbeats-with-a-second-fault.md)
 - [A late mirror ended the database](bug-late-mirror-ends-the-database.md)
 - [A late row was judged by what its draft had done later](bug-late-rows-judged-by-a-later-state.md)
+- [A disk that restarted while it was leaving was given up with the last good copy](bug-leaving-disk-given-up.md)
 - [Listing the sessions aborted an instance](bug-listing-sessions-crashes-an-instance.md)
 - [A load followed by many `setval`s never committed](bug-load-with-setvals-never-commits.md)
+- [`LOCK` outlasted its savepoint, and its commit failed a report](bug-lock-outlasts-its-savepoint-or-fails-a-report.md)
 - [Waits for locks that never ended](bug-lock-waits-never-end.md)
 - [A lone client could not commit](bug-lone-client-cannot-commit.md)
 - [A long error aborted one hub after another](bug-long-error-kills-the-hubs.md)
+- [A look at a sequence that another had just set stalled for 8 s, and got 40001](bug-look-at-a-replaced-sequence.md)
 - [A loop of updates in a draft kept all its variables](bug-loop-of-updates-keeps-all-memory.md)
+- [A value that had lost a piece gave 40001 for ever](bug-lost-pieces-conflict-for-ever.md)
 - [A lost portal ended early, and held cursors showed rows that were rolled back](bug-lost-portal-ends-early.md)
 - [Runs that were thrown away carried out setval](bug-lost-run-restarts-a-sequence.md)
+- [A lost transaction took its `setval` with it, and its values were given again](bug-lost-setval-gives-values-twice.md)
 - [Members that each lacked a disk of their own waited for ever](bug-members-that-each-lack-a-disk.md)
+- [An instance that had once crashed in a loop was kept out for 28 s](bug-mended-instance-rejoins-late.md)
 - [A sequence gave values twice while a transaction moved it](bug-moved-sequence-gives-values-twice.md)
+- [Names had a case beyond ASCII, a `WITH` ran ahead, and a timeout came too late](bug-names-with-a-case-and-other-small-answers.md)
+- [40P01 where PostgreSQL has no deadlock](bug-needless-deadlocks.md)
 - [A new function erased an old one](bug-new-function-erases-an-old-one.md)
 - [A new sequence replaced a table](bug-new-sequence-replaces-a-table.md)
 - [An old vote disk and a late host left 1 row of 1,001](bug-old-vote-disk-loses-acknowledged-rows.md)
 - [An old vote disk made a majority, and the past was served](bug-old-vote-disk-loses-commits.md)
 - [One bad disk rolled back the list of files](bug-one-bad-disk-rolls-back-the-files.md)
+- [One call of a function, or one plan, outlasted any cancel](bug-one-call-outlasts-a-cancel.md)
 - [One sick instance had sound disks taken offline](bug-one-instance-takes-sound-disks-offline.md)
 - [One query aborted the hub, and whoever ran it next](bug-one-line-aborts-hub-and-origin.md)
+- [One slow link, or half the instances slow, stalled all payments](bug-one-slow-link-stalls-everyone.md)
 - [One stale page of manifests had whole runs deleted](bug-one-stale-page-deletes-runs.md)
 - [One stale page was served, and deleted runs](bug-one-stale-page-is-served.md)
 - [The only copy of a log went back unnoticed](bug-only-copy-of-a-log-goes-back.md)
 - [Idle transactions made an instance refuse every statement](bug-open-transactions-stop-every-query.md)
+- [A disk that alone was not put back was mixed with the past](bug-past-and-present-mixed.md)
 - [Plain files served rot](bug-plain-write-spreads-rot.md)
+- [The planner and stored formulas ignored a cancel](bug-planning-and-stored-formulas-ignored-a-cancel.md)
 - [Ten ways past the grants](bug-privileges-that-are-not-checked.md)
+- [Four kinds of promised SQL were refused](bug-promised-sql-was-refused.md)
 - [`\l+` failed with psql 15.20](bug-psql-lists-databases.md)
+- [Quick writers ended a report](bug-quick-writers-end-a-report.md)
 - [A burst of updates ended every open report](bug-read-only-report-is-given-up.md)
 - [A table that was written anew followed other writers wrongly](bug-rebuilt-table-follows-writers-wrongly.md)
 - [One PL/pgSQL record passed for another](bug-record-passes-for-another.md)
@@ -290,24 +345,33 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A second run kept the older nextval and clock](bug-rerun-keeps-older-serial-and-time.md)
 - [A `LOCK` used up the timeout of an earlier statement](bug-rerun-uses-up-an-earlier-timeout.md)
 - [Later runs misplaced advisory locks](bug-rerun-misplaces-advisory-locks.md)
+- [A transaction was run again without end, and beyond its timeout](bug-reruns-without-end.md)
 - [A batch was judged against a table as it was before a patch](bug-resent-rows-pass-after-a-large-copy.md)
+- [On a late link, each reset of a connection held a read up for 18 s](bug-reset-on-a-late-link-holds-a-read-up.md)
 - [A killed restore gave way to an empty database](bug-restore-killed-gives-empty-database.md)
 - [A restore succeeded on disks where no instance could start](bug-restored-cluster-cannot-start.md)
 - [A resync overwrote the only good copy with its mirror's rot](bug-resync-destroys-the-good-copy.md)
 - [A resync kept an old page whose checksum equalled the new one's](bug-resync-forgets-a-payment.md)
 - [A resync kept the old block of a plain file](bug-resync-skips-a-plain-write.md)
+- [`RETURNING currval(…)` gave the last value for every row](bug-returning-currval-gave-the-last-value.md)
 - [A change of type stored wrong rows](bug-retype-stores-wrong-rows.md)
 - [Descriptions of rows aborted the hub](bug-role-without-grants-crashes-the-hub.md)
 - [Heartbeats that grew with every epoch](bug-rolling-restarts-wedge-the-cluster.md)
+- [A draft whose writers were quicker than its rounds did not end](bug-rounds-that-only-grow.md)
 - [A routine altered the table that its caller was using](bug-routine-alters-the-table-in-use.md)
 - [A routine's search path held only for its own queries](bug-routine-truncates-the-callers-table.md)
 - [PL/pgSQL kept stale values](bug-routines-keep-stale-values.md)
+- [Savepoints limited the number of batches](bug-savepoints-limit-the-batches.md)
 - [The scrub mended a block and did not say so](bug-scrub-does-not-count-a-repair.md)
+- [A log was sealed from one copy that had gone back](bug-sealed-from-one-old-copy.md)
+- [Seed 617563: a change of disks that did not end in 90 s](bug-seed-617563.md)
 - [A sequence that was altered in large work gave values twice](bug-sequence-gives-values-twice.md)
 - [Handing a sequence over repeated numbers](bug-sequence-handed-over-repeats-numbers.md)
 - [A disk server served without direct I/O](bug-serves-without-direct-io.md)
 - [Three flaws in what a resync keeps](bug-set-aside-blocks.md)
+- [Values were given twice although a lock kept all who draw away](bug-setval-goes-back-under-a-lock.md)
 - [One `setval` was applied a thousand times](bug-setval-is-applied-many-times.md)
+- [A client was not told of a signal that it had sent, or of a lock that it had given up](bug-signals-and-unlocks-of-lost-runs.md)
 - [A slow transaction on a busy row never committed](bug-slow-transaction-on-a-busy-row-never-commits.md)
 - [A small `delta` made every process panic](bug-small-delta-crashes-every-instance.md)
 - [Small faults of migrations](bug-small-faults-of-migrations.md)
@@ -317,7 +381,12 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Statements that could not be cancelled](bug-statements-that-cannot-be-cancelled.md)
 - [A fault test of storage could read a stale block](bug-storage-seed-1013.md)
 - [A stranger could test the administrator's password offline](bug-stranger-tests-passwords-offline.md)
+- [Strings in stored texts named other objects later](bug-strings-that-name-objects.md)
+- [An instance whose tasks waited for each other stayed a member](bug-tasks-that-wait-for-each-other.md)
+- [The budgets of memory could add up to more than the machine has](bug-the-budgets-exceed-the-machine.md)
+- [Triggers were missed, and one could leave an orphan](bug-triggers-missed-and-orphans-kept.md)
 - [Triggers were seen, or tested, at the wrong moment](bug-triggers-store-wrong-rows.md)
+- [`TRUNCATE` gave its space back after up to 20 s](bug-truncate-gives-space-back-late.md)
 - [Two backups destroyed each other where the directory could not be locked](bug-two-backups-destroy-each-other.md)
 - [Bad sectors lost a disk, and stopped a rebuild](bug-two-bad-sectors-lose-a-disk.md)
 - [Late answers were taken for lost packets](bug-uneven-heartbeats-evict-a-healthy-instance.md)
@@ -325,17 +394,26 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Large work had thousands of long values in memory at once](bug-wide-load-fills-the-memory.md)
 - [Wide numbers still outlasted a timeout](bug-wide-numbers-outlast-a-timeout.md)
 - [A WITH query was run anew at each mention](bug-with-query-loses-rows.md)
+- [Zeros overwrote the last good copy in a file that had moved](bug-zeros-beside-a-move.md)
 
 ## Checking the fixes
 
+- [An attack on the rules that evict for an impasse, a slow link or a lost lane](attack-on-cluster.md)
+- [An attack on the fixes for large work and for sessions](attack-on-large-work-and-reruns.md)
+- [An independent attack on the late fixes of SQL, forwarding and hostile clients](attack-on-sql.md)
+- [An attack on the witness of the pages, and on the last fixes of storage](attack-on-storage.md)
 - [Tests that the fixes for hostile clients changed](changed-tests-clients.md)
 - [Tests that the fixes to membership changed](changed-tests-cluster.md)
 - [Existing tests that the fixes for large work changed](changed-tests-large.md)
+- [The planted lack of a quarantine showed first in another way](changed-tests-planted-quarantine.md)
 - [Tests that were changed with the fixes for second runs](changed-tests-reruns.md)
 - [Existing tests that the fixes of queries and of the schema changed](changed-tests-sql.md)
 - [The tests that changed with the fixes for bad disks](changed-tests-storage.md)
 - [The fault tests that changed with the wait for missing disks](changed-tests-votes-and-backups.md)
-- [The planted lack of a quarantine showed first in another way](changed-tests-planted-quarantine.md)
+- [Checking large work after its fixes](check-of-large-work.md)
+- [Random migrations against PostgreSQL 15](check-of-migrations.md)
+- [Random SQL against PostgreSQL 15](check-of-queries.md)
+- [Sessions, checked against PostgreSQL and under faults](check-of-sessions.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)
 - [What the fixes cost payments](what-the-fixes-cost.md)

@@ -61,6 +61,12 @@ impl Agent {
                     continue;
                 }
                 let mut draft = base.successor(&agent.hindsight());
+                // A view can be learnt from a peer before the disks have been seen to record it.
+                if !draft.former_vote_disks.is_empty() || !draft.former_mirror_sets.is_empty() {
+                    agent.runtime.probe("cluster: a change waited for the last one to be recorded");
+                    agent.runtime.sleep(agent.settings().beat_period).await;
+                    continue;
+                }
                 edit(&mut draft, &evidence.disks)?;
                 if draft.events().is_empty() {
                     return Ok(view);
