@@ -71,6 +71,28 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
     });
 }
 
+/// Freeing takes many more steps than the `TRUNCATE` does, which is itself answered in time.
+#[test]
+#[should_panic(expected = "the runs are still there")]
+fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut client = connect(&cluster, 1).await;
+        client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        client.run(&fill("t", "g", 1, 100)).await;
+        client.run(&fill("t", "g", 1001, 3000)).await;
+        world.sleep(Duration::from_secs(5)).await;
+        let deleted = || world.probe_count("sweep: a run that nothing listed was deleted");
+        let before = deleted();
+        (1..=2).for_each(|id| cluster.node(id).overload(Duration::from_millis(500)));
+        client.run("TRUNCATE t").await;
+        world.sleep(Duration::from_secs(10)).await;
+        let in_time = deleted() > before;
+        world.until(Duration::from_secs(120), || deleted() > before).await;
+        assert!(in_time, "the runs are still there after 10 s");
+    });
+}
+
 #[test]
 fn the_disks_get_back_what_a_sort_has_spilled() {
     simulate(0..1, |world| async move {
