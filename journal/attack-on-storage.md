@@ -28,7 +28,9 @@ setting aside; neither was tried.
 
 In a second sweep, of about 500 seeds, that was seed 722. Two others failed. In 604 the end of the storage metadata was destroyed on its only online copy, which
 [a later fix](bug-a-lone-log-drops-its-last-writes.md) is about. In 626 the only copy of a page lay on a bad sector when a recovery needed it, so the page was given up
-before the test healed the sector. A resync also still writes a mirror's zeros over a block that cannot be read.
+before the test healed the sector. A resync also still wrote a mirror's zeros over a block that cannot be read.
+
+All three were mended later: [the write without a mark](bug-a-write-without-a-mark.md), [the page that was given up](bug-a-page-was-given-up-for-good.md), and [the zeros](bug-zeros-replace-an-unreadable-block.md).
 
 ## The notes of a log's end, and the fixes above
 

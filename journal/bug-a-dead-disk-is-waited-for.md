@@ -7,6 +7,8 @@ so the moves waited for the dead disk, and all of that pair's data stayed at one
 
 **Fix.** The control node reads a block of the disk when it gets the order. A disk that does not serve that within a second is given up, should it go offline.
 
+That rested on a clock, and [was replaced](bug-a-slow-disk-is-given-up.md).
+
 **Test.** `a_disk_that_died_just_before_it_was_to_leave_is_not_waited_for` (storage), which failed before.
 
 **Cost.** Such an order takes up to a second longer.

@@ -1,6 +1,6 @@
 //! What each file of the disk group is for, and so which layer can judge its blocks.
 
-use conclave_pages::{DATA_FILE, WITNESS_FILE, is_hedge_file, ring_of_file};
+use conclave_pages::{DATA_FILE, STRANDED_PREFIX, WITNESS_FILE, is_hedge_file, ring_of_file};
 use conclave_runs::RunId;
 use conclave_storage::{FileMap, Kind};
 use conclave_types::NodeId;
@@ -13,6 +13,7 @@ pub(crate) enum Role {
     Plain,
     Pages,
     Witness,
+    StrandedRedo,
     Redo(NodeId),
     HedgeLogs,
     Run(RunId),
@@ -28,6 +29,7 @@ impl Role {
             (Kind::Database, DATA_FILE) => Some(Self::Pages),
             (Kind::Database, WITNESS_FILE) => Some(Self::Witness),
             (Kind::Database, BOOKMARK_FILE) => Some(Self::ScrubBookmark),
+            (Kind::Database, _) if name.starts_with(STRANDED_PREFIX) => Some(Self::StrandedRedo),
             (Kind::Database, _) if is_hedge_file(name) => Some(Self::HedgeLogs),
             (Kind::Database, _) => {
                 ring_of_file(name).map(Self::Redo).or(RunId::of_file(name).map(Self::Run))

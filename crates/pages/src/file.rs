@@ -7,7 +7,7 @@ use conclave_types::BLOCK_SIZE;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, PageCopy, PageId, Version};
+use crate::page::{self, PageId, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
 
@@ -98,7 +98,8 @@ impl DataFile {
         self.read(page, 1, Priority::Read).await
     }
 
-    /// Puts the blocks of `pages`, which are in order, on every mirror, and then marks them.
+    /// Marks the blocks of `pages`, which are in order, and then puts them on every mirror.
+    /// A block without a mark could not be told from an earlier database's, once it is set aside.
     pub async fn store(
         &self,
         pages: &[PageId],
@@ -109,25 +110,17 @@ impl DataFile {
         let writes = join_neighbours(pages, blocks.clone());
         self.context.counters.disk_writes.add(writes.len());
         self.context.counters.pages_written.add(pages.len());
-        self.file.write_many(writes, priority).await?;
         if !pages.is_empty() {
             self.witness.record(&marks_of(&blocks)).await?;
         }
+        self.file.write_many(writes, priority).await?;
         for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
             self.context.observe(|| Event::Stored { page, version });
         }
         Ok(())
     }
 
-    /// Gives a page up for lost, so that no copy of it passes for sound again.
-    pub async fn condemn(&self, PageCopy { page, version, body }: &PageCopy) -> Result<(), Error> {
-        let block = page::condemned_block(*page, *version, body);
-        self.file.write(offset_of(*page), block.into(), Priority::Read).await?;
-        self.context.observe(|| Event::Stored { page: *page, version: Version(u64::MAX) });
-        Ok(())
-    }
-
-    /// Gives up a page's redo as far as `version`. No earlier mark can vouch for a copy of it then.
+    /// Lets the logs go of a page's redo as far as `version`. No copy of it that is older is served then.
     pub async fn forsake(&self, page: PageId, version: Version) -> Result<(), Error> {
         self.witness.record(&vec![(page, Mark::lost(version))]).await?;
         self.context.observe(|| Event::Stored { page, version: Version(u64::MAX) });

@@ -12,6 +12,7 @@
 //! | `witness` | `Witness` | knowing, on other disks, each page's last write |
 //! | `stored` | `Stored` | judging a page's copies by that |
 //! | `file` | `DataFile` | where pages lie on disk |
+//! | `stranded` | `StrandedRedo` | keeping redo for which there is no page just now |
 //! | `cache` | `BufferCache` | using and changing the pages that are here |
 //! | `replay` | | bringing a copy of a page up to date from the logs |
 //! | `peers` | `Post` | the members, and the messages between them |
@@ -41,16 +42,17 @@
 //!    dies while the page is in transit. A suspect is granted to nobody until the logs have been read.
 //! 5. **Redo is kept until its version of the page, or a later one, is on every mirror,** wherever
 //!    the page has gone since; see `checkpoint`. With 2, any sound copy on disk plus the logs gives a
-//!    lost page's last durable version. A gap is reported as corruption, never skipped.
+//!    lost page's last durable version. A gap is reported as corruption, never skipped. Redo that no copy
+//!    can take is moved to a file, and the copies are left as they are: one may be read aright later.
 //! 6. **No safety argument mentions time.** Timers only decide how long claims keep pages, when
 //!    checkpoints run, and when a blocked request gives up.
 //! 7. **Memory does not grow with the data.** The directory lists only pages that are cached or being
 //!    recovered, and recovery takes as many passes as it needs to stay within its allowance.
 //! 8. **One disk's word is not enough.** A page is read from every online copy, and the newest sound one
 //!    wins. None is reported lost, and none is overwritten as blank, while a copy of it is away.
-//! 9. **No page is served, exported or rebuilt at a version below its mark.** A write ends only once the
-//!    witness has its mark, so until then the page is dirty and its redo is kept. A mark follows its write,
-//!    and only rises. So the write that a mark names is current, unless the page has an owner or is a suspect.
+//! 9. **No page is served, exported or rebuilt at a version below its mark.** A mark precedes its write, and
+//!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
+//!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
@@ -75,6 +77,7 @@ mod settings;
 mod standby;
 mod statistics;
 mod stored;
+mod stranded;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod witness;
@@ -98,4 +101,5 @@ pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;
 pub use settings::Settings;
 pub use statistics::Statistics;
+pub use stranded::STRANDED_PREFIX;
 pub use witness::WITNESS_FILE;

@@ -3,7 +3,7 @@
 //! | bytes  | field                                               |
 //! |--------|-----------------------------------------------------|
 //! | 0..4   | CRC-32C of the rest of the block                    |
-//! | 4..8   | format, now 1; 0 marks a page that is lost for good |
+//! | 4..8   | format, now 1; 0 once marked a page that was lost   |
 //! | 8..16  | the page's id                                       |
 //! | 16..24 | its version                                         |
 //! | 24..   | its body                                            |
@@ -153,15 +153,6 @@ pub(crate) fn set_checksum(block: &mut [u8]) {
     block[..4].copy_from_slice(&checksum.to_le_bytes());
 }
 
-/// A block that always reads as damaged, but keeps what was known of the page for a post-mortem.
-pub(crate) fn condemned_block(page: PageId, version: Version, body: &Body) -> Vec<u8> {
-    let mut block = Vec::with_capacity(BLOCK_SIZE);
-    append_block(&mut block, page, version, body);
-    block[..4].fill(0xFF);
-    block[4..8].copy_from_slice(&FORMAT_CONDEMNED.to_le_bytes());
-    block
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -187,7 +178,8 @@ mod tests {
     #[test]
     fn misplaced_and_condemned_blocks_are_damaged() {
         assert_eq!(Block::parse(PageId(6), &block(5, 9)), Block::Damaged);
-        let condemned = condemned_block(PageId(0), Version(0), &BLANK);
+        let mut condemned = block(0, 0);
+        condemned[4..8].copy_from_slice(&FORMAT_CONDEMNED.to_le_bytes());
         assert_eq!(Block::parse(PageId(0), &condemned), Block::Damaged);
     }
 

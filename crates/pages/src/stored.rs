@@ -1,6 +1,6 @@
 //! What the disks hold of some pages, and how far the witness lets that be believed.
 
-use conclave_storage::Copies;
+use conclave_storage::{Copies, is_stray};
 use smallvec::SmallVec;
 
 use crate::page::{self, Block, Body, PageId, Version};
@@ -58,16 +58,16 @@ impl<'a> StoredPage<'a> {
     /// Each may be out of date, or even left by an earlier database.
     pub fn set_aside(&self) -> impl Iterator<Item = (Version, &'a Body)> {
         let copies = self.blocks.iter().zip(&self.copies);
-        let copies = copies.filter(|(block, _)| **block == Block::SetAside);
+        let copies = copies.filter(|(block, copy)| match block {
+            Block::Damaged => is_stray(copy) && page::label_of(copy).0 == self.page,
+            other => **other == Block::SetAside,
+        });
         copies.map(|(_, copy)| (page::label_of(copy).1, page::body_of(copy)))
     }
 
     /// Whether this is what the page's last write held.
-    pub fn is_marked(&self, version: Version, body: &Body) -> bool {
-        let mut block = Vec::new();
-        page::append_block(&mut block, self.page, version, body);
-        page::set_checksum(&mut block);
-        version > Version(0) && Mark::of(&block) == self.mark
+    fn is_marked(&self, version: Version, body: &Body) -> bool {
+        self.mark.names(self.page, version, body)
     }
 
     /// The best copy, unless a later write has ended.

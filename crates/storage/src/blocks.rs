@@ -20,6 +20,9 @@ pub(crate) const LABEL_BYTES: usize = 24;
 /// Stands in for a block that a disk cannot read. It is sound in no format.
 pub(crate) static UNREADABLE: [u8; BLOCK_SIZE] = [0xdb; BLOCK_SIZE];
 
+/// By this a stray block's checksum is wrong.
+const STRAY: u32 = 0x5a5a_5a5a;
+
 /// What the blocks of a file look like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -115,6 +118,20 @@ pub fn invert_checksum(block: &[u8]) -> Vec<u8> {
     block
 }
 
+/// Whether a resync has kept this labelled block as a *stray*, by spoiling its checksum.
+///
+/// It does so where no other copy is sound, and the block may as well be left from an earlier file. So unlike
+/// one that is set aside it shows nothing, and passes for damage unless its owner knows it by other means.
+pub fn is_stray(block: &[u8]) -> bool {
+    checksum_error(block) == STRAY
+}
+
+/// Of a block that is sound, set aside or stray.
+pub(crate) fn to_stray(block: &[u8]) -> Vec<u8> {
+    let rest = &block[CHECKSUM_BYTES..];
+    [&(crc32c::crc32c(rest) ^ STRAY).to_le_bytes(), rest].concat()
+}
+
 /// Whether `rotten`, which fails its checksum, was once the same write as the labelled block `sound`.
 /// Each write has a label of its own, and rot that spares two parts of three has forged neither.
 pub(crate) fn is_same_write(rotten: &[u8], sound: &[u8]) -> bool {
@@ -139,7 +156,7 @@ mod tests {
     #[test]
     fn neither_zeros_nor_the_stand_in_for_a_bad_sector_pass_for_sound() {
         for block in [&[0; BLOCK_SIZE], &UNREADABLE] {
-            assert!(![0, u32::MAX].contains(&checksum_error(block)));
+            assert!(![0, u32::MAX, STRAY].contains(&checksum_error(block)));
         }
     }
 }

@@ -37,7 +37,8 @@
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
 //!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
-//!    A move waits for a leaving disk that has failed, until the operator gives that up.
+//!    Only a sound block replaces a damaged one, which may be read aright another time.
+//!    A move waits for a leaving disk that has failed, unless it was offline at the operator's order and ever since.
 //! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
 //!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
 //!    Nor is a lost write. Every write that a copy misses is noted on all disks, and without such a note
@@ -68,7 +69,7 @@ mod settings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use blocks::{BlockFormat, invert_checksum, is_set_aside, write_once_checksum};
+pub use blocks::{BlockFormat, invert_checksum, is_set_aside, is_stray, write_once_checksum};
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::Priority;
 pub use error::Error;

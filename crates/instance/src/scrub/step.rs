@@ -63,6 +63,10 @@ impl Worker {
                 let (bytes_read, repaired) = (flaws.checked * BLOCK, flaws.damaged);
                 Ok(Findings { bytes_read, repaired, ..Findings::default() })
             }
+            Ok(Role::StrandedRedo) => {
+                self.pages.tidy_stranded_redo().await?;
+                Ok(Findings::default())
+            }
             // It is read and mended with the pages.
             Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.

@@ -11,7 +11,9 @@ use crate::file::DataFile;
 use crate::locks::{Job, Loaded, Locks};
 use crate::page::{self, Apply, BLANK, Block, Body, FORMAT, PageCopy, PageId, Version};
 use crate::replay::LostRedo;
-use crate::stored::{StoredPage, UNKNOWN_FLOOR};
+use crate::stored::StoredPage;
+use crate::stranded::{Stranded, StrandedRedo};
+use crate::witness::Mark;
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -23,16 +25,24 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub(crate) struct Loader {
     context: Context,
     file: Arc<DataFile>,
+    stranded: Arc<StrandedRedo>,
     locks: Arc<Locks>,
     apply: Apply,
 }
 
 impl Loader {
-    pub fn start(context: &Context, file: &Arc<DataFile>, locks: &Arc<Locks>, apply: Apply) {
+    pub fn start(
+        context: &Context,
+        file: &Arc<DataFile>,
+        stranded: &Arc<StrandedRedo>,
+        locks: &Arc<Locks>,
+        apply: Apply,
+    ) {
         context.spawn(
             Arc::new(Self {
                 context: context.clone(),
                 file: file.clone(),
+                stranded: stranded.clone(),
                 locks: locks.clone(),
                 apply,
             })
@@ -107,28 +117,17 @@ impl Loader {
     async fn read_all_copies(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
         let stored = match self.file.read_page(page).await {
             Ok(stored) => stored,
-            Err(conclave_storage::Error::Evicted) => return Err(Error::Evicted),
-            Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
-            Err(error) => return self.fail(page, job, None, error.into()).await,
+            Err(error) => return self.after_error(page, job, error).await,
         };
         let stored = stored.page(page);
         if let Some(format) = stored.copies.iter().find_map(|it| page::unknown_format(page, it)) {
             let error = Error::Storage(format!(
                 "page {page} has format {format}, and this program knows only format {FORMAT}"
             ));
-            // A rebuild that fails condemns its page, so the process stops instead.
-            return if matches!(job, Job::Rebuild(_)) {
-                Err(error)
-            } else {
-                self.fail(page, job, None, error).await
-            };
+            return self.fail(page, job, error);
         }
         let Some((version, body)) = self.start_for(page, &job, &stored) else {
-            return match (stored.is_complete, &job) {
-                (true, _) => self.fail(page, job, None, Error::Corrupt(page)).await,
-                (false, Job::Load) => self.refuse_for_now(page).await,
-                (false, _) => self.retry(page, job).await,
-            };
+            return self.salvage(page, job).await;
         };
         let may_repair = version > Version(0) || stored.is_complete;
         let is_dirty = may_repair && !stored.is_unanimous();
@@ -148,30 +147,49 @@ impl Loader {
         Ok(())
     }
 
-    /// The copy that `job` can begin with. The logs may yet bring an outdated one up to its mark, and if
-    /// they do, that vouches for one that is set aside.
+    /// The copy that `job` can begin with. The logs may yet bring an outdated one up to its mark.
     fn start_for<'a>(
         &self,
         page: PageId,
         job: &Job,
         stored: &StoredPage<'a>,
     ) -> Option<(Version, &'a Body)> {
-        let Job::Rebuild(redo) = job else {
-            let current = stored.current();
-            if current.is_none() && stored.best().is_some() && matches!(job, Job::Load) {
-                tracing::error!(%page, "no disk that is online is known to have a page's last write");
-                self.context.runtime.probe("pages: the witness refused an old page");
-            }
-            return current;
-        };
-        let from_nothing =
-            || self.is_all_in_logs(page, redo, stored).then_some((Version(0), &BLANK));
+        if matches!(job, Job::Rebuild(_)) {
+            return stored.best();
+        }
+        let current = stored.current();
+        if current.is_none() && stored.best().is_some() && matches!(job, Job::Load) {
+            tracing::error!(%page, "no disk that is online is known to have a page's last write");
+            self.context.runtime.probe("pages: the witness refused an old page");
+        }
+        current
+    }
+
+    /// The current page, if any copy and `redo` give it. A copy that is set aside counts only if that leads
+    /// from it to one of the page's `marks`.
+    fn rebuild_from_any(
+        &self,
+        page: PageId,
+        stored: &StoredPage,
+        (redo, marks): (&LostRedo, &[Mark]),
+    ) -> Option<PageCopy> {
         let leads_to_mark = |&(version, body): &(Version, &Body)| {
-            let mut copy = PageCopy::new(page, version, body);
-            redo.replay_up_to(stored.mark.version, self.apply, &mut copy)
-                && stored.is_marked(copy.version, &copy.body)
+            marks.iter().any(|mark| {
+                let mut copy = PageCopy::new(page, version, body);
+                redo.replay_up_to(mark.version, self.apply, &mut copy)
+                    && mark.names(page, copy.version, &copy.body)
+            })
         };
-        stored.best().or_else(from_nothing).or_else(|| stored.set_aside().find(leads_to_mark))
+        // The redo may need no copy. Without a mark, nothing shows that it is the page's last.
+        let is_marked = stored.mark.version > Version(0) && !stored.mark.is_lost();
+        let blank =
+            (is_marked || self.is_all_in_logs(page, redo, stored)).then_some((Version(0), &BLANK));
+        let mut starts =
+            stored.best().into_iter().chain(blank).chain(stored.set_aside().filter(leads_to_mark));
+        starts.find_map(|(version, body)| {
+            let mut copy = PageCopy::new(page, version, body);
+            (redo.replay(self.apply, &mut copy) && copy.version >= stored.floor()).then_some(copy)
+        })
     }
 
     /// Whether a dead owner's first write of a page has been set aside, beside its mirror's zeros. The logs
@@ -197,98 +215,115 @@ impl Loader {
             Job::Load => self.locks.finish_load(page, Ok(loaded)),
             Job::Rebuild(ref redo) => {
                 let mut copy = copy();
-                let is_whole = redo.replay(self.apply, &mut copy);
-                if is_whole && floor == UNKNOWN_FLOOR {
-                    self.context.spawn(self.clone().retry(page, job));
-                } else if is_whole && copy.version >= floor {
-                    self.context.counters.rebuilt_pages.add(1);
-                    // Dirty even if nothing was replayed: its owner may have died between mirrors.
-                    // But zeros may be damage, which must not replace a copy that is away.
-                    let is_dirty = copy.version > Version(0);
-                    let loaded = Loaded { version: copy.version, body: &copy.body, is_dirty };
-                    self.locks.finish_load(page, Ok(loaded));
+                if redo.replay(self.apply, &mut copy) && copy.version >= floor {
+                    self.finish_rebuild(&copy);
                 } else {
-                    self.context.spawn(self.clone().rebuild_from_newest_copy(page, job, copy));
+                    self.context.spawn(self.clone().salvage(page, job));
                 }
             }
             Job::Borrow(borrower) => drop(borrower.send(copy())),
         }
     }
 
-    /// The logs do not reach back to the copy that was read, or not on to its mark. A mirror may be newer.
-    async fn rebuild_from_newest_copy(
-        self: Arc<Self>,
+    fn finish_rebuild(&self, PageCopy { page, version, body }: &PageCopy) {
+        self.context.counters.rebuilt_pages.add(1);
+        // Dirty even if nothing was replayed: its owner may have died between mirrors.
+        // But zeros may be damage, which must not replace a copy that is away.
+        let is_dirty = *version > Version(0);
+        self.locks.finish_load(*page, Ok(Loaded { version: *version, body, is_dirty }));
+    }
+
+    /// For a page that its best copy does not give. Another may, or the redo that an earlier recovery has kept.
+    async fn salvage(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
+        let logged = match &job {
+            Job::Borrow(_) => return Ok(()),
+            Job::Load => None,
+            Job::Rebuild(redo) => Some(redo),
+        };
+        match self.rebuild_or_strand(page, logged).await {
+            Ok(Ok(copy)) => self.finish_rebuild(&copy),
+            Ok(Err(Error::Unavailable)) => {
+                tracing::error!(%page, "a page is sound on no disk that is online");
+                // Its client will ask again, whereas a recovery has other pages to see to.
+                if logged.is_none() {
+                    self.context.runtime.sleep(RETRY_PAUSE).await;
+                }
+                self.locks.finish_load(page, Err(Error::Unavailable));
+            }
+            Ok(Err(error)) => self.refuse(page, error),
+            Err(error) => return self.after_error(page, job, error).await,
+        }
+        Ok(())
+    }
+
+    /// Unless it can give the page, it sees to it that the logs can do without `logged`.
+    async fn rebuild_or_strand(
+        &self,
+        page: PageId,
+        logged: Option<&LostRedo>,
+    ) -> Result<Result<PageCopy, Error>, conclave_storage::Error> {
+        // In this order: a file of redo is deleted only after its pages have been written.
+        let earlier = self.stranded.find(page).await?;
+        let stored = self.file.read_page(page).await?;
+        let stored = stored.page(page);
+        let entries = logged.map(LostRedo::to_entries).unwrap_or_default();
+        let redo = LostRedo::merged(earlier.iter().map(|it| &it.entries[..]).chain([&entries[..]]));
+        // An earlier mark says nothing of how far the page has come since, unless the witness still does.
+        let witnessed = earlier.iter().filter(|it| it.last_version <= stored.mark.version);
+        let marks = Vec::from_iter(witnessed.map(|it| it.mark).chain([stored.mark]));
+        if let Some(copy) = self.rebuild_from_any(page, &stored, (&redo, &marks)) {
+            if !earlier.is_empty() {
+                tracing::warn!(%page, "a page that had no sound copy has been rebuilt");
+                self.context.runtime.probe("pages: a stranded page was rebuilt");
+            }
+            return Ok(Ok(copy));
+        }
+        if let Some(last_version) = logged.map(LostRedo::last_version) {
+            self.stranded.keep(Stranded { page, mark: stored.mark, last_version, entries }).await?;
+            self.context.runtime.probe("pages: the redo of a stranded page was kept");
+            // Otherwise an old copy would pass for the current one, once the logs are cut.
+            if self.file.forsake(page, last_version).await.is_err() {
+                return Err(conclave_storage::Error::Evicted);
+            }
+        }
+        // While a copy is away, the page may be whole there.
+        Ok(Err(if stored.is_complete { Error::Corrupt(page) } else { Error::Unavailable }))
+    }
+
+    /// A read error may pass, and space may be made. A lost page waits for either, and keeps its redo in the logs.
+    async fn after_error(
+        &self,
         page: PageId,
         job: Job,
-        stuck: PageCopy,
+        error: conclave_storage::Error,
     ) -> Result<(), Error> {
-        let stored = match self.file.read_page(page).await {
-            Err(conclave_storage::Error::Unreadable) => return self.retry(page, job).await,
-            stored => stored?,
-        };
-        let stored = stored.page(page);
-        match stored.best().filter(|&(version, _)| version > stuck.version) {
-            Some((version, body)) => {
-                self.finish(page, job, Loaded { version, body, is_dirty: true }, stored.floor());
+        match (error, &job) {
+            (conclave_storage::Error::Evicted, _) => Err(Error::Evicted),
+            (_, Job::Borrow(_)) => Ok(()),
+            (error @ conclave_storage::Error::Unreadable, _) | (error, Job::Rebuild(_)) => {
+                tracing::error!(%page, %error, "no sound copy of a page can be read just now; trying again");
+                self.context.runtime.probe("pages: a page was read again");
+                self.context.runtime.sleep(RETRY_PAUSE).await;
+                self.locks.disk_work().load(page, job);
                 Ok(())
             }
-            None if !stored.is_complete => self.retry(page, job).await,
-            None => self.fail(page, job, Some(stuck), Error::Corrupt(page)).await,
+            (error, _) => self.fail(page, job, error.into()),
         }
     }
 
-    /// A read error may pass, and a disk that is away may return. Giving a lost page up is for good,
-    /// so that is done only once every copy has been seen.
-    async fn retry(self: Arc<Self>, page: PageId, job: Job) -> Result<(), Error> {
-        if !matches!(job, Job::Borrow(_)) {
-            tracing::error!(%page, "no sound copy of a page can be read just now; trying again");
-            self.context.runtime.probe("pages: a page was read again");
-            self.context.runtime.sleep(RETRY_PAUSE).await;
-            self.locks.disk_work().load(page, job);
+    fn fail(&self, page: PageId, job: Job, error: Error) -> Result<(), Error> {
+        match job {
+            Job::Borrow(_) => {}
+            Job::Load => self.refuse(page, error),
+            // Its redo would go with it, so the process stops instead.
+            Job::Rebuild(_) => return Err(error),
         }
         Ok(())
     }
 
-    /// The page is damaged here, and may be whole on a disk that is away.
-    async fn refuse_for_now(&self, page: PageId) -> Result<(), Error> {
-        tracing::error!(%page, "a page is sound on no disk that is online");
-        self.context.runtime.sleep(RETRY_PAUSE).await;
-        self.locks.finish_load(page, Err(Error::Unavailable));
-        Ok(())
-    }
-
-    /// Whether a copy is set aside, and no other could pass for the page once its redo has gone.
-    async fn is_only_set_aside(&self, page: PageId) -> bool {
-        self.file.read_page(page).await.is_ok_and(|stored| {
-            let stored = stored.page(page);
-            stored.is_complete
-                && stored.blocks.contains(&Block::SetAside)
-                && stored.best().is_none()
-        })
-    }
-
-    async fn fail(
-        self: Arc<Self>,
-        page: PageId,
-        job: Job,
-        remains: Option<PageCopy>,
-        error: Error,
-    ) -> Result<(), Error> {
-        if matches!(job, Job::Borrow(_)) {
-            return Ok(());
-        }
+    fn refuse(&self, page: PageId, error: Error) {
         tracing::error!(%page, %error, "a page cannot be read");
         self.context.runtime.probe("pages: a page has no sound copy");
-        // Its redo is about to go, and then an old copy would pass for the current one.
-        if let Job::Rebuild(redo) = &job {
-            // Even a copy that is condemned can return, with a disk that goes back.
-            self.file.forsake(page, redo.last_version()).await?;
-            if !self.is_only_set_aside(page).await {
-                let remains = remains.unwrap_or_else(|| PageCopy::new(page, Version(0), &BLANK));
-                self.file.condemn(&remains).await?;
-            }
-        }
         self.locks.finish_load(page, Err(error));
-        Ok(())
     }
 }

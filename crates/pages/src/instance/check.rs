@@ -133,7 +133,7 @@ fn runs_of(pages: Range<u64>) -> impl Iterator<Item = (PageId, u64)> {
 
 impl Pages {
     /// Like [`Pages::check`] with repair, for a few pages, and gentler: it reads one run at a time and
-    /// forces no checkpoint, since rewriting a sound page does no harm. Also returns the pages that
+    /// seldom forces a checkpoint, since rewriting a sound page does no harm. Also returns the pages that
     /// are blank on disk, which only the layer above can tell from lost ones.
     pub async fn scrub(&self, pages: Range<u64>) -> Result<(CheckReport, Vec<PageId>), Error> {
         let (mut report, mut blank) = (CheckReport::default(), Vec::new());
@@ -145,7 +145,12 @@ impl Pages {
             if !suspects.is_empty() {
                 self.0.context.runtime.sleep(WRITE_PATIENCE).await;
             }
-            for Suspect { page, flaw, .. } in self.unchanged(suspects).await? {
+            let mut suspects = self.unchanged(suspects).await?;
+            // A mark whose writer has died is ahead of the disks until the next checkpoint.
+            if suspects.iter().any(|it| it.flaw == Flaw::Outdated) {
+                suspects = self.confirm_flaws(suspects).await?;
+            }
+            for Suspect { page, flaw, .. } in suspects {
                 report.note(Problem { page, flaw, is_repaired: self.repair(page).await? });
             }
         }
@@ -180,7 +185,15 @@ impl Pages {
                 report.note(Problem { page, flaw, is_repaired });
             }
         }
+        if repair {
+            self.tidy_stranded_redo().await?;
+        }
         Ok(report)
+    }
+
+    /// Deletes the redo that was kept for pages without a sound copy, if they have one again.
+    pub async fn tidy_stranded_redo(&self) -> Result<(), Error> {
+        Ok(self.0.stranded.tidy(&self.0.file).await?)
     }
 
     /// Reads runs of pages, each given by its first and their number.

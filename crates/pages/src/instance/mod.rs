@@ -41,6 +41,7 @@ use crate::recovery::dead_log::Notes;
 use crate::settings::Settings;
 use crate::standby::Standby;
 use crate::statistics::Statistics;
+use crate::stranded::StrandedRedo;
 
 /// The frames of a cache. Making those of a large one takes a good part of a second, for which the
 /// other members must not be kept waiting.
@@ -61,6 +62,7 @@ struct Instance {
     context: Context,
     redo: Redo,
     file: Arc<DataFile>,
+    stranded: Arc<StrandedRedo>,
     cache: Arc<BufferCache>,
     post: Arc<Post>,
     locks: Arc<Locks>,
@@ -87,7 +89,8 @@ impl Instance {
         let standby = Standby::new(&context, &cache, &redo, &post, apply);
         let locks = Locks::start(&context, &cache, &redo, &post, standby.clone());
         let writer = PageWriter::start(&context, &cache, &redo, &file, &locks);
-        Loader::start(&context, &file, &locks, apply);
+        let stranded = StrandedRedo::start(&context, file.group());
+        Loader::start(&context, &file, &stranded, &locks, apply);
         Evictor::start(&context, &cache, &locks, &writer);
         context.spawn(standby.clone().follow_primaries(locks.clone()));
         let recovery = Recovery::new(&context, &redo, &post, &locks, &standby);
@@ -98,6 +101,7 @@ impl Instance {
             context,
             redo,
             file,
+            stranded,
             cache,
             post,
             locks,

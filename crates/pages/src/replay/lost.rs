@@ -94,6 +94,26 @@ impl LostRedo {
         })
     }
 
+    /// All of it, as entries of redo.
+    pub fn to_entries(&self) -> Vec<u8> {
+        let mut entries = Vec::from_iter(self.changes().flat_map(|it| it.encoded).copied());
+        if let Some(copy) = self.standby_copy.as_ref().and_then(|it| it.copy.as_ref()) {
+            let mut bytes = Vec::new();
+            image::append(&mut bytes, &copy.body);
+            entry::append_image(&mut entries, copy.page, copy.version, &bytes);
+        }
+        entries
+    }
+
+    /// Of several lots of one page's entries, which may overlap.
+    pub fn merged<'a>(lots: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut changes = Vec::from_iter(lots.flat_map(entry::changes));
+        changes.sort_by_key(|it| (it.version, !it.is_image));
+        changes.dedup_by_key(|it| it.version);
+        let run = changes.iter().flat_map(|it| it.encoded).copied().collect();
+        Self::by_page(vec![run]).pop().map(|(_, redo)| redo).unwrap_or_default()
+    }
+
     pub fn last_version(&self) -> Version {
         let copy = self.standby_copy.as_ref().and_then(|it| it.copy.as_ref());
         let versions = self.changes().map(|it| it.version).chain(copy.map(|it| it.version));

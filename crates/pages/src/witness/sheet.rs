@@ -17,7 +17,7 @@ use conclave_storage::{BlockFormat, Copies, Error, File, Priority, is_set_aside}
 use conclave_types::{BLOCK_SIZE, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::page::{self, PageId, Version};
+use crate::page::{self, Body, PageId, Version};
 
 const TAG: [u8; 4] = *b"wit1";
 pub(super) const FORMAT: BlockFormat = BlockFormat::Versioned { tag: u32::from_le_bytes(TAG) };
@@ -32,7 +32,7 @@ const EDITIONS_PER_EPOCH: u64 = 1 << 32;
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
-/// A write of a page that every online copy has acknowledged. The default is that of a blank page.
+/// A write of a page that has been made, or is about to be. The default is that of a blank page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub version: Version,
@@ -52,6 +52,14 @@ impl Mark {
 
     pub fn supersedes(self, old: Self) -> bool {
         self.version > old.version || self.version == old.version && old.is_lost()
+    }
+
+    /// Whether this is the mark of a write with these contents.
+    pub fn names(self, page: PageId, version: Version, body: &Body) -> bool {
+        let mut block = Vec::new();
+        page::append_block(&mut block, page, version, body);
+        page::set_checksum(&mut block);
+        version > Version(0) && Self::of(&block) == self
     }
 
     /// Of a page's block that is sound, or zeros.

@@ -4,6 +4,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use bytes::Bytes;
+use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{CheckReport, Error, Flaw, PageId};
 use conclave_simulator::{DeviceFailure, Drive, Probe, World, simulate};
@@ -276,7 +277,10 @@ fn a_disk_that_goes_back_a_moment_while_its_mirror_is_dead_is_mended_from_the_lo
         let old = loop {
             let (before, old) = (stamp().await, cluster.drive(number).snapshot());
             world.sleep(SECOND / 3).await;
-            if stamp().await == before {
+            // A stamp may also come just after the disk has answered.
+            let header = || cluster.drive(number).peek(0, RESERVED_BYTES as usize);
+            let asked_at = header();
+            if stamp().await == before && header() == asked_at {
                 break old;
             }
         };

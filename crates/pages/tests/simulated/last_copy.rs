@@ -1,14 +1,16 @@
 //! One disk has the only good copy of a page, and routine events follow.
 
 use conclave_cluster::DiskState;
+use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::PATIENCE;
-use conclave_pages::{Error, export};
+use conclave_pages::{DATA_FILE, Error, PageId, export};
 use conclave_simulator::simulate;
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::damage::{Mirror, PAGE, checkpoint, prepare, restart_all};
 use crate::rig::Rig;
 use crate::scenarios::change;
+use crate::witness::resealed;
 
 impl Mirror {
     pub fn block(&self) -> Vec<u8> {
@@ -216,5 +218,86 @@ fn a_copy_that_is_set_aside_replaces_none_that_cannot_be_read() {
         assert!(bad.block() == [0xa5; BLOCK_SIZE], "the last write has been overwritten");
         bad.drive.poke(bad.offset, &last);
         rig.verify_on(1).await;
+    });
+}
+
+/// The page's first write has reached one disk only, so its mirror has zeros there.
+#[test]
+fn zeros_replace_no_copy_that_cannot_be_read() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([away, bad], page) = (roles(&rig, &mirrors), PAGE.next());
+        stop(&rig, away.disk).await;
+        change(&rig, 1, page).await.unwrap();
+        checkpoint(&rig).await;
+        let offset = bad.offset + BLOCK_SIZE as u64;
+        let last = bad.drive.peek(offset, BLOCK_SIZE);
+        bad.drive.spoil_sector(offset);
+        let spoilt = bad.drive.peek(offset, BLOCK_SIZE);
+        resync_in_full(&rig, away.disk).await;
+        stop(&rig, bad.disk).await;
+        resync_in_full(&rig, bad.disk).await;
+        assert!(bad.drive.peek(offset, BLOCK_SIZE) == spoilt, "the only write is overwritten");
+        bad.drive.poke(offset, &last);
+        change(&rig, 1, page).await.unwrap();
+    });
+}
+
+/// Makes the file longer. Returns the first new page that both `disks` hold, and where on each.
+async fn grow_onto(rig: &Rig, disks: [u16; 2]) -> (PageId, [u64; 2]) {
+    rig.on(1, |pages, _| async move {
+        let size = pages.group().extent_size();
+        let (per_extent, count) = (size / BLOCK_SIZE as u64, pages.page_count().await.unwrap());
+        pages.ensure_capacity(count + 4 * per_extent).await.unwrap();
+        let files = pages.group().list().await.unwrap();
+        let extents = files.iter().find(|file| file.name == DATA_FILE).unwrap().extents();
+        let mut new = (0..).zip(extents).skip((count / per_extent) as usize);
+        new.find_map(|(index, mirrors)| {
+            let [one, other] = disks.map(|disk| mirrors.iter().find(|it| it.disk.0 == disk));
+            let offsets = [one?, other?].map(|it| RESERVED_BYTES + u64::from(it.extent) * size);
+            Some((PageId(index * per_extent), offsets))
+        })
+    })
+    .await
+    .unwrap()
+}
+
+/// The disk has missed the zeroing of an extent, and takes a page's write before its resync has come so far.
+/// Only the mark tells that from what an earlier database has left there.
+#[test]
+fn a_disk_that_missed_a_growth_keeps_the_last_good_copy_of_a_page_in_it() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([away, bad], is_foreign) = (roles(&rig, &mirrors), world.seed() / 4 % 2 == 1);
+        stop(&rig, away.disk).await;
+        let (page, [target, source]) = grow_onto(&rig, [away.disk, bad.disk]).await;
+        change(&rig, 1, page).await.unwrap();
+        checkpoint(&rig).await;
+        let block = bad.drive.peek(source, BLOCK_SIZE).to_vec();
+        away.drive.poke(target, &resealed(block, |it| it[4000] ^= u8::from(is_foreign)));
+        match world.seed() / 2 % 2 {
+            0 => bad.drive.spoil_sector(source),
+            _ => bad.drive.poke(source, &[0; BLOCK_SIZE]),
+        }
+        resync_in_full(&rig, away.disk).await;
+        let expected = if is_foreign { Err(Error::Corrupt(page)) } else { Ok(()) };
+        assert_eq!(change(&rig, 1, page).await, expected);
+    });
+}
+
+#[test]
+fn what_an_earlier_database_left_there_does_not_spoil_a_blank_page() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, present] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        let (page, [target, _]) = grow_onto(&rig, [away.disk, present.disk]).await;
+        let block = resealed(away.block(), |it| it[8..16].copy_from_slice(&page.0.to_le_bytes()));
+        away.drive.poke(target, &block);
+        resync_in_full(&rig, away.disk).await;
+        rig.on(1, |pages, _| async move {
+            assert_eq!(pages.borrow(page).await.unwrap().version().0, 0);
+        })
+        .await;
     });
 }

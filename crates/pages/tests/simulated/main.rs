@@ -10,4 +10,5 @@ mod one_bad_disk;
 mod rig;
 mod scenarios;
 mod standbys;
+mod stranded;
 mod witness;

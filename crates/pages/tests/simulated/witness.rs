@@ -1,14 +1,17 @@
 //! No copy of a page that is online has its last write, and only the witness knows.
 
-use conclave_pages::testing::{PATIENCE, Setup};
-use conclave_pages::{Error, Flaw, PageId};
-use conclave_simulator::{Drive, simulate};
+use std::time::Duration;
+
+use conclave_pages::testing::{PATIENCE, Setup, Shape};
+use conclave_pages::{Error, Flaw, PageId, export};
+use conclave_simulator::{Drive, Process, simulate};
 use conclave_storage::{invert_checksum, is_set_aside};
 use conclave_types::BLOCK_SIZE;
 
-use crate::damage::{PAGE, check, checkpoint, flaws, prepare, restart_all};
+use crate::common::Workload;
+use crate::damage::{Mirror, PAGE, check, checkpoint, flaws, prepare, restart_all};
 use crate::last_copy::{resync_in_full, roles, stop};
-use crate::rig::Rig;
+use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change, quiet};
 
 /// Where the sheet with the mark of `PAGE` is.
@@ -23,7 +26,7 @@ fn sheets(rig: &Rig) -> Vec<(Drive, u64)> {
     drives.filter_map(|drive| sheet_on(&drive).map(|offset| (drive, offset))).collect()
 }
 
-fn resealed(mut block: Vec<u8>, change: impl FnOnce(&mut [u8])) -> Vec<u8> {
+pub fn resealed(mut block: Vec<u8>, change: impl FnOnce(&mut [u8])) -> Vec<u8> {
     change(&mut block);
     let checksum = crc32c::crc32c(&block[4..]);
     block[..4].copy_from_slice(&checksum.to_le_bytes());
@@ -207,9 +210,9 @@ fn a_mark_that_returns_late_does_not_bring_back_a_page_without_its_last_changes(
     });
 }
 
-/// Both copies are condemned, and the redo goes. Then one disk is put back from before it was damaged.
+/// Both copies are destroyed, and the logs are cut. Then one disk is put back from before it was damaged.
 #[test]
-fn a_disk_that_goes_back_does_not_bring_back_a_page_that_was_given_up() {
+fn a_disk_that_goes_back_brings_back_no_page_without_its_last_changes() {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [back, _] = roles(&rig, &mirrors);
@@ -223,7 +226,10 @@ fn a_disk_that_goes_back_does_not_bring_back_a_page_that_was_given_up() {
         stop(&rig, back.disk).await;
         back.drive.restore(image);
         resync_in_full(&rig, back.disk).await;
-        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        let export = rig.on(3, |pages, _| async move { pages.export(PAGE.0..PAGE.0 + 1).await });
+        let entries = export.await.unwrap();
+        assert_eq!(Vec::from_iter(export::changes(&entries).map(|it| it.version.0)), [3]);
+        rig.verify_on(1).await;
     });
 }
 
@@ -265,24 +271,78 @@ fn zeros_beside_a_later_sheet_that_is_set_aside_are_no_blank_sheet() {
     });
 }
 
-/// The logs lead to the copy, but it cannot be told from what an earlier database has left on its disk.
+/// Has node 3 write `PAGE` with no log being cut, as its repair does, and kills it as soon as `has_begun`.
+async fn kill_the_writer(rig: &Rig, damaged: &Mirror, has_begun: impl Fn() -> bool) {
+    change(rig, 3, PAGE).await.unwrap();
+    damaged.drive.corrupt(damaged.offset);
+    let life = rig.life(3);
+    let pages = life.layers.clone();
+    let scrub = life.run(async move { pages.scrub(0..64).await });
+    let kill = async {
+        while !has_begun() {
+            rig.world.sleep(Duration::from_micros(20)).await;
+        }
+        rig.cluster.nodes().iter().for_each(Process::kill);
+    };
+    drop(tokio::join!(biased; scrub, kill));
+}
+
 #[test]
-#[should_panic(expected = "a page with a good copy is an error")]
-fn known_issue_a_write_that_has_no_mark_yet_is_lost_if_it_is_set_aside() {
-    simulate(0..1, |world| async move {
+fn a_write_whose_writer_died_at_once_is_used_although_it_is_set_aside() {
+    simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
         let [good, bad] = roles(&rig, &mirrors);
-        let with_block = |(drive, at): (Drive, u64)| (drive.peek(at, BLOCK_SIZE), drive, at);
-        let before = Vec::from_iter(sheets(&rig).into_iter().map(with_block));
-        change(&rig, 3, PAGE).await.unwrap();
-        // Its repair writes the page, and cuts no log. The owner then dies as if before the mark.
-        bad.drive.corrupt(bad.offset);
-        rig.on(3, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
-        assert_eq!(good.block()[16], 3);
-        before.iter().for_each(|(sheet, drive, offset)| drive.poke(*offset, sheet));
+        kill_the_writer(&rig, bad, || mirrors.iter().all(|it| it.block()[16] == 3)).await;
+        world.sleep(SECOND).await;
         good.drive.poke(good.offset, &invert_checksum(&good.block()));
         bad.drive.poke(bad.offset, &[0xa5; BLOCK_SIZE]);
         restart_all(&rig).await;
         assert!(change(&rig, 1, PAGE).await.is_ok(), "a page with a good copy is an error");
+        rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn a_mark_whose_write_never_came_loses_nothing() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([good, bad], (drive, at)) = (roles(&rig, &mirrors), sheets(&rig).remove(0));
+        let (old, sheet) = (good.block(), drive.peek(at, BLOCK_SIZE));
+        kill_the_writer(&rig, bad, || drive.peek(at, BLOCK_SIZE) != sheet).await;
+        world.sleep(SECOND).await;
+        assert!(good.block() == old, "the page was written before its mark");
+        let is_damaged = world.seed() / 2 % 2 == 1;
+        good.drive.poke(good.offset, &if is_damaged { invert_checksum(&old) } else { old.clone() });
+        bad.drive.poke(bad.offset, &if is_damaged { vec![0xa5; BLOCK_SIZE] } else { old });
+        restart_all(&rig).await;
+        let (report, _) =
+            rig.on(2, |pages, _| async move { pages.scrub(0..64).await }).await.unwrap();
+        assert!(report.is_sound() && (is_damaged || report.problems.is_empty()), "{report:?}");
+        rig.verify_on(1).await;
+    });
+}
+
+/// With two failure groups the witness has two copies, and here they lie on the disks of the page.
+#[test]
+#[should_panic(expected = "an old page was served")]
+fn known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
+    simulate(0..1, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let workload = Workload::new(48, 4, 16, 0);
+        let rig = Rig::start(&world, Shape::new(3, 2), Setup::small(100), workload).await;
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        stop(&rig, 2).await;
+        let drive = rig.cluster.drive(1);
+        let is_page = |at: &u64| drive.peek(*at, BLOCK_SIZE)[4..12] == [1, 0, 0, 0, 32, 0, 0, 0];
+        let places = drive.used_blocks().into_iter().filter(is_page).chain(sheet_on(&drive));
+        let old = Vec::from_iter(places.map(|at| (at, drive.peek(at, BLOCK_SIZE))));
+        change(&rig, 1, PAGE).await.unwrap();
+        checkpoint(&rig).await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        rig.cluster.node(1).restart();
+        rig.cluster.members(1..=3).await;
+        let copy = rig.on(2, |pages, _| async move { pages.borrow(PAGE).await }).await;
+        assert!(!copy.is_ok_and(|it| it.version().0 < 2), "an old page was served");
     });
 }

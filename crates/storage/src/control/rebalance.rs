@@ -8,8 +8,9 @@
 use std::collections::BTreeSet;
 use std::iter;
 use std::sync::Arc;
+use std::time::Duration;
 
-use conclave_cluster::{Change, ProposeError, View};
+use conclave_cluster::{Change, Disk, ProposeError, View};
 use conclave_types::{DiskId, codec};
 
 use super::Control;
@@ -19,6 +20,9 @@ use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
 use crate::reshape::{Distribution, Goal, Shift, votes_after};
 use crate::{Error, Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
+
+/// How long an order waits to see a disk either answer or go offline.
+const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Why a step was not taken.
 enum Halt {
@@ -68,15 +72,16 @@ impl Control {
             .unwrap_or(node.settings.rebalance_bytes_per_second)
             .max(1);
         let dead = match request.remove {
-            Some(disk) if !self.answers(disk).await? => Some(disk),
+            Some(disk) if self.is_dead(disk).await? => Some(disk),
             _ => None,
         };
         let _changing = self.changing.lock().await;
         let moved_extents = self.goal().map_or(0, |goal| goal.moved_extents);
         let total_extents = moved_extents + to_move;
-        let mut given_up = before.map(|goal| goal.given_up).unwrap_or_default();
-        given_up.retain(|disk| leaving.contains(disk) && !view.disks[disk].in_group());
-        given_up.extend(dead.filter(|disk| leaving.contains(disk)));
+        let (mut given_up, now) =
+            (self.goal().map(|goal| goal.given_up).unwrap_or_default(), node.disks.view()?);
+        given_up.extend(dead);
+        given_up.retain(|disk| leaving.contains(disk) && is_offline(&now, *disk));
         let goal =
             Goal { leaving, given_up, pairs, bytes_per_second, moved_extents, total_extents };
         tracing::info!(?goal, "rebalancing");
@@ -85,10 +90,30 @@ impl Control {
         Ok(to_move * extent_size)
     }
 
-    /// The operator may have seen a disk die before any epoch says so.
-    async fn answers(&self, disk: DiskId) -> Result<bool, Error> {
-        let (runtime, patience) = (&self.node.runtime, self.node.settings.retry_pause);
-        runtime.timeout(patience, self.node.disks.can_read(disk)).await.unwrap_or(Ok(false))
+    /// Whether `disk` is offline, or goes so without serving another read: the operator may have seen it die
+    /// before any epoch says so. If time runs out it counts as alive, which at worst makes a move wait.
+    async fn is_dead(&self, disk: DiskId) -> Result<bool, Error> {
+        let disks = &self.node.disks;
+        let since = |view: &View| view.disks.get(&disk).map(|it| it.since);
+        let verdict = async {
+            let before = disks.view()?;
+            if disks.can_read(disk).await? {
+                return Ok(false);
+            }
+            let is_judged = |view: &View| is_offline(view, disk) || since(view) != since(&before);
+            Ok(is_offline(&*disks.view_when(is_judged).await?, disk))
+        };
+        self.node.runtime.timeout(VERDICT_PATIENCE, verdict).await.unwrap_or(Ok(false))
+    }
+
+    /// For a disk that has come back. The operator gave it up as dead, and that does not hold for its next absence.
+    pub(super) async fn reprieve(&self, disk: DiskId) -> Result<(), Error> {
+        let _changing = self.changing.lock().await;
+        let Some(mut goal) = self.goal().filter(|goal| goal.given_up.contains(&disk)) else {
+            return Ok(());
+        };
+        goal.given_up.retain(|other| *other != disk);
+        self.commit(Record::Aim(Some(goal))).await
     }
 
     /// Makes every shift on paper, and returns how many copies of extents that took.
@@ -267,6 +292,10 @@ impl Control {
         let to = shift.to.iter().map(place).collect();
         (rows.count > 0).then_some((file, Move { rows, from, to, has_switched: false }))
     }
+}
+
+fn is_offline(view: &View, disk: DiskId) -> bool {
+    !view.disks.get(&disk).is_some_and(Disk::in_group)
 }
 
 /// A disk whose copy `planned` would free unread. It is waited for, unless it was dead already when

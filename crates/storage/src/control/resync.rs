@@ -98,6 +98,7 @@ struct Resync<'a> {
 impl Resync<'_> {
     async fn run(&self) -> Result<(), Stop> {
         let Control { node, catalog, .. } = self.control;
+        self.control.reprieve(self.disk).await?;
         let changes = self.collect_changes().await?;
         node.runtime.probe(match changes.anywhere {
             true => "storage: a disk was compared in full",

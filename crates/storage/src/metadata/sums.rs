@@ -19,7 +19,7 @@ use crate::{BlockFormat, Copies};
 
 const NAME_PREFIX: &str = "sums/";
 const TAG: u32 = u32::from_le_bytes(*b"sum1");
-const FORMAT: BlockFormat = BlockFormat::Versioned { tag: TAG };
+pub(crate) const FORMAT: BlockFormat = BlockFormat::Versioned { tag: TAG };
 
 pub(crate) const GROUP_BLOCKS: u64 = ((BLOCK_SIZE - LABEL_BYTES) / size_of::<Entry>()) as u64;
 pub(crate) const GROUP_BYTES: u64 = GROUP_BLOCKS * BLOCK_SIZE as u64;

@@ -13,8 +13,10 @@ use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
-use crate::blocks::{Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside};
-use crate::metadata::sums::Sums;
+use crate::blocks::{
+    Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside, is_stray, to_stray,
+};
+use crate::metadata::sums::{self, Sums};
 use crate::{BlockFormat, Copies, Error, Location};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -74,6 +76,9 @@ impl Verifier<'_> {
                 (true, Quality::Junk, format) if format.is_log() && is_same_write(best, found) => {
                     found.into()
                 }
+                _ if !offered.is_sound() && self.keeps_as_stray(found, held) => {
+                    to_stray(found).into()
+                }
                 _ => self.for_new_copy(sources, index).into(),
             };
         }
@@ -90,13 +95,24 @@ impl Verifier<'_> {
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
-            // It may be the last write, and be read aright another time. The other may be older.
-            (false, _) if (held, offered) == (Quality::Junk, Quality::SetAside) => found.into(),
+            // It may be the last write, and be read aright another time. The other may be older, or none.
+            (false, false) if held == Quality::Junk => {
+                self.report_if_lost(index, offered, best);
+                found.into()
+            }
             (false, _) => {
                 self.report_if_lost(index, offered.max(held), best);
                 if offered > held { best.into() } else { found.into() }
             }
         }
+    }
+
+    /// Whether `found`, which may be an earlier file's, is worth keeping when no other copy is sound.
+    /// The checksums of plain files are not: deleted ones leave their like everywhere, and nothing could vouch for them.
+    fn keeps_as_stray(&self, found: &[u8], held: Quality) -> bool {
+        matches!(self.format, BlockFormat::Versioned { .. })
+            && self.format != sums::FORMAT
+            && (held >= Quality::SetAside || is_stray(found))
     }
 
     /// What becomes of `found`, which is the last sound copy and may be out of date.
@@ -124,6 +140,11 @@ impl Verifier<'_> {
         // The first is the copy that a move replaces, and its zeros stay as they do in a resync.
         if quality == Quality::SetAside && sources.of_block(index).next() == Some(&ZEROS) {
             return &ZEROS;
+        }
+        if let Some(stray) = sources.of_block(index).next().filter(|it| is_stray(it))
+            && !quality.is_sound()
+        {
+            return stray;
         }
         self.report_if_lost(index, quality, best);
         // Only the owner knows whether the place was ever written, and it tells that by the zeros.

@@ -1,7 +1,7 @@
 //! One test for each rule of a move that random faults seldom put to the proof.
 
 use conclave_cluster::DiskState;
-use conclave_simulator::{Drive, LinkQuality, Probe, World, simulate};
+use conclave_simulator::{DeviceSpeed, Drive, LinkQuality, Probe, World, simulate};
 use conclave_storage::{Options, Reshape};
 use conclave_types::DiskId;
 use tokio::sync::oneshot;
@@ -235,6 +235,58 @@ fn a_disk_that_died_just_before_it_was_to_leave_is_not_waited_for() {
         cluster.drive(copies[1].disk.0).spoil_sector(offset);
         cluster.disk(copies[0].disk.0).kill();
         world.within(PATIENCE, cluster.carry_out(&replace(copies[0].disk.0, NEW))).await;
+    });
+}
+
+/// Damages the copy that stays. Returns the disk of the other, and an order to replace it that takes hours.
+async fn prepare_to_crawl(world: &World) -> (Cluster, File, u16, Reshape) {
+    let (cluster, file, copies) = prepare(world, LABELLED).await;
+    file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+    let (old, group) = (copies[0].disk.0, cluster.group(2).await);
+    // Its extents move first.
+    group.create("longer", 40 * group.extent_size(), Options::database()).await.unwrap();
+    let longer = group.open_file("longer").await.unwrap();
+    let blocks = block_of(1).repeat((longer.size() / BLOCK) as usize);
+    longer.write(0, blocks.into(), Priority::Read).await.unwrap();
+    group.raise_stamp().await.unwrap();
+    cluster.drive(copies[1].disk.0).poke(device_offset(&group, copies[1]), &[0; BLOCK_SIZE]);
+    (cluster, file, old, Reshape { bytes_per_second: Some(1), ..replace(old, NEW) })
+}
+
+/// The moves could end while `old` is away.
+async fn assert_it_is_waited_for(cluster: &Cluster, file: &File, old: u16) {
+    cluster.disk(old).kill();
+    until_state(cluster, old, DiskState::Offline, PATIENCE).await;
+    cluster.begin(&Reshape { bytes_per_second: Some(1 << 30), ..Reshape::default() }).await;
+    cluster.world.sleep(10 * SECOND).await;
+    cluster.disk(old).restart();
+    cluster.world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
+    let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
+    let set_aside = conclave_storage::invert_checksum(&sealed_block(1)).into();
+    let is_kept = found.contains(&sealed_block(1)) || found.contains(&set_aside);
+    assert!(is_kept, "the last good copy is gone");
+}
+
+#[test]
+fn a_disk_that_is_slow_when_it_is_told_to_leave_is_not_given_up() {
+    simulate(0..2, |world| async move {
+        let (cluster, file, old, order) = prepare_to_crawl(&world).await;
+        let latency = 1100 * MILLISECOND..1200 * MILLISECOND;
+        cluster.begin(&Reshape { remove: None, ..order.clone() }).await;
+        cluster.drive(old).set_speed(DeviceSpeed { latency, ..DeviceSpeed::default() });
+        cluster.begin(&Reshape { add: None, ..order }).await;
+        cluster.drive(old).set_speed(DeviceSpeed::default());
+        world.sleep(2 * SECOND).await;
+        assert_it_is_waited_for(&cluster, &file, old).await;
+    });
+}
+
+#[test]
+fn a_disk_that_was_given_up_and_has_come_back_is_waited_for_again() {
+    simulate(0..2, |world| async move {
+        let (cluster, file, old, order) = prepare_to_crawl(&world).await;
+        crate::rot::while_away(&cluster, old, cluster.begin(&order)).await;
+        assert_it_is_waited_for(&cluster, &file, old).await;
     });
 }
 
