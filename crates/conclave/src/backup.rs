@@ -78,9 +78,9 @@ pub fn back_up(
     Arguments { place, rate, instance, keep }: Arguments,
 ) -> Result<()> {
     ensure!(rate.0 >= 1 << 10, WrongUsage("--rate must be at least 1KiB".into()));
-    let deployment = directory.load()?;
     let settings = Settings { bytes_per_second: rate.0, ..Settings::default() };
     place.run(("back up to", "Backed up"), async |runtime, progress| {
+        let deployment = crate::secrets::load_and_follow(runtime, directory)?;
         let cluster = Arc::new(Cluster::reach(runtime, &deployment, instance.map(NodeId)).await?);
         let (key, folder) = (place.key()?, Arc::new(Folder::create(&place.path)?));
         if let Some(key) = key {
@@ -163,10 +163,11 @@ pub fn verify(choice: &Choice) -> Result<()> {
 }
 
 pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
-    let (deployment, place) = (directory.load()?, &choice.place);
-    let config = &deployment.config;
-    let settings = conclave_instance::Settings::of(config, &config.instances[0]);
+    let place = &choice.place;
     place.run(("restore", "Restored"), async |runtime, progress| {
+        let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+        let config = &deployment.config;
+        let settings = conclave_instance::Settings::of(config, &config.instances[0]);
         let (store, manifest) = choice.open().await?;
         let _disks = local::borrow_disks(runtime, directory, &deployment).await?;
         let backup = (&store, &manifest);

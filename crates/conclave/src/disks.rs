@@ -92,8 +92,8 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
     if rate == Some(ByteSize(0)) {
         bail!(WrongUsage("the rate must be more than zero".into()));
     }
-    let mut operator =
-        Operator { runtime, directory, deployment: directory.load()?, session: None };
+    let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+    let mut operator = Operator { runtime, directory, deployment, session: None };
     let view = if dry_run { operator.view().await? } else { operator.sync().await? };
     let mut request =
         Reshape { bytes_per_second: rate.map(|it| it.0), dry_run, ..Reshape::default() };

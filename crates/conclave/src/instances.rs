@@ -55,7 +55,8 @@ pub struct Newcomer {
 
 impl Command {
     pub async fn run(self, runtime: &Runtime, directory: &Directory) -> Result<()> {
-        let mut cluster = Cluster { runtime, directory, deployment: directory.load()? };
+        let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+        let mut cluster = Cluster { runtime, directory, deployment };
         match self {
             Self::Add(newcomer) => cluster.add(&newcomer).await,
             Self::Remove { id } => cluster.remove(NodeId(id)).await,

@@ -37,7 +37,8 @@ pub struct Arguments {
 
 pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments) -> Result<()> {
     ensure!(arguments.rate.0 >= 1 << 10, WrongUsage("--rate must be at least 1KiB".into()));
-    let mut control = Control { runtime, deployment: directory.load()?, session: None };
+    let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+    let mut control = Control { runtime, deployment, session: None };
     let run = Order::Run { bytes_per_second: arguments.rate.0 };
     let scrub = control.order(if arguments.slow_down { Order::SlowDown } else { run }).await?;
     let Some(mut pass) = scrub.running else {

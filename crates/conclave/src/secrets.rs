@@ -58,6 +58,20 @@ pub async fn run(runtime: &Runtime, directory: &Directory, command: Command) -> 
     ))
 }
 
+/// For a command that may connect again later, by when the cluster key may have been changed.
+pub fn load_and_follow(runtime: &Runtime, directory: &Directory) -> Result<Deployment> {
+    let deployment = directory.load()?;
+    let (own, directory, first) = (runtime.clone(), directory.clone(), deployment.clone());
+    runtime.spawn(async move {
+        let take_up = |new: &Deployment| {
+            first.credentials.replace(&new.credentials);
+            Ok(())
+        };
+        follow(&own, &directory, &first, take_up).await
+    });
+    Ok(deployment)
+}
+
 /// Gives `take_up` the deployment whenever the directory's secrets have changed. Ones that cannot be
 /// used, as when only some of the files have been replaced yet, leave the process as it is.
 pub async fn follow(

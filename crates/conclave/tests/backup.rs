@@ -51,6 +51,28 @@ fn outcome_of(cluster: &Testbed, arguments: &[&str]) -> Result<(), String> {
 }
 
 #[test]
+fn commands_that_are_under_way_outlive_a_change_of_the_cluster_key() {
+    let options = Options { instances: 1, disks: 4, ..Options::default() };
+    let (cluster, place) = (Testbed::start(PROGRAM, options), tempfile::tempdir().unwrap());
+    let path = &place.path().join("backup");
+    finish(bench(&cluster, "--steps=load").spawn().unwrap());
+    let removal = cluster.remove_disk(4, &["--rate", "1KiB"]);
+    cluster.await_status("the removal begins", |status| status.rebalancing.is_some());
+    let mut backup = cluster.start_backup(path, 4 << 20);
+    cluster.await_until("the backup begins", || path.join("draft").exists().then_some(()));
+    cluster.silence_command(&backup, || {
+        cluster.succeed(["secrets", "add-key"]);
+        cluster.succeed(["secrets", "retire-key"]);
+        // Connections that are open would stay so.
+        cluster.restart_everything();
+    });
+    cluster.succeed(["disks", "rebalance", "--rate=1GiB", "--detach"]);
+    cluster.await_until("the backup ends", || backup.try_wait().unwrap());
+    finish(backup);
+    removal.finish();
+}
+
+#[test]
 fn a_backup_under_load_outlives_deaths_and_is_restored_in_another_shape() {
     let (cluster, place) =
         (Testbed::start(PROGRAM, Options::default()), tempfile::tempdir().unwrap());

@@ -39,7 +39,7 @@ pub async fn up(
     if !directory.holds_a_cluster() {
         init::create(runtime, directory, shape)?;
     }
-    let deployment = directory.load()?;
+    let deployment = crate::secrets::load_and_follow(runtime, directory)?;
     let (layout, config) = (shape.layout(), &deployment.config);
     if layout != Layout::default() && layout.plan(config.id).as_ref() != Ok(config) {
         eprintln!(

@@ -74,7 +74,8 @@ impl Sample {
 
 pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments) -> Result<()> {
     let Arguments { interval, count, once, json } = arguments;
-    let (deployment, stop) = (directory.load()?, stop_requested()?);
+    let deployment = crate::secrets::load_and_follow(runtime, directory)?;
+    let stop = stop_requested()?;
     let count = count.or(once.then_some(1));
     let is_live = count.is_none() && !json && io::stdout().is_terminal();
     let show = async {
