@@ -5,6 +5,7 @@ use std::io::{IsTerminal, stderr};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use conclave_cluster::DiskState;
 use conclave_instance::admin::Session;
 use conclave_instance::config::ByteSize;
 use conclave_instance::scrub::{Order, Pass, Scrub};
@@ -18,6 +19,9 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// It outlasts any change of the control node.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// For one command, should disks keep coming and going.
+const PASSES_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,7 +49,7 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
         return print(if arguments.json { "null\n" } else { "No scrub is running.\n" });
     };
     if !arguments.detach && !arguments.slow_down {
-        let outcome = follow(&mut control, pass.number, run).await;
+        let outcome = follow_until_whole(&mut control, pass.number, run).await;
         if stderr().is_terminal() {
             eprint!("{ERASE_LINE}");
         }
@@ -54,6 +58,21 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
     if arguments.json { print_json(&pass) } else { print(describe(&pass)?) }?;
     ensure!(pass.unrepairable == 0, "the scrub found damage that it cannot repair");
     Ok(())
+}
+
+/// A pass leaves out the copies on a disk that is away, so another follows if that is back by its end.
+async fn follow_until_whole(control: &mut Control<'_>, number: u64, run: Order) -> Result<Pass> {
+    let mut pass = follow(control, number, run).await?;
+    for _ in 1..PASSES_MAX {
+        if !pass.missed_copies || control.lacks_a_disk().await? {
+            break;
+        }
+        let erase = if stderr().is_terminal() { ERASE_LINE } else { "" };
+        eprintln!("{erase}A disk was away for a part of that pass, so another follows.");
+        let next = control.order(run).await?.running.map_or(pass.number + 1, |it| it.number);
+        pass = follow(control, next, run).await?;
+    }
+    Ok(pass)
 }
 
 /// Shows the progress of a pass until it has ended.
@@ -87,6 +106,12 @@ struct Control<'a> {
 }
 
 impl Control<'_> {
+    async fn lacks_a_disk(&self) -> Result<bool> {
+        let config = self.deployment.cluster_config(&Default::default());
+        let view = conclave_cluster::observe(self.runtime, &config).await?.view;
+        Ok(view.is_none_or(|view| view.disks.values().any(|disk| disk.state != DiskState::Online)))
+    }
+
     async fn order(&mut self, order: Order) -> Result<Scrub> {
         if let Some(session) = &mut self.session
             && let Ok(Some(scrub)) = session.scrub(order).await

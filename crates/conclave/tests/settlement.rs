@@ -2,6 +2,7 @@
 
 use std::process::{Child, Command, Stdio};
 
+use conclave_instance::status::{DiskState, Status};
 use conclave_testbed::{Options, Process, Testbed};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
@@ -168,6 +169,39 @@ fn a_table_can_be_filled_through_one_instance_and_emptied_through_another() {
         assert_eq!(run(1, fill), "INSERT 0 20000");
         assert_eq!(run(2, "DELETE FROM t"), "DELETE 20000");
     }
+    cluster.succeed(["check"]);
+}
+
+#[test]
+fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
+    use std::os::unix::fs::FileExt;
+
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    cluster.succeed(["fs", "create", "a", "4MiB"]);
+    assert!(cluster.run(["fs", "write", "a", "0"], &[7; 4096]).status.success());
+    let files: serde_json::Value =
+        serde_json::from_str(&cluster.succeed(["fs", "ls", "--json"])).unwrap();
+    let file = files.as_array().unwrap().iter().find(|file| file["name"] == "a").unwrap();
+    let [disk, extent] = ["disk", "extent"].map(|it| file["extents"][0][1][it].as_u64().unwrap());
+    let await_disk = |state| {
+        let has_it = |status: &Status| status.disks[disk as usize - 1].state == state;
+        cluster.await_status("the disk has come or gone", has_it);
+    };
+    cluster.kill(Process::Disk(disk as u16));
+    await_disk(DiskState::Offline);
+    let device = std::fs::File::options().write(true).open(cluster.disk_path(disk as u16));
+    let extent_size = conclave_storage::Settings::default().extent_size;
+    let start = conclave_disk::RESERVED_BYTES + extent * extent_size;
+    device.unwrap().write_all_at(&[0xa5; 4096], start).unwrap();
+    assert!(cluster.succeed(["scrub", "--rate", "1GiB"]).contains("its copies were left out"));
+
+    cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
+    cluster.await_status("the file has been passed", |status| {
+        status.scrub.iter().flat_map(|it| &it.running).any(|pass| pass.missed_copies)
+    });
+    cluster.launch(Process::Disk(disk as u16));
+    await_disk(DiskState::Online);
+    cluster.succeed(["scrub", "--rate", "1GiB"]);
     cluster.succeed(["check"]);
 }
 

@@ -89,6 +89,7 @@ impl Worker {
     /// Checks one extent, and rests for as long as the rate demands.
     async fn step(&self, mut pass: Pass, files: &[Arc<FileMap>]) {
         let started = self.runtime.now();
+        pass.missed_copies |= self.lacks_a_disk();
         let is_new = pass.file.is_empty();
         let mut findings = match is_new {
             true => self.persist("the metadata", || self.scrub_metadata()).await,
@@ -101,11 +102,14 @@ impl Worker {
             findings.add(self.persist(&what, || self.scrub_part(file, bytes.clone())).await);
             pass.offset = bytes.end;
         }
-        let view = self.membership.view();
-        pass.missed_copies |= view.disks.values().any(|disk| disk.state != DiskState::Online);
+        pass.missed_copies |= self.lacks_a_disk();
         let (bytes, number) = (findings.bytes_read, pass.number);
         self.finish_step(pass, findings, file.is_none());
         self.rest(started, bytes, number).await;
+    }
+
+    fn lacks_a_disk(&self) -> bool {
+        self.membership.view().disks.values().any(|disk| disk.state != DiskState::Online)
     }
 
     async fn persist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Findings
