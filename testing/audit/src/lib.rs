@@ -62,6 +62,7 @@ use self::faults::{CHECKPOINT_SECONDS, MIGRATING};
 use self::judge::Faults;
 use self::judge::stalls::Stalls;
 use self::record::Record;
+use self::stage::any;
 
 const MIB: u64 = 1 << 20;
 
@@ -122,14 +123,14 @@ impl Round {
                 let is_done = || (stage.crowd.jobs_done() >= count).then_some(());
                 stage.cluster.await_until(&format!("{count} large jobs are done"), is_done);
             }
+            // A round that was mostly an outage has not yet written enough for a compaction.
+            for step in ["flush: trimmed", "compaction: merged"] {
+                let is_reached = || stage.cluster.trail().contains(&step.into()).then_some(());
+                stage.cluster.await_until(&format!("a process reaches {step:?}"), is_reached);
+            }
             let paths = BTreeSet::from_iter(stage.cluster.trail());
             if !paths.contains("sql: an interactive transaction moved to the hub") {
                 stage.crowd.object(Claim::Exercised, "no interactive transaction ran on the hub");
-            }
-            for step in ["flush: trimmed", "compaction: merged"] {
-                if !paths.contains(step) {
-                    stage.crowd.object(Claim::Exercised, format!("no process reached {step:?}"));
-                }
             }
             stage.remarks.push(format!(
                 "{:?} work took {} rare paths.",
@@ -151,10 +152,29 @@ impl Round {
         Load { back_office, trades: Vec::from_iter(trades).leak(), ..self.load }
     }
 
+    /// The seed of a round of storms also chooses how few the disks are, and how soon the logs are cut.
+    fn cluster(&self) -> Options {
+        let mut options = self.usual_cluster();
+        if self.faults.iter().all(|fault| Fault::STORMS.contains(fault)) {
+            draws::begin(self.seed, self.faults.len());
+            (options.disks, options.failure_groups) = any(&[(6, u16::MAX), (6, 4), (4, 3)]);
+            options.redo = any(&[16, 64]) * MIB;
+            options.tuning.checkpoint_interval_seconds = any(&[None, Some(CHECKPOINT_SECONDS)]);
+            let Options { disks, failure_groups, redo, ref tuning, .. } = options;
+            eprintln!(
+                "{disks} disks in {} groups, {} MiB of redo, checkpoints after {:?} s",
+                failure_groups.min(disks),
+                redo / MIB,
+                tuning.checkpoint_interval_seconds
+            );
+        }
+        options
+    }
+
     /// Small caches and frequent checkpoints mean that faults find pages on
     /// their way to and from the disks, and logs being cut. Before-images spill early, and rows
     /// are flushed and compacted all the time.
-    fn cluster(&self) -> Options {
+    fn usual_cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
         Options {
             instances: self.instances,

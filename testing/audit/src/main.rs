@@ -190,9 +190,14 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         &[HoldRows, Loiter],
     ];
     let only_if_named = [ThousandsOfEpochs];
-    let apart =
-        [&of_their_own.concat(), Fault::OF_THE_STANDBY, Fault::OF_THE_OFFICE, &only_if_named]
-            .concat();
+    let apart = [
+        &of_their_own.concat(),
+        Fault::STORMS,
+        Fault::OF_THE_STANDBY,
+        Fault::OF_THE_OFFICE,
+        &only_if_named,
+    ]
+    .concat();
     let shuffled = |faults: &[Fault]| {
         let mut faults = faults.to_vec();
         faults.shuffle(&mut rand::rng());
@@ -206,8 +211,11 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
     let beside = [KillHub, PauseHub, IsolateOne, Split, KillEverything, RollingRestart, BackUp];
     let of_the_office = [&beside, Fault::OF_THE_OFFICE].concat();
+    let storms = Fault::STORMS.repeat(2);
     let aimed = [
-        (&again[..], Placement::Spread),
+        (&storms[..], Placement::Spread),
+        (&storms, Placement::OnHub),
+        (&again, Placement::Spread),
         (&of_the_standby, Placement::OnHub),
         (&of_the_office, Placement::Spread),
         (&of_the_office, Placement::OnHub),

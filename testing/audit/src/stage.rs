@@ -529,7 +529,7 @@ fn look_for_secrets(cluster: &Testbed) {
     }
 }
 
-pub fn run_bytes(cluster: &Testbed) -> u64 {
+fn run_bytes(cluster: &Testbed) -> u64 {
     let files = list_files(cluster);
     files.iter().filter(|it| it.name.starts_with("db/runs/")).map(|it| it.size).sum()
 }

@@ -1,5 +1,6 @@
 //! Backups that are taken under load, and restored once it has ended.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -9,10 +10,10 @@ use std::time::Duration;
 use conclave_instance::Directory;
 use conclave_testbed::{Options, Process, Testbed};
 
-use super::{instances, sleep_up_to};
+use super::{LINGER, instances, sleep_up_to};
 use crate::clients::Crowd;
 use crate::record::{Backup, Moment};
-use crate::stage::{RELEASE_BOUND, Stage, run_bytes};
+use crate::stage::{RELEASE_BOUND, Stage, list_files};
 use crate::{Claim, MIB};
 
 /// Bytes a second at which a backup lasts through a failure.
@@ -26,11 +27,14 @@ const PAUSE_BOUND: Duration = Duration::from_millis(500);
 /// For which a silent backup's runs are kept.
 const SILENCE_BORNE: Duration = Duration::from_secs(15);
 
+/// The files of a load are so large, and those of the clients' flushes are not.
+const LARGE_RUN: u64 = 8 * MIB;
+
 /// Where a backup is, and when its command ran.
 pub struct Taken {
-    path: PathBuf,
-    number: u64,
-    span: Range<Moment>,
+    pub(super) path: PathBuf,
+    pub(super) number: u64,
+    pub(super) span: Range<Moment>,
 }
 
 fn next_path(stage: &Stage) -> PathBuf {
@@ -50,32 +54,51 @@ pub fn back_up(stage: &mut Stage) {
     stage.backups.push(Taken { path, number: 1, span: began..stage.crowd.now() });
 }
 
+fn large_runs(stage: &Stage) -> BTreeSet<String> {
+    let mut runs = list_files(stage.cluster);
+    runs.retain(|it| it.name.starts_with("db/runs/") && it.size >= LARGE_RUN);
+    runs.iter().map(|it| it.name.clone()).collect()
+}
+
+/// Returns the table's runs. A compaction of the clients' rows may have added one or two of its own.
+fn load_into_runs(stage: &Stage) -> BTreeSet<String> {
+    let others = large_runs(stage);
+    // Runs are compressed.
+    let padding = Vec::from_iter((0..16).map(|part| format!("md5((g * 16 + {part})::text)")));
+    // A load into an empty table would build it anew, in pages.
+    stage.insist(
+        "DROP TABLE IF EXISTS audit_kept; CREATE TABLE audit_kept (id int PRIMARY KEY, padding text); \
+         INSERT INTO audit_kept SELECT -g, '' FROM generate_series(1, 5000) g",
+    );
+    stage.insist(&format!(
+        "INSERT INTO audit_kept SELECT g, {} FROM generate_series(1, 80000) g",
+        padding.join(" || ")
+    ));
+    &large_runs(stage) - &others
+}
+
 /// A table of the backup's instant is dropped, so its runs are kept for nothing else. The backup must
 /// then find a later instant.
 pub fn back_up_and_fall_silent(stage: &mut Stage) {
-    let (cluster, path, others) = (stage.cluster, next_path(stage), run_bytes(stage.cluster));
-    stage.insist(
-        "DROP TABLE IF EXISTS audit_kept; CREATE TABLE audit_kept (id int PRIMARY KEY, padding text); \
-         INSERT INTO audit_kept SELECT g, repeat('x', 500) FROM generate_series(1, 80000) g",
-    );
-    let is_kept = || run_bytes(cluster) > others + 24 * MIB;
-    cluster.await_until("the table is in runs", || is_kept().then_some(()));
+    let (cluster, path, runs) = (stage.cluster, next_path(stage), load_into_runs(stage));
     let began = stage.crowd.now();
     stage.plan(&[]);
     stage.bound_stalls(PAUSE_BOUND);
     let command = cluster.start_backup(&path, 16 * SLOWLY);
     stage.await_probe("backup: commits were released");
     cluster.silence_command(&command, || {
-        let (silent_since, kept) = (stage.crowd.now(), run_bytes(cluster));
+        let (silent_since, kept) = (stage.crowd.now(), &large_runs(stage) & &runs);
         stage.repair();
         stage.insist("DROP TABLE IF EXISTS audit_kept");
-        let is_freed = || (run_bytes(cluster) + 16 * MIB < kept).then_some(());
+        let is_freed = || ((&large_runs(stage) & &kept).len() <= kept.len() / 4).then_some(());
         cluster.await_until("the table's runs are freed", is_freed);
         let waited = stage.crowd.now() - silent_since;
+        let news = format!("a silent backup kept {} runs for {waited:.1?}", kept.len());
+        stage.remarks.push(format!("After its instant, {news}."));
         if stage.crowd.load.is_strict && waited > SILENCE_BORNE + RELEASE_BOUND {
-            stage
-                .crowd
-                .object(Claim::Prompt, format!("a silent backup kept runs for {waited:.1?}"));
+            stage.crowd.object(Claim::Prompt, news);
+        } else if stage.crowd.load.is_strict && waited < SILENCE_BORNE - LINGER {
+            stage.crowd.object(Claim::Exercised, news);
         }
     });
     let output = command.wait_with_output().expect("a child can be waited for");

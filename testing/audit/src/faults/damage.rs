@@ -97,7 +97,7 @@ fn damage_starts(stage: &Stage, disk: u16, extents: &[u64]) {
     }
 }
 
-fn rot(stage: &Stage, disk: u16) {
+pub fn rot(stage: &Stage, disk: u16) {
     let extents = database_extents(stage, disk);
     stage.cluster.pause(Process::Disk(disk));
     damage(stage, disk, &extents);
@@ -105,7 +105,7 @@ fn rot(stage: &Stage, disk: u16) {
     stage.await_whole();
 }
 
-fn mend(stage: &Stage, has_rot: bool) {
+pub fn mend(stage: &Stage, has_rot: bool) {
     let cluster = stage.cluster;
     cluster.succeed(["scrub", "--rate", "512MiB"]);
     if has_rot && cluster.status().scrub.is_none_or(|scrub| scrub.repaired_total == 0) {

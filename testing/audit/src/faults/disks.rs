@@ -14,7 +14,7 @@ use crate::draws::{chance, random_range};
 use crate::stage::{Stage, list_files};
 
 /// What a disk holds when it comes back.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Return {
     Intact,
     Blank,

@@ -1,4 +1,5 @@
-//! Everything that the audit does to a cluster. Each fault is repaired before the next.
+//! Everything that the audit does to a cluster. Each fault is repaired before the next, but in
+//! [`storms`].
 
 mod age;
 mod backups;
@@ -15,6 +16,7 @@ mod office;
 mod reshaping;
 mod runs;
 mod slow;
+mod storms;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -248,6 +250,18 @@ pub enum Fault {
     FullLog,
     /// Wall clocks jump by days, either way, and the hub dies then
     ClockJumps,
+    /// Up to a dozen faults of any kind overlap, at random offsets. One disk may return blank or old
+    Storm,
+    /// The hub dies, and a disk fails during its recovery. More may follow
+    StormInRecovery,
+    /// Faults overlap while an instance drains
+    StormInDrain,
+    /// The same while a backup is added to a series
+    StormInBackup,
+    /// The same while a disk is added, replaced or removed
+    StormInMove,
+    /// The same while a disk has rotted, and is being scrubbed
+    StormInScrub,
 }
 
 impl Fault {
@@ -273,6 +287,16 @@ impl Fault {
         Self::ReplaceKillingNew,
         Self::ReplaceKillingEverything,
         Self::ReplaceBesideRot,
+    ];
+
+    /// A round of these is long, and bounds no wait.
+    pub const STORMS: &[Self] = &[
+        Self::Storm,
+        Self::StormInRecovery,
+        Self::StormInDrain,
+        Self::StormInBackup,
+        Self::StormInMove,
+        Self::StormInScrub,
     ];
 
     /// These need frequent checkpoints.
@@ -432,6 +456,12 @@ impl Fault {
             Self::FullDisks => limits::fill_disks(stage, hub),
             Self::FullLog => limits::fill_log(stage, hub),
             Self::ClockJumps => limits::jump_clocks(stage, hub),
+            Self::Storm => storms::anywhere(stage),
+            Self::StormInRecovery => storms::in_recovery(stage, hub),
+            Self::StormInDrain => storms::in_drain(stage, any(&[one, hub, control])),
+            Self::StormInBackup => storms::in_backup(stage),
+            Self::StormInMove => storms::in_move(stage),
+            Self::StormInScrub => storms::in_scrub(stage, any(&[plain_disk, vote_disk])),
         }
         if Self::RESHAPING.contains(&self) {
             stage.await_whole();

@@ -9,7 +9,7 @@ use crate::Claim;
 use crate::stage::Stage;
 
 /// With fewer, every disk might have a vote, or a removal be refused.
-const DISKS_MIN: usize = 6;
+pub const DISKS_MIN: usize = 6;
 
 /// Slow enough for a failure to come in the middle.
 const SLOWLY: &[&str] = &["--rate", "4MiB"];

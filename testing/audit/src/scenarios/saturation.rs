@@ -25,6 +25,10 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 /// Each has one request in flight at all times, so the disks are given all that they will take.
 const SESSIONS_PER_INSTANCE: usize = 96;
 
+/// The others only read. Writes of a plain file take turns at the control node, so sessions that did
+/// both would all end up in that queue, and leave the disks idle.
+const SESSIONS_PER_WRITER: usize = 20;
+
 const OPERATIONS_PER_SECOND_MIN: f64 = 40_000.0;
 const SAMPLE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -66,7 +70,10 @@ pub fn saturate(cluster: &Testbed, machines: usize, stop: &AtomicBool) {
     std::thread::scope(|scope| {
         for instance in 1..=INSTANCES {
             let sessions = async move |runtime: Runtime| {
-                let session = |_| keep_busy(&runtime, cluster.deployment(), instance, stop);
+                let session = |number| {
+                    let writes = number % SESSIONS_PER_WRITER == 0;
+                    keep_busy(&runtime, cluster.deployment(), (instance, writes), stop)
+                };
                 join_all((0..SESSIONS_PER_INSTANCE.div_ceil(machines)).map(session)).await;
             };
             scope.spawn(move || Runtime::run(1, sessions).expect("an executor"));
@@ -144,13 +151,18 @@ fn witness(stage: &mut Stage, fault: Fault, timetable: Timetable, time: Duration
     apart::witness(stage, hub, |_| ());
 }
 
-async fn keep_busy(runtime: &Runtime, deployment: &Deployment, instance: u16, stop: &AtomicBool) {
+async fn keep_busy(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    (instance, writes): (u16, bool),
+    stop: &AtomicBool,
+) {
     let one_session = async || -> Result<(), Error> {
         let mut session = Session::attach(runtime, deployment, Some(NodeId(instance))).await?;
         session.open(FILE.into()).await?;
         while !stop.load(Ordering::Relaxed) {
             let offset = runtime.random_in(0..FILE_BYTES / BLOCK) * BLOCK;
-            if runtime.random_in(0..20) == 0 {
+            if writes {
                 session.write(offset, Bytes::from_static(&[2; BLOCK_SIZE])).await?;
             } else {
                 session.read(offset, BLOCK_SIZE).await?;
