@@ -250,7 +250,7 @@ pub enum Fault {
     FullLog,
     /// Wall clocks jump by days, either way, and the hub dies then
     ClockJumps,
-    /// Up to a dozen faults of any kind overlap, at random offsets. One disk may return blank or old
+    /// Up to a dozen faults of any kind overlap, at random offsets. A failure group may return blank or old
     Storm,
     /// The hub dies, and a disk fails during its recovery. More may follow
     StormInRecovery,

@@ -2,8 +2,8 @@
 //! cluster has recovered from the last. No wait is bounded in one, but nothing may be lost, no answer
 //! may be wrong, and all must serve again once it is over.
 //!
-//! Only one disk forgets anything, and only if all others were current when it died. Beyond that the
-//! last copy of some data could go, which no promise covers.
+//! Only one failure group forgets anything, and only if all other disks were current when it died. Beyond
+//! that the last copy of some data could go, which no promise covers.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -72,8 +72,8 @@ struct Storm<'a, 's> {
     harmed: BTreeMap<Process, Harm<'a>>,
     /// The instances that had a role at the start.
     favourites: Vec<u16>,
-    /// The disk that is yet to be lost, and what it will return with.
-    doomed: Option<(u16, Return)>,
+    /// The disks that are yet to be lost, and what they will return with.
+    doomed: Option<(Vec<u16>, Return)>,
 }
 
 /// Any faults, in any order.
@@ -170,10 +170,18 @@ pub fn in_scrub(stage: &mut Stage, disk: u16) {
 
 impl<'a, 's> Storm<'a, 's> {
     fn gather(stage: &'s mut Stage<'a>, loses_a_disk: bool) -> Self {
-        let lot = || (stage.any_disk(chance(0.8)), any(&[Return::Blank, Return::Old]));
-        let doomed = loses_a_disk.then(lot);
-        if let Some((disk, Return::Old)) = doomed {
-            take_image(stage, disk);
+        let lot = || {
+            let (disks, one) = (stage.cluster.config().disks, stage.any_disk(chance(0.8)));
+            let group = disks.iter().find(|it| it.id.0 == one).map(|it| it.failure_group);
+            let group = disks.iter().filter(|it| Some(it.failure_group) == group).map(|it| it.id.0);
+            (
+                if chance(0.7) { group.collect() } else { vec![one] },
+                any(&[Return::Blank, Return::Old]),
+            )
+        };
+        let doomed: Option<(Vec<u16>, _)> = loses_a_disk.then(lot);
+        if let Some((disks, Return::Old)) = &doomed {
+            disks.iter().for_each(|&disk| take_image(stage, disk));
             stage.await_whole();
         }
         let favourites = vec![stage.hub(), stage.control()];
@@ -301,12 +309,27 @@ impl<'a, 's> Storm<'a, 's> {
     }
 
     fn lose_disk(&mut self) {
-        let Some((disk, returns)) = self.doomed.take() else { return };
-        self.kill(&[Process::Disk(disk)]);
-        let mut others = self.stage.cluster.status().disks.into_iter().filter(|it| it.id.0 != disk);
+        let Some((disks, returns)) = self.doomed.take() else { return };
+        let lost = Vec::from_iter(disks.iter().copied().map(Process::Disk));
+        // A copy from the middle of the storm may hold half of a ballot, a seal or a resync.
+        if returns == Return::Old
+            && chance(0.5)
+            && !lost.iter().any(|it| self.harmed.contains_key(it))
+        {
+            self.note(format_args!("{lost:?} is copied"));
+            disks.iter().for_each(|&disk| take_image(self.stage, disk));
+            sleep_up_to(any(GAPS_MILLISECONDS));
+        }
+        // The instances must have no time to make up for it.
+        let company = any(&[0, 0, 1, usize::MAX]);
+        let mut instances = self.stage.cluster.instances();
+        instances.rotate_left(usize::from(self.favourites[0] - 1));
+        self.kill(&Vec::from_iter(lost.into_iter().chain(instances.into_iter().take(company))));
+        let others = self.stage.cluster.status().disks.into_iter();
+        let mut others = others.filter(|it| !disks.contains(&it.id.0));
         if others.all(|it| it.state == DiskState::Online && it.unreachable.is_none()) {
-            self.note(format_args!("disk {disk} will return {returns:?}"));
-            swap(self.stage, disk, returns);
+            self.note(format_args!("disks {disks:?} will return {returns:?}"));
+            disks.iter().for_each(|&disk| swap(self.stage, disk, returns));
         }
     }
 
