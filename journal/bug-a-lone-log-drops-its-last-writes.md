@@ -18,7 +18,7 @@ and the storage metadata a file. If the lone copy was destroyed instead, and eve
 **Rejected.** Noting every commit would need no wait, but adds a durable round to all disks to each. Noting every change to a file was tried, and made moves 25 to 45% slower than their rate.
 Refusing to commit on one copy stops the cluster for as long as the disks are away.
 
-**What is left.** The wait needs `--give-up-missing-disks` if the disks are gone for good. With two failure groups, one machine that has an instance and a disk can cause it.
+**What is left.** The wait needs `--give-up-missing-disks` if the disks are gone for good. With two failure groups, one machine that has an instance and a disk could cause it, until [receipts](bug-a-machine-with-a-disk-is-waited-for.md).
 Where a frame of the metadata is destroyed, and the first returning disk has another in that place from a dead control node, the checksum refuses it, and it stays an error.
 
 **Tests.** In redo, `lone_copies::*`, and three in `set_aside` and `ends`, two of which were known issues. In storage, the last four of `metadata`.

@@ -92,6 +92,7 @@ mod report;
 pub mod testing;
 mod verdict;
 mod view;
+mod waits;
 
 use std::io;
 
@@ -99,7 +100,7 @@ use conclave_types::codec::Malformed;
 use conclave_types::{DiskId, NodeId};
 
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
-pub use conclave_disk::{BootId, Note, Notes, Stamp, Topic};
+pub use conclave_disk::{BootId, Note, Notes, Receipt, Stamp, Topic};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format, resume_restore};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
@@ -107,6 +108,7 @@ pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
 pub use view::{Behind, Disk, DiskState, View};
+pub use waits::{DiskWait, Need, Waiting};
 
 /// This incarnation is no longer a member, and never will be again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,6 +12,7 @@ use conclave_types::{DiskId, Epoch, Member, NodeId};
 
 use crate::agent::Agent;
 use crate::record::Record;
+use crate::waits::{DiskWait, Need, Waiting};
 use crate::{Change, Config, EpochSummary, Error, Evicted, ProposeError, Settings, Timing, View};
 
 /// Becomes a member as a new incarnation of `node`, or founds the cluster anew if it has no living
@@ -170,6 +171,23 @@ impl Membership {
     /// It takes four rounds to the disks, two of them durable, and no new epoch.
     pub async fn raise_stamp(&self) -> Result<Stamp, Evicted> {
         self.agent().raise_stamp().await
+    }
+
+    /// The last cold start through which a disk stayed online although its server had restarted, and so
+    /// had forgotten its receipts. It may be later than the view.
+    pub fn last_reopening(&self) -> Epoch {
+        let record = self.agent().know(|knowledge| knowledge.record.clone());
+        record.expect("a member has a record").last_reopening()
+    }
+
+    /// Shows operators that this member waits for `disks`, until what is returned is dropped.
+    pub fn note_wait(&self, need: Need, disks: impl IntoIterator<Item = DiskId>) -> Waiting {
+        self.agent().waits.begin(DiskWait { need, disks: disks.into_iter().collect() })
+    }
+
+    /// See [`Self::note_wait`].
+    pub fn disk_waits(&self) -> Vec<DiskWait> {
+        self.agent().waits.list()
     }
 
     /// Says that the layers above are open, so that the next newcomer need wait no longer.

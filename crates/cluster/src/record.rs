@@ -146,14 +146,18 @@ impl Record {
         Member { node, incarnation: last.unwrap_or_default().next() }
     }
 
+    /// Like `reopened_in`, but it may be this epoch.
+    pub fn last_reopening(&self) -> Epoch {
+        let reopens = |event: &Event| matches!(event, Event::Disk(_, DiskEvent::Reopened));
+        let is_one = self.view.founded == self.epoch() && self.events().iter().any(reopens);
+        if is_one { self.epoch() } else { self.reopened_in }
+    }
+
     /// A draft of the next epoch, in which nothing has happened yet.
     pub fn successor(&self, hindsight: &Hindsight) -> Self {
         let mut next = self.clone();
         next.view.epoch = self.epoch().next();
-        let reopens = |event: &Event| matches!(event, Event::Disk(_, DiskEvent::Reopened));
-        if self.view.founded == self.epoch() && self.events().iter().any(reopens) {
-            next.reopened_in = self.epoch();
-        }
+        next.reopened_in = self.last_reopening();
         if hindsight.recorded.epoch >= self.epoch() {
             next.former_vote_disks.clear();
             next.former_mirror_sets.clear();

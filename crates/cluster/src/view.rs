@@ -130,6 +130,19 @@ impl View {
         usize::from(self.log_copies).saturating_sub(groups.len())
     }
 
+    /// Whether some disk has come online since another left that is still away.
+    pub fn has_caught_up_without_a_disk(&self) -> bool {
+        let first_left = self.disks.values().filter_map(|disk| Some(disk.behind?.since)).min();
+        let came_after =
+            |left| self.disks.values().any(|it| it.behind.is_none() && it.since > left);
+        first_left.is_some_and(came_after)
+    }
+
+    /// The disks that are not online.
+    pub fn disks_away(&self) -> impl Iterator<Item = DiskId> + '_ {
+        self.disks.keys().copied().filter(|&disk| !self.is_online(disk))
+    }
+
     pub fn is_online(&self, disk: DiskId) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.state == DiskState::Online)
     }

@@ -31,6 +31,8 @@
 //!    durable. A write that failed, or whose flush never came, may lie in the device's cache; so
 //!    a fence flushes the device if there has been one, and so does every start.
 //! 9. [`Notes`] only rise, and none is taken from a member that a fence has dropped.
+//! 10. For as long as a server runs, it knows the highest [`Receipt`] on each topic among the writes
+//!     that it has answered, whatever its device has done with them.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.
@@ -49,6 +51,6 @@ pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
     Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Note, Notes, Priority,
-    RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, Topic,
-    VolumeId, Vote,
+    RECORD_BYTES_MAX, Receipt, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX,
+    Topic, VolumeId, Vote,
 };

@@ -13,7 +13,7 @@ use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Stamp};
+use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Receipt, Stamp};
 
 number_type! {
     /// Pairs an answer with its request.
@@ -56,6 +56,7 @@ pub(crate) enum DataRequest {
         offset: u64,
         durable: bool,
         times: u16,
+        receipt: Option<Receipt>,
     },
     Zero {
         offset: u64,
@@ -71,6 +72,8 @@ pub(crate) enum DataRequest {
         length: u64,
         epoch: Epoch,
     },
+    /// Raises them to the [`Notes`] in the payload, and is answered with all.
+    Receipts,
 }
 
 /// Each is described at its method of [`crate::ControlClient`].

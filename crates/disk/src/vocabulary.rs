@@ -49,7 +49,13 @@ pub enum Topic {
     Metadata,
     /// The last epoch in which a blank or old disk was brought up to date.
     OldCopy,
+    /// How far a node's hedge logs have been written. Only for a [`Receipt`].
+    HedgeLogs(NodeId),
 }
+
+/// A note that comes with a write, and that the server keeps in memory once its device has taken that.
+/// It costs no I/O, and shows if the device drops the write later.
+pub type Receipt = (Topic, Note);
 
 /// Numbers that only rise, the first counting most. A disk keeps them as a witness of writes that went
 /// to other disks, and never looks inside.
@@ -71,9 +77,12 @@ impl Notes {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        for (&topic, &note) in &other.0 {
-            self.0.insert(topic, note.max(self.on(topic)));
-        }
+        other.0.iter().for_each(|(&topic, &note)| self.raise(topic, note));
+    }
+
+    pub(crate) fn raise(&mut self, topic: Topic, note: Note) {
+        let held = self.0.entry(topic).or_default();
+        *held = note.max(*held);
     }
 
     /// Whether a disk has room for all these topics.
@@ -81,6 +90,7 @@ impl Notes {
         self.0.keys().all(|topic| match topic {
             Topic::Log(node) | Topic::Directory(node) => node.0 <= NODES_MAX,
             Topic::Metadata | Topic::OldCopy => true,
+            Topic::HedgeLogs(_) => false,
         })
     }
 }

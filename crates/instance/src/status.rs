@@ -1,12 +1,12 @@
 //! The state of a cluster, as `conclave status` gives it. The disks' word decides who is a member;
 //! the instances only add whether they are ready.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::{EpochSummary, Event, NodeState, Observation, Slowness};
+use conclave_cluster::{DiskWait, EpochSummary, Event, Need, NodeState, Observation, Slowness};
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
@@ -32,6 +32,9 @@ pub struct Status {
     pub stalled: bool,
     /// The sets of mirrors of which no disk that is up to date answered.
     pub lost_mirror_sets: Vec<Vec<DiskId>>,
+    /// What the instances are waiting to have from disks that are not online.
+    #[serde(default)]
+    pub disk_waits: BTreeSet<DiskWait>,
     /// Whether the epoch is in force. If not, it is being fenced, or is waiting for a disk.
     pub settled: bool,
     /// Whether a majority of the vote disks answered.
@@ -195,6 +198,8 @@ impl Status {
         let (epoch, formatted) = epoch_and_format(&seen, &reports).unzip();
         let lost_mirror_sets = lost_mirror_sets(&seen);
         let takes_work = instances.iter().any(|it| it.state == InstanceState::Serving);
+        let disk_waits = reports.values().flatten().flat_map(|report| report.disk_waits.clone());
+        let disk_waits = disk_waits.chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work));
         Ok(Self {
             epoch,
             control: seen
@@ -207,6 +212,7 @@ impl Status {
             runs: Runs::of(&instances),
             ios_per_commit: progress_of(&instances).ios_per_commit(),
             lost_mirror_sets,
+            disk_waits: disk_waits.collect(),
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
             instances,
@@ -259,6 +265,19 @@ fn lost_mirror_sets(seen: &Observation) -> Vec<Vec<DiskId>> {
     let Some(view) = &seen.view else { return Vec::new() };
     let is_there = |disk: &DiskId| view.is_online(*disk) && seen.disks[disk].is_ok();
     view.mirror_sets.iter().filter(|set| !set.iter().any(is_there)).cloned().collect()
+}
+
+/// No epoch may take a restarted disk back without its mirror. The members then stay, and know of no wait.
+fn wait_of_a_restarted_disk(seen: &Observation) -> Option<DiskWait> {
+    let view = seen.view.as_ref()?;
+    let online =
+        |set: &[DiskId]| Vec::from_iter(set.iter().copied().filter(|it| view.is_online(*it)));
+    let has_restarted =
+        |disk: &DiskId| seen.disks[disk].as_ref().is_ok_and(|it| it.boot != view.disks[disk].boot);
+    let sets = view.mirror_sets.iter().map(|set| online(set));
+    let mirrors = sets.filter(|set| set.iter().any(has_restarted)).flatten();
+    let missing = BTreeSet::from_iter(mirrors.filter(|disk| seen.disks[disk].is_err()));
+    (!missing.is_empty()).then(|| DiskWait { need: Need::LogEnd, disks: Vec::from_iter(missing) })
 }
 
 /// An instance that was silent is absent, and one that could not be reached has no report.

@@ -37,7 +37,9 @@
 //!    another is lost before the logs are sealed, sealing waits for its disk, or for the operator's word.
 //! 8. **One copy's word is not enough for the end of a log.** While a log may have a single copy online,
 //!    its end is noted on every disk before it is reported durable. A log that is shorter than its note
-//!    is an error. If its writer died before noting anything, sealing waits for a second copy.
+//!    is an error. If its writer died before noting anything, the second word is that of the disk's server,
+//!    which keeps a receipt for each write. Sealing waits for a second copy only if the server took a block
+//!    that its device lacks, or has restarted since.
 //! 9. **Every write of a directory is noted on every disk before it is used.** So a copy is current,
 //!    even one that is set aside, just if it is not older than the note.
 

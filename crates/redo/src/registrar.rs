@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_cluster::{Membership, Note, Notes, Topic, View};
+use conclave_cluster::{Membership, Need, Note, Notes, Topic, View};
 use conclave_mesh::Channel;
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
@@ -234,7 +234,7 @@ impl Registrar {
         loop {
             let before = self.membership.view();
             let answer = self.answer(from, epoch, request).await;
-            let lacks_a_disk = |view: &View| view.disks.keys().any(|disk| !view.is_online(*disk));
+            let lacks_a_disk = |view: &View| view.disks_away().next().is_some();
             if !matches!(answer, Err(Error::Corrupt { .. }))
                 || matches!(request, Request::Check { .. })
                 || !lacks_a_disk(&before) && !lacks_a_disk(&self.membership.view())
@@ -243,6 +243,7 @@ impl Registrar {
             }
             self.runtime.probe("redo: a damaged log waits for a disk");
             tracing::warn!("waiting for the disks that are away, which may have the log whole");
+            let _waiting = self.membership.note_wait(Need::SoundLog, before.disks_away());
             self.membership.view_after(before.epoch).await?;
         }
     }
@@ -424,6 +425,7 @@ impl Registrar {
         {
             self.runtime.probe("redo: sealing waits for a disk");
             tracing::warn!(%disk, node = %ring.node, "waiting for a disk that may hold the last commits");
+            let _waiting = self.membership.note_wait(Need::LogEnd, [disk]);
             self.membership.view_after(view.epoch).await?;
             return Ok(false);
         }
@@ -451,8 +453,9 @@ impl Registrar {
     ) -> Result<LogSpan, Error> {
         loop {
             let (view, notes) = (self.membership.view(), self.membership.notes().await?);
-            let log =
-                Orphan { member, start: directory.next_start, opened_in: directory.opened_in };
+            let (start, opened_in) = (directory.next_start, directory.opened_in);
+            let is_receipted = opened_in >= self.membership.last_reopening();
+            let log = Orphan { member, start, opened_in, is_receipted };
             match seal::find_span(&self.runtime, ring, log, (&view, &notes), given_up).await? {
                 _ if self.have_disks_changed_since(&view) => {}
                 Some(span) => return Ok(span),
@@ -463,6 +466,7 @@ impl Registrar {
                         "waiting for the disks that are away, which may hold the last commits; \
                          see --give-up-missing-disks"
                     );
+                    let _waiting = self.membership.note_wait(Need::LogEnd, view.disks_away());
                     self.membership.view_after(view.epoch).await?;
                 }
             }

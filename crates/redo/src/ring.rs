@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use conclave_cluster::{Note, Receipt, Topic};
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority};
 use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use futures::future::{try_join, try_join_all};
@@ -54,6 +55,7 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Default {
 pub(crate) struct Gap {
     pub(crate) track: Track,
     pub(crate) online_copies: usize,
+    pub(crate) has_all_copies: bool,
     pub(crate) state: GapState,
 }
 
@@ -294,6 +296,37 @@ impl Ring {
         Ok(())
     }
 
+    /// Like [`Ring::write`], for the log's writer. Each disk keeps a receipt for how far it was sent blocks.
+    pub(crate) async fn append(
+        &self,
+        (member, track): (Member, Track),
+        mut first: u64,
+        mut blocks: Bytes,
+    ) -> Result<(), Error> {
+        let pieces = self.pieces(track, first..first + (blocks.len() / BLOCK_SIZE) as u64);
+        try_join_all(pieces.map(|(offset, length)| {
+            let number = first;
+            first += (length / BLOCK_SIZE) as u64;
+            let receipt =
+                move |end| Some(receipt(member, track, number + (end - offset) / BLOCK_BYTES));
+            let piece = blocks.split_to(length);
+            self.file_of(track).write_with_receipts(offset, piece, receipt, Priority::Redo)
+        }))
+        .await?;
+        Ok(())
+    }
+
+    /// Whether a disk that is online, and has the place of block `number`, took it or a later one.
+    pub(crate) async fn has_receipt(
+        &self,
+        (member, track): (Member, Track),
+        number: u64,
+    ) -> Result<bool, Error> {
+        let (offset, _) = self.pieces(track, number..number + 1).next().expect("a block");
+        let (topic, before) = receipt(member, track, number);
+        Ok(self.file_of(track).receipts_at(offset).await?.on(topic) > before)
+    }
+
     /// Looks for blocks of `member`'s log on whichever copy is handiest.
     pub(crate) async fn read(
         &self,
@@ -378,7 +411,12 @@ impl Ring {
                 false if complete && destroyed.count() < 2 => GapState::SetAside,
                 false => GapState::Rotten,
             };
-            Ok::<_, Error>(Gap { track, online_copies: current.len(), state })
+            Ok::<_, Error>(Gap {
+                track,
+                online_copies: current.len(),
+                has_all_copies: complete,
+                state,
+            })
         };
         try_join_all(hedge_logs.chain([Track::Ring]).map(look)).await
     }
@@ -407,6 +445,12 @@ impl Ring {
 /// The files of a node's ring and of its hedge logs, which keep their first name on disk.
 fn names(node: NodeId) -> [String; 2] {
     [format!("{NAME_PREFIX}{node}"), format!("{HEDGE_PREFIX}{node}")]
+}
+
+/// For a write that ends before block `end`.
+fn receipt(member: Member, track: Track, end: u64) -> Receipt {
+    let topic = if track == Track::Ring { Topic::Log } else { Topic::HedgeLogs };
+    (topic(member.node), Note([member.incarnation.0, end, 0]))
 }
 
 fn encode<R: Register>(node: NodeId, value: &R) -> Vec<u8> {

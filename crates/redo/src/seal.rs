@@ -24,6 +24,8 @@ pub(crate) struct Orphan {
     pub(crate) start: Lsn,
     /// The epoch that its writer had reached when it began.
     pub(crate) opened_in: Epoch,
+    /// Whether the disks' servers have the receipts for all of it.
+    pub(crate) is_receipted: bool,
 }
 
 /// What the operator has given up.
@@ -39,7 +41,7 @@ pub(crate) struct GivenUp {
 pub(crate) async fn find_span(
     runtime: &Runtime,
     ring: &Ring,
-    Orphan { member, start, opened_in }: Orphan,
+    Orphan { member, start, opened_in, is_receipted }: Orphan,
     (view, notes): (&View, &Notes),
     given_up: GivenUp,
 ) -> Result<Option<LogSpan>, Error> {
@@ -58,8 +60,17 @@ pub(crate) async fn find_span(
     if search.lap.contains(&end) {
         let gaps = ring.gaps(end).await?;
         let is_witnessed = view.single_copy_since() <= Some(noted.epoch.max(opened_in));
-        if !is_witnessed && !given_up.missing_disks && gaps.iter().any(|it| it.online_copies < 2) {
-            return Ok(None);
+        for gap in gaps.iter().filter(|gap| !gap.has_all_copies && !given_up.missing_disks) {
+            let is_alone = !is_witnessed && gap.online_copies < 2;
+            // A copy that has caught up from the lone one is no second word.
+            let needs_receipts = is_alone || view.has_caught_up_without_a_disk();
+            if is_alone && !is_receipted
+                || needs_receipts && ring.has_receipt((member, gap.track), end).await?
+            {
+                return Ok(None);
+            } else if is_alone {
+                runtime.probe("redo: receipts vouch for a lone copy");
+            }
         }
         // A copy that has gone back may lack a block that needed no note.
         let has_gone_back = notes.on(Topic::OldCopy).0[0] >= opened_in.0;

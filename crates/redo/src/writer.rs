@@ -232,7 +232,7 @@ impl Drop for Writer {
 
 async fn perform(log: &Log, write: Write, bytes: Bytes) -> Result<Write, Error> {
     let _counted = Counted::new(&log.writes_under_way);
-    log.ring.write(write.track, write.blocks.start, bytes).await.map(|()| write)
+    log.ring.append((log.me, write.track), write.blocks.start, bytes).await.map(|()| write)
 }
 
 async fn note(log: &Log, membership: &Membership, progress: Progress) -> Result<(), Error> {

@@ -42,7 +42,10 @@
 //! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
 //!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
 //!    Nor is a lost write. Every write that a copy misses is noted on all disks, and without such a note
-//!    a takeover waits for two copies. By the note it can also use one that has yet to catch up.
+//!    a takeover needs two copies, or receipts. By the note it can also use one that has yet to catch up.
+//! 10. **The server of every online copy of a log has the receipts for its writes,** back to the last cold
+//!     start with restarted disks. It took those writes itself, or was given the receipts at the end of a
+//!     resync or a move. So a device that has dropped a write is found out with no other disk.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database

@@ -23,7 +23,7 @@ use crate::credentials::Keys;
 use crate::{Connection, Credentials, Error, Tls};
 
 /// Raised whenever any message between cluster processes changes incompatibly.
-pub const PROTOCOL_VERSION: u16 = 34;
+pub const PROTOCOL_VERSION: u16 = 35;
 
 const MAGIC: &[u8; 8] = b"CONCLAVE";
 const GREETING_BYTES: usize = 36;

@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 
 use crate::knowledge::Knowledge;
 use crate::record::{FORMATTER, Record, Token};
+use crate::waits::Waits;
 use crate::{Config, Error, Evicted, Settings, View};
 use confirm::Rounds;
 use disks::DiskLink;
@@ -58,6 +59,7 @@ pub(crate) struct Agent {
     /// When one of the node's ordinary tasks was last seen to run.
     progress_at: Mutex<Instant>,
     pub rounds: Rounds,
+    pub waits: Waits,
     pub in_contact: AtomicBool,
     pub has_answers: AtomicBool,
     /// Set before the first view is published.
@@ -113,6 +115,7 @@ impl Agent {
             decided_here: Mutex::default(),
             progress_at: Mutex::new(now),
             rounds: Rounds::default(),
+            waits: Waits::default(),
             in_contact: AtomicBool::new(true),
             has_answers: AtomicBool::new(true),
             admission: OnceLock::new(),

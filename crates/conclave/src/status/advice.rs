@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::Slowness;
+use conclave_cluster::{DiskWait, Need, Slowness};
 use conclave_instance::config::ByteSize;
 use conclave_instance::monitor::Progress;
 use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
@@ -58,6 +58,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     let mut lines = Vec::from_iter(about_votes(status));
     lines.extend(about_replaced_disks(status));
     lines.extend(status.lost_mirror_sets.iter().map(|set| about_lost_mirrors(set)));
+    lines.extend(status.disk_waits.iter().map(|wait| about_wait(status, wait)));
     lines.extend(about_stall(status));
     lines.extend(status.instances.iter().filter_map(|it| about_instance(status, it)));
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
@@ -82,9 +83,14 @@ fn about_votes(status: &Status) -> Option<String> {
     let voters = || status.disks.iter().filter(|disk| disk.vote);
     let present = voters().filter(|disk| disk.unreachable.is_none()).count();
     let is_starting = count_in(status, InstanceState::Serving) == 0
-        && count_in(status, InstanceState::Joining) > 0;
+        && count_in(status, InstanceState::Joining) > 0
+        && status.disk_waits.is_empty();
     let line = if !status.vote_majority {
-        "Most vote disks do not answer. The cluster waits until they do."
+        let absent = voters().filter(|disk| disk.unreachable.is_some());
+        let disks = Vec::from_iter(absent.map(|disk| format!("disk {}", disk.id))).join(", ");
+        return Some(format!(
+            "Most vote disks do not answer. The cluster waits until they do: bring back {disks}."
+        ));
     } else if is_starting && status.disks.iter().any(|disk| disk.unreachable.is_some()) {
         return Some(about_missing_disks(status));
     } else if present == voters().count() / 2 + 1 {
@@ -116,6 +122,36 @@ fn about_missing_disks(status: &Status) -> String {
          others are current. If they are gone for good, and no disk was put back from a copy, stop \
          the instances and start one with --give-up-missing-disks."
     )
+}
+
+fn about_wait(status: &Status, DiskWait { need, disks }: &DiskWait) -> String {
+    let names = Vec::from_iter(disks.iter().map(|disk| format!("disk {disk}"))).join(" or ");
+    let (what, last_resort) = match need {
+        Need::LogEnd => (
+            "the last commits",
+            "If it is gone for good, and no disk was put back from a copy or has dropped a write, stop \
+             the instances and start one with --give-up-missing-disks.",
+        ),
+        Need::SoundLog => (
+            "the only sound copy of a log",
+            "If it is gone for good, start its server on a blank device, and see \
+             --give-up-damaged-log-ends; or restore a backup.",
+        ),
+        Need::SoundData => (
+            "the only sound copy of some data",
+            "If it is gone for good, replace it, which gives that data up; or restore a backup.",
+        ),
+    };
+    let is_back = |it: &DiskStatus| disks.contains(&it.id) && it.state == DiskState::Resyncing;
+    match status.disks.iter().find(|it| is_back(it)) {
+        Some(disk) => format!(
+            "Work waits for {names}, which may hold {what}. Disk {} is back: let it catch up.",
+            disk.id
+        ),
+        None => {
+            format!("Work waits for {names}, which may hold {what}. Bring it back. {last_resort}")
+        }
+    }
 }
 
 fn about_lost_mirrors(set: &[DiskId]) -> String {

@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_runtime::{Durability, Runtime, Task};
 use conclave_transport::{Connection, Credentials, Purpose};
-use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member};
+use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member, codec};
 use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
 use crate::protocol::{ClientId, DataRequest, Hello, Opening};
-use crate::{BootId, Error, Priority, Settings, TRANSFER_MAX};
+use crate::{BootId, Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -86,12 +86,28 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
+        self.write_with_receipt(offset, data, None, durability, priority)
+    }
+
+    /// Like [`DataClient::write`], and the server keeps `receipt` if the write succeeds.
+    pub fn write_with_receipt(
+        &self,
+        offset: u64,
+        data: Bytes,
+        receipt: Option<Receipt>,
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
         if data.len() > TRANSFER_MAX {
             return Pending::failed(Error::too_large("a write", data.len() as u64, TRANSFER_MAX));
         }
         let (data, times) = without_repeats(data);
-        let request =
-            DataRequest::Write { offset, durable: durability == Durability::Durable, times };
+        let request = DataRequest::Write {
+            offset,
+            durable: durability == Durability::Durable,
+            times,
+            receipt,
+        };
         self.lane(priority).submit(request, data, |_| Ok(()))
     }
 
@@ -116,6 +132,12 @@ impl DataClient {
         let (offset, length) = (bytes.start, bytes.end - bytes.start);
         let request = DataRequest::WrittenSince { offset, length, epoch };
         self.lane(Priority::Background).submit(request, Bytes::new(), super::control::decode)
+    }
+
+    /// Raises the server's receipts to at least `least`, and returns them all.
+    pub fn receipts(&self, least: &Notes) -> Pending<Notes> {
+        let least = codec::encode(least).into();
+        self.lane(Priority::Redo).submit(DataRequest::Receipts, least, super::control::decode)
     }
 
     /// Waits until every write made before this call has ended, even those whose futures were

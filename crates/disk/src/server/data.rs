@@ -10,7 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
-use conclave_types::{BLOCK_SIZE, codec};
+use conclave_types::BLOCK_SIZE;
+use conclave_types::codec::{self, Malformed};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::control::ControlLane;
@@ -20,7 +22,7 @@ use super::superblock::Label;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
-use crate::{Error, Priority, Settings, TRANSFER_MAX};
+use crate::{Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -39,6 +41,7 @@ pub(super) struct DataLane {
     gate: Gate,
     pulse: Arc<Pulse>,
     written: Written,
+    receipts: Mutex<Notes>,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -53,7 +56,8 @@ impl DataLane {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        Self { runtime, settings, label, device, gate, pulse, written: Written::default(), places }
+        let (written, receipts) = Default::default();
+        Self { runtime, settings, label, device, gate, pulse, written, receipts, places }
     }
 
     pub async fn serve(
@@ -119,7 +123,7 @@ impl DataLane {
             DataRequest::WrittenSince { offset, length, .. } => {
                 return self.check_range(offset, length).map(|()| 0);
             }
-            DataRequest::Flush => return Ok(0),
+            DataRequest::Flush | DataRequest::Receipts => return Ok(0),
         };
         if length > TRANSFER_MAX as u64 {
             return Err(Error::too_large("a transfer", length, TRANSFER_MAX));
@@ -173,10 +177,10 @@ impl Session {
         let done = |()| Bytes::new();
         let outcome = match request {
             DataRequest::Read { offset, length } => self.read(offset, length).await,
-            DataRequest::Write { offset, durable, times } => {
+            DataRequest::Write { offset, durable, times, receipt } => {
                 let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
-                self.write(offset, data, durability).await.map(done)
+                self.write(offset, data, durability, receipt).await.map(done)
             }
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
@@ -188,6 +192,7 @@ impl Session {
                 let parts = self.admission.enter(Access::Read { bytes: 0 }).map(written);
                 parts.map(|parts| codec::encode(&parts).into())
             }
+            DataRequest::Receipts => self.exchange_receipts(&payload),
         };
         match outcome {
             Ok(data) => protocol::answer(&self.outbox, id, Ok(data)),
@@ -203,7 +208,22 @@ impl Session {
         self.judge_read(result).await
     }
 
-    async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
+    fn exchange_receipts(&self, payload: &[u8]) -> Result<Bytes, Stopped> {
+        let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
+        let invalid = |error: Malformed| Stopped::Refused(Error::Invalid(error.to_string()));
+        let (given, mut receipts) =
+            (codec::decode(payload).map_err(invalid)?, self.lane.receipts.lock());
+        receipts.merge(&given);
+        Ok(codec::encode(&*receipts).into())
+    }
+
+    async fn write(
+        &self,
+        offset: u64,
+        data: Bytes,
+        durability: Durability,
+        receipt: Option<Receipt>,
+    ) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
         self.lane.written.note(offset..offset + length, in_flight.epoch);
@@ -215,6 +235,9 @@ impl Session {
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
+        if let (Ok(()), Some((topic, note))) = (&result, receipt) {
+            self.lane.receipts.lock().raise(topic, note);
+        }
         if durability == Durability::Volatile || result.is_err() {
             self.lane.gate.note_exposure(&in_flight);
         }

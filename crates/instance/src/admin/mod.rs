@@ -79,6 +79,7 @@ pub(crate) struct Report {
     pub storage: Option<conclave_storage::Status>,
     /// Likewise.
     pub scrub: Option<Scrub>,
+    pub disk_waits: Vec<conclave_cluster::DiskWait>,
 }
 
 /// Each is described at its method of [`Session`].

@@ -102,7 +102,8 @@ impl Service {
         match phase {
             Phase::Joining => Report::default(),
             Phase::Opening(membership) => {
-                Report { member: Some(membership.me()), ..Report::default() }
+                let disk_waits = membership.disk_waits();
+                Report { member: Some(membership.me()), disk_waits, ..Report::default() }
             }
             Phase::Serving(stack) | Phase::Draining(stack) => {
                 let activity = Some(Activity::of(&stack));
@@ -116,7 +117,18 @@ impl Service {
                 let scrub = scrubber.order(Order::Look);
                 let (member, epoch) = (Some(me), Some(membership.view().epoch));
                 let progress = Some(self.vitals.progress());
-                Report { member, epoch, progress, serving, draining, activity, storage, scrub }
+                let disk_waits = membership.disk_waits();
+                Report {
+                    member,
+                    epoch,
+                    progress,
+                    serving,
+                    draining,
+                    activity,
+                    storage,
+                    scrub,
+                    disk_waits,
+                }
             }
         }
     }

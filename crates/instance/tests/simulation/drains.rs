@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use conclave_instance::admin::Session;
+use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
 use conclave_pages::{Mode, PageId};
@@ -34,12 +35,20 @@ pub async fn start_on(
     (instances, disks): (u16, u16),
     change: impl FnOnce(&mut Settings),
 ) -> SimulatedCluster {
+    start_as(world, Layout { instances, disks, ..Layout::default() }, change).await
+}
+
+pub async fn start_as(
+    world: &World,
+    layout: Layout,
+    change: impl FnOnce(&mut Settings),
+) -> SimulatedCluster {
     let cache_pages = *world.choose(&[128, 2048]);
     let mut settings = Settings::varied(world, cache_pages);
     settings.routing.standby = *world.choose(&[StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
     change(&mut settings);
     settings.sql.load_threshold_bytes = 256 << 10;
-    let cluster = SimulatedCluster::start(world, instances, disks, settings).await;
+    let cluster = SimulatedCluster::start_with(world, layout, settings).await;
     let create = format!(
         "CREATE TABLE counts (id int PRIMARY KEY, n bigint, filler text); \
          INSERT INTO counts SELECT i, 0, repeat('x', 200) FROM generate_series(1, {ROWS}) i"

@@ -13,7 +13,7 @@ use crate::run::{MILLISECOND, SECOND};
 const BOUND: Duration = Duration::from_secs(10);
 
 /// Returns once a transaction that writes to every leaf has committed through some instance.
-async fn write_everywhere(cluster: &SimulatedCluster) {
+pub async fn write_everywhere(cluster: &SimulatedCluster) {
     let through = |instance| async move {
         let attempt = async || {
             let mut connection = connect(cluster, instance).await.ok()?;

@@ -19,6 +19,7 @@ mod clearing;
 mod client;
 mod connection;
 mod coverage;
+mod disk_waits;
 mod disks;
 mod drains;
 mod faults;

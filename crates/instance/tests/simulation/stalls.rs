@@ -38,7 +38,7 @@ async fn start(world: &World) -> SimulatedCluster {
 }
 
 /// The longest that a client of `instances` waits for an update while `event` lasts.
-async fn longest_wait(
+pub async fn longest_wait(
     cluster: &SimulatedCluster,
     instances: &[u16],
     event: impl Future<Output = ()>,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::Need;
 use conclave_storage::Priority;
 
 use crate::context::Context;
@@ -246,6 +247,9 @@ impl Loader {
                 tracing::error!(%page, "a page is sound on no disk that is online");
                 // Its client will ask again, whereas a recovery has other pages to see to.
                 if logged.is_none() {
+                    let membership = &self.context.membership;
+                    let _waiting =
+                        membership.note_wait(Need::SoundData, membership.view().disks_away());
                     self.context.runtime.sleep(RETRY_PAUSE).await;
                 }
                 self.locks.finish_load(page, Err(Error::Unavailable));

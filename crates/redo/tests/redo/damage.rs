@@ -196,12 +196,14 @@ fn a_log_whose_last_blocks_have_turned_to_zeros_is_an_error_and_not_a_shorter_lo
 
 #[test]
 fn a_directory_that_has_turned_to_zeros_is_an_error_and_not_an_empty_ring() {
-    simulate(0..2, |world| async move {
+    simulate(0..4, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
         let written = fill(&cluster).await;
         cluster.nodes().iter().for_each(|node| node.kill());
         for (drive, offset) in both_copies_of(&cluster, &written[0].1) {
-            drive.poke(offset - 2 * BLOCK_SIZE as u64, &[0; BLOCK_SIZE]);
+            // With three, nothing of the ring's start is left.
+            let blocks = [1, 3][world.seed() as usize / 2 % 2];
+            drive.poke(offset - 2 * BLOCK_SIZE as u64, &vec![0; blocks * BLOCK_SIZE]);
         }
         cluster.node(1).restart();
         let redo = cluster.next_life(1).await.layers.redo;

@@ -23,29 +23,6 @@ pub async fn stop_disk_2(cluster: &Cluster) {
 }
 
 #[test]
-fn the_same_garbage_on_every_copy_of_the_last_block_is_an_error() {
-    simulate(0..2, |world| async move {
-        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
-        let (_, last) = fill(&cluster).await.pop().unwrap();
-        for (drive, offset) in both_copies_of(&cluster, &last) {
-            drive.poke(offset, &[0xa5; BLOCK_SIZE]);
-        }
-        assert_next_start_finds_damage(&cluster).await;
-    });
-}
-
-#[test]
-fn zeros_over_the_start_of_a_ring_are_an_error() {
-    simulate(0..2, |world| async move {
-        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
-        for (drive, offset) in both_copies_of(&cluster, &fill(&cluster).await[0].1) {
-            drive.poke(offset - 2 * BLOCK_SIZE as u64, &[0; 3 * BLOCK_SIZE]);
-        }
-        assert_next_start_finds_damage(&cluster).await;
-    });
-}
-
-#[test]
 fn a_ring_without_its_hedge_logs_is_an_error() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;

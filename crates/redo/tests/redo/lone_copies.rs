@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use conclave_cluster::{DiskState, Note, Topic};
+use conclave_cluster::{DiskState, DiskWait, Need, Note, Topic};
 use conclave_disk::ControlClient;
 use conclave_redo::{Error, Lsn};
 use conclave_simulator::{World, simulate};
@@ -44,12 +44,22 @@ impl Scene {
 
     /// The lone copy takes the write, and then shows what it held before.
     async fn commit_and_drop(&mut self) {
+        let offset = self.commit().await;
+        self.drop_write(offset);
+    }
+
+    /// Returns where the lone copy has the record.
+    async fn commit(&mut self) -> u64 {
         let (redo, record) = (self.cluster.next_life(2).await.layers.redo, b"a payment".to_vec());
         self.written.push((commit(&redo, &record).await.unwrap(), record.clone()));
         let drive = self.cluster.drive(self.lone.0);
         let is_there = |at: &u64| drive.peek(*at, 64).windows(record.len()).any(|it| it == record);
         let offsets = BTreeSet::from_iter(copies_of(&self.cluster, &record).iter().map(|it| it.1));
-        let offset = offsets.into_iter().find(is_there).unwrap();
+        offsets.into_iter().find(is_there).unwrap()
+    }
+
+    fn drop_write(&self, offset: u64) {
+        let drive = self.cluster.drive(self.lone.0);
         drive.poke(offset, &drive.peek(offset + BLOCK_SIZE as u64, BLOCK_SIZE));
     }
 
@@ -112,28 +122,89 @@ fn so_it_is_if_they_left_as_its_writer_died() {
     });
 }
 
-/// The disks that are left look just as they do in the test above.
+/// The devices that are left look just as they do in the test above, but their servers' receipts do not.
 #[test]
-#[should_panic(expected = "recovery waits")]
-fn known_issue_a_writer_that_dies_with_the_mirrors_of_its_log_is_recovered_without_them() {
-    simulate(0..1, |world| async move {
-        let scene = Scene::set(&world).await;
+fn a_writer_that_dies_with_the_mirrors_of_its_log_is_recovered_without_them() {
+    let coverage = simulate(0..12, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let redo = scene.cluster.next_life(2).await.layers.redo;
+        // Writes are under way at its death, and some have crossed into another extent.
+        let commit_for_ever = async {
+            loop {
+                let record = vec![7; world.random_in(1..9000) as usize];
+                scene.written.push((commit(&redo, &record).await.unwrap(), record));
+            }
+        };
+        let life = SECOND / 100 * (world.seed() as u32 / 2);
+        world.runtime().timeout(life, commit_for_ever).await.ok();
         scene.cluster.node(2).kill();
         scene.stop_others().await;
-        let recovery = world.runtime().timeout(20 * SECOND, scene.recover()).await;
-        assert!(recovery.is_ok(), "recovery waits");
+        let found = world.within(5 * SECOND, scene.recover()).await.unwrap();
+        assert!(found.starts_with(&scene.written), "a commit is lost");
+    });
+    coverage.assert_reached(&["redo: receipts vouch for a lone copy"]);
+}
+
+#[test]
+fn a_disk_that_has_caught_up_knows_of_the_writes_that_it_missed() {
+    simulate([1, 3], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let offset = scene.commit().await;
+        scene.cluster.disk(scene.lone.0).restart();
+        world.sleep(SECOND).await;
+        world.within(60 * SECOND, scene.cluster.whole()).await;
+        scene.drop_write(offset);
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
     });
 }
 
 #[test]
-fn the_operator_can_give_those_disks_up() {
-    simulate(0..2, |world| async move {
-        let scene = Scene::set(&world).await;
+fn a_third_copy_that_has_caught_up_from_the_lone_one_does_not_end_the_wait() {
+    simulate([1, 3], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let third = scene.cluster.disk(scene.others.pop().unwrap().0);
+        third.kill();
+        world.sleep(3 * SECOND).await;
+        scene.commit_and_drop().await;
         scene.cluster.node(2).kill();
         scene.stop_others().await;
+        third.restart();
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn a_server_that_has_restarted_vouches_for_nothing() {
+    simulate([0, 2], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.node(1).restart();
+        scene.cluster.disk(scene.lone.0).restart();
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn the_wait_names_those_disks_and_the_operator_can_give_them_up() {
+    simulate(0..2, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        assert!(world.runtime().timeout(5 * SECOND, scene.recover()).await.is_err());
+        let disks = Vec::from_iter(BTreeSet::from_iter(scene.others.iter().copied()));
+        let waits = scene.cluster.next_life(1).await.membership.disk_waits();
+        assert_eq!(waits, [DiskWait { need: Need::LogEnd, disks }]);
         scene.cluster.node(1).kill();
         scene.cluster.give_up_missing_disks(1);
-        assert!(world.within(20 * SECOND, scene.recover()).await.unwrap() == scene.written);
+        assert!(world.within(20 * SECOND, scene.recover()).await.unwrap() == scene.written[..1]);
     });
 }
 

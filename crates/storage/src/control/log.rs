@@ -12,11 +12,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::Disk;
+use conclave_cluster::{Disk, Need, View};
 use conclave_disk::Priority;
 use conclave_types::{BLOCK_SIZE, codec};
 
-use super::witness::{Point, awaits_second_copy, holders, incomplete_since, is_alone};
+use super::witness::{
+    Point, await_holders, awaits_second_copy, holders, incomplete_since, is_alone,
+};
 use crate::metadata::catalog::{Catalog, Contents, Record};
 use crate::metadata::frame::{self, CheckpointNumber, Header};
 use crate::metadata::map::Sequence;
@@ -102,11 +104,15 @@ impl Log {
             let needs_a_second_copy =
                 !ends_there && is_alone(node, &view, |it| it.behind.is_none());
             if needs_a_second_copy && awaits_second_copy(node, &view) {
+                if let Some(found) = Self::read_as_receipted(node, &view, noted).await? {
+                    node.runtime.probe("storage: receipts vouch for a lone copy of the metadata");
+                    return Self::make_equal(node, found, true).await;
+                }
                 tracing::warn!(
                     "waiting for the disks that are away, which may hold the last changes to files; \
                      see --give-up-missing-disks"
                 );
-                node.disks.view_when(|later| later.epoch > view.epoch).await?;
+                await_holders(node, &view, Need::LogEnd).await?;
                 continue;
             }
             let reading =
@@ -127,7 +133,21 @@ impl Log {
             }
             // An error would stop every instance, and none would be left to take that disk back.
             tracing::warn!(%damage, "waiting for the disks that are away, which may have it whole");
-            node.disks.view_when(|later| later.epoch > view.epoch).await?;
+            await_holders(node, &view, Need::SoundLog).await?;
+        }
+    }
+
+    /// Reads the copies that are online in `view`, if the receipts show that they lack nothing.
+    async fn read_as_receipted(
+        node: &Arc<Node>,
+        view: &View,
+        noted: Point,
+    ) -> Result<Option<Found>, Error> {
+        let Some(last) = Point::receipted(node).await? else { return Ok(None) };
+        match Self::read_as(node, Reading { noted, ..Reading::default() }).await {
+            _ if holders(node, &node.membership.view()).any(|it| it.since > view.epoch) => Ok(None),
+            Err(Error::Damaged(_)) => Ok(None),
+            found => Ok(Some(found?).filter(|found| found.log.point().reaches(last))),
         }
     }
 
@@ -295,7 +315,19 @@ impl Log {
 
     async fn strike_out_other_half(&self) -> Result<(), Error> {
         let start = self.half_size() - self.start();
-        self.file.write(start, frame::filler(self.salt), Priority::Redo).await
+        self.write_with_receipt(start, frame::filler(self.salt), self.point()).await
+    }
+
+    /// The receipt is for `point`, and goes with the last piece: a tear need not be waited for.
+    async fn write_with_receipt(
+        &self,
+        offset: u64,
+        data: Bytes,
+        point: Point,
+    ) -> Result<(), Error> {
+        let (last, receipt) = (offset + data.len() as u64, point.as_receipt(&self.node));
+        let receipt = move |end| (end == last).then_some(receipt);
+        self.file.write_with_receipts(offset, data, receipt, Priority::Redo).await
     }
 
     /// Sees to it that every place up to and including `end` holds a filler or a frame.
@@ -315,8 +347,9 @@ impl Log {
         let end = self.end + frame.len() as u64;
         assert!(end <= self.half_size(), "the metadata log has outgrown its half");
         self.fill_beyond(end).await?;
-        self.file.write(self.start() + self.end, frame.clone(), Priority::Redo).await?;
-        (self.end, self.checksum) = (end, frame::chain(self.checksum, &frame));
+        let point = Point { end, checksum: frame::chain(self.checksum, &frame), ..self.point() };
+        self.write_with_receipt(self.start() + self.end, frame, point).await?;
+        (self.end, self.checksum) = (point.end, point.checksum);
         Ok(())
     }
 

@@ -16,6 +16,7 @@ mod witness;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use conclave_cluster::Need;
 use conclave_runtime::{Instant, Watched};
 use conclave_types::{DiskId, codec};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -261,6 +262,7 @@ where
             Err(error @ Error::Unreadable) => tracing::error!(%error, "trying again"),
             outcome => return outcome,
         }
+        let _waiting = node.membership.note_wait(Need::SoundData, node.disks.view()?.disks_away());
         node.runtime.sleep(node.settings.retry_pause).await;
     }
 }

@@ -116,7 +116,7 @@ impl Resync<'_> {
         let suspects = self.without_holes(suspects).await?;
         self.copy_all(suspects, total_bytes).await?;
         // What was found equal may be a failed or unflushed write, that only the disk's cache holds.
-        if !node.disks.flush(self.disk).await? {
+        if !node.disks.flush(self.disk).await? || !node.disks.hand_on_receipts(self.disk).await? {
             return Err(Stop::Interrupted);
         }
 

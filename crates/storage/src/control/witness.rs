@@ -2,10 +2,11 @@
 //!
 //! When a copy of the log leaves, its end is noted, and so is every write until all copies are online again.
 //! So if there is a note since then, the log ends there. If there is none, the copy that left is current.
+//! So is the one that stays, if it has all that its servers have a receipt for.
 
 use std::sync::Arc;
 
-use conclave_cluster::{Disk, Note, Notes, Topic, View};
+use conclave_cluster::{Disk, Need, Note, Notes, Receipt, Topic, View};
 use conclave_types::Epoch;
 
 use super::Control;
@@ -28,14 +29,38 @@ impl Point {
     /// The last to be noted, and in which epoch.
     pub async fn noted(node: &Node) -> Result<(Self, Epoch), Error> {
         let Note([checkpoint, rest, epoch]) = node.membership.notes().await?.on(Topic::Metadata);
-        let checkpoint = CheckpointNumber(checkpoint);
-        Ok((Self { checkpoint, end: rest >> 32, checksum: rest as u32 }, Epoch(epoch)))
+        Ok((Self::unpack([checkpoint, rest]), Epoch(epoch)))
+    }
+
+    /// The last that a control node has written up to, unless a server may have forgotten a later one.
+    pub async fn receipted(node: &Node) -> Result<Option<Self>, Error> {
+        let Note([epoch, point @ ..]) = node.disks.receipts(|_| true).await?.on(Topic::Metadata);
+        let is_last = epoch > 0 && Epoch(epoch) >= node.membership.last_reopening();
+        Ok(is_last.then(|| Self::unpack(point)))
+    }
+
+    /// The epoch comes first, as a takeover may end the log before a write that reached only some copies.
+    pub fn as_receipt(self, node: &Node) -> Receipt {
+        let [checkpoint, rest] = self.pack();
+        (Topic::Metadata, Note([node.membership.view().epoch.0, checkpoint, rest]))
+    }
+
+    pub fn reaches(self, other: Self) -> bool {
+        self == other || (self.checkpoint, self.end) > (other.checkpoint, other.end)
+    }
+
+    fn pack(self) -> [u64; 2] {
+        let end = u32::try_from(self.end).expect("a half of the metadata is less than 4 GiB");
+        [self.checkpoint.0, u64::from(end) << 32 | u64::from(self.checksum)]
+    }
+
+    fn unpack([checkpoint, rest]: [u64; 2]) -> Self {
+        Self { checkpoint: CheckpointNumber(checkpoint), end: rest >> 32, checksum: rest as u32 }
     }
 
     pub async fn note(self, node: &Node) -> Result<(), Error> {
-        let end = u32::try_from(self.end).expect("a half of the metadata is less than 4 GiB");
-        let rest = u64::from(end) << 32 | u64::from(self.checksum);
-        let note = Note([self.checkpoint.0, rest, node.membership.view().epoch.0]);
+        let [checkpoint, rest] = self.pack();
+        let note = Note([checkpoint, rest, node.membership.view().epoch.0]);
         Ok(node.membership.raise_notes(&Notes::of(Topic::Metadata, note)).await?)
     }
 }
@@ -66,6 +91,14 @@ pub(super) fn awaits_second_copy(node: &Node, view: &View) -> bool {
     !is_given_up
         && is_alone(node, view, |disk| disk.in_group() && is_current(disk))
         && holders(node, view).any(|disk| !disk.in_group() && is_current(disk))
+}
+
+/// Waits for a view after `view`, in which a copy of the metadata may have come nearer.
+pub(super) async fn await_holders(node: &Node, view: &View, need: Need) -> Result<(), Error> {
+    let map = node.maps.metadata_map();
+    let away = view.disks_away().filter(|disk| map.extents.on_disk(*disk).next().is_some());
+    let _waiting = node.membership.note_wait(need, away);
+    node.disks.view_when(|later| later.epoch > view.epoch).await.map(drop)
 }
 
 /// The first epoch since which some copy of the metadata has not been online, if there is such a copy.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_disk::{Priority, TRANSFER_MAX};
+use conclave_disk::{Notes, Priority, Receipt, TRANSFER_MAX};
 use conclave_types::BLOCK_SIZE;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -243,11 +243,35 @@ impl File {
     /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by
     /// the writer's death. Once polled, it runs to its end even if this future is dropped.
     pub async fn write(&self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
-        let (file, runtime) = (self.clone(), &self.node.runtime);
         match self.cached.kind {
-            Kind::Database => unstoppable(runtime, file.write_blocks(offset, data, priority)).await,
-            Kind::Plain => unstoppable(runtime, file.write_plain(offset, data, priority)).await,
+            Kind::Database => self.write_with_receipts(offset, data, |_| None, priority).await,
+            Kind::Plain => {
+                unstoppable(&self.node.runtime, self.clone().write_plain(offset, data, priority))
+                    .await
+            }
         }
+    }
+
+    /// Like [`File::write`], for a database file. The write may go to the disks in pieces, and `receipt` is
+    /// given the offset at which each ends.
+    pub async fn write_with_receipts(
+        &self,
+        offset: u64,
+        data: Bytes,
+        receipt: impl Fn(u64) -> Option<Receipt> + Send + 'static,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
+        let write = self.clone().write_blocks(offset, data, receipt, priority);
+        unstoppable(&self.node.runtime, write).await
+    }
+
+    /// The highest receipts on the online disks that hold the block at `offset`. They cover every write
+    /// of it that has ended since [`conclave_cluster::Membership::last_reopening`] (invariant 10).
+    pub async fn receipts_at(&self, offset: u64) -> Result<Notes, Error> {
+        let access = self.access_to(offset, BLOCK_SIZE).await?;
+        let Span { mirrors, .. } = access.spans(offset..offset + BLOCK).remove(0);
+        self.node.disks.receipts(|disk| mirrors.iter().any(|copy| copy.disk == disk)).await
     }
 
     /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
@@ -281,10 +305,23 @@ impl File {
         unstoppable(&self.node.runtime, write).await
     }
 
-    async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
+    async fn write_blocks(
+        self,
+        offset: u64,
+        mut data: Bytes,
+        receipt: impl Fn(u64) -> Option<Receipt>,
+        priority: Priority,
+    ) -> Result<(), Error> {
         let access = self.access_to(offset, data.len()).await?;
         let (blocks, mut puts) = (offset..offset + data.len() as u64, SmallVec::<[Put; 3]>::new());
-        self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+        for span in access.spans(blocks.clone()) {
+            let piece = data.split_to(span.len());
+            let payload = match receipt(blocks.end - data.len() as u64) {
+                Some(receipt) => Payload::Receipted(piece, receipt),
+                None => Payload::Data(piece),
+            };
+            puts.extend(self.node.disks.puts(&span, payload));
+        }
         if self.cached.id == METADATA_FILE {
             return self.node.disks.write_metadata(&puts, priority).await;
         }

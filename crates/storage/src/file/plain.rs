@@ -368,7 +368,7 @@ impl Turn<'_> {
         let Some(offset) = sums.0.first().map(|group| group.number * BLOCK) else { return Ok(()) };
         let blocks = Vec::from_iter(sums.0.iter_mut().map(|it| it.encode_next(self.began_at)));
         let file = self.file.sums_file().await?;
-        file.write_blocks(offset, blocks.concat().into(), self.priority).await
+        file.write_blocks(offset, blocks.concat().into(), |_| None, self.priority).await
     }
 
     /// Writes one copy after another. The copy that is read comes last, so whatever a reader has seen

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Change;
-use conclave_disk::{DataClient, Error as DiskError, Pending, Priority};
+use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, Receipt};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -53,13 +53,16 @@ pub(crate) struct Put {
 #[derive(Clone, Debug)]
 pub(crate) enum Payload {
     Data(Bytes),
+    Receipted(Bytes, Receipt),
     Zeros(u64),
 }
 
 impl Put {
     fn bytes(&self) -> Range<u64> {
         match &self.payload {
-            Payload::Data(data) => self.offset..self.offset + data.len() as u64,
+            Payload::Data(data) | Payload::Receipted(data, _) => {
+                self.offset..self.offset + data.len() as u64
+            }
             Payload::Zeros(length) => self.offset..self.offset + length,
         }
     }
@@ -72,6 +75,13 @@ impl Put {
     ) -> Pending<()> {
         match &self.payload {
             Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
+            Payload::Receipted(data, receipt) => client.write_with_receipt(
+                self.offset,
+                data.clone(),
+                Some(*receipt),
+                durability,
+                priority,
+            ),
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
@@ -295,7 +305,7 @@ impl Disks {
 
     /// Waits until it is worth trying again what failed by `routes`. Most errors end with a new
     /// view: the disk is taken offline or opened afresh, or this member is evicted.
-    async fn before_retry(
+    pub(super) async fn before_retry(
         &self,
         routes: &Arc<Routes>,
         error: Option<DiskError>,

@@ -6,6 +6,7 @@ mod chunks;
 mod copy;
 mod hedge;
 mod io;
+mod receipts;
 mod routes;
 mod sectors;
 mod stamps;

@@ -261,6 +261,16 @@ fn so_is_a_change_that_it_has_dropped() {
 }
 
 #[test]
+fn a_takeover_does_not_wait_for_a_copy_that_died_with_the_control_node() {
+    let coverage = simulate(0..2, |world| async move {
+        let (cluster, _) = files_with_a_disk_away(&world, false).await;
+        cluster.node(1).restart();
+        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
+    });
+    coverage.assert_reached(&["storage: receipts vouch for a lone copy of the metadata"]);
+}
+
+#[test]
 fn a_takeover_does_not_wait_for_a_copy_whose_departure_was_noted() {
     simulate(0..2, |world| async move {
         let (cluster, _) = files_on(&world, 2, ["first", "second", "third"]).await;

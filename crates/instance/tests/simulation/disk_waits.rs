@@ -1,0 +1,157 @@
+//! How long clients wait for a disk that is away, and the waits that only its return can end.
+
+use conclave_cluster::{DiskWait, Need, Published};
+use conclave_instance::config::Layout;
+use conclave_instance::status::DiskState;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_simulator::{Process, World, simulate};
+use conclave_types::DiskId;
+
+use crate::drains::{Clients, start_as};
+use crate::lasting::write_everywhere;
+use crate::run::{PATIENCE, SECOND};
+use crate::stalls::longest_wait;
+
+/// With the timings of production. The disks are dealt out to the hosts in turn, and on one host each is a
+/// failure group.
+async fn start(world: &World, disks: u16, hosts: usize) -> SimulatedCluster {
+    world.heal();
+    let disk_hosts = ["a", "b", "c"][..hosts].iter().map(|it| (*it).into()).collect();
+    let cluster = start_as(world, Layout { disks, disk_hosts, ..Layout::default() }, |settings| {
+        (settings.storage, settings.pages) = Default::default();
+        (settings.transaction, settings.routing) = Default::default();
+        settings.pages.cache_bytes = 16 << 20;
+        settings.pages.redo.capacity_bytes = 16 << 20;
+    });
+    cluster.await
+}
+
+/// P31.
+async fn strike_within_the_bound(cluster: &SimulatedCluster, disk: u16, fault: fn(&Process)) {
+    let strike = async {
+        cluster.world.sleep(SECOND).await;
+        fault(&cluster.disk(disk));
+        cluster.world.sleep(4 * SECOND).await;
+    };
+    let stall = longest_wait(cluster, &[1, 2, 3], strike).await;
+    assert!(stall <= 3 * SECOND, "disk {disk} stalled a client for {stall:?}");
+}
+
+#[test]
+fn a_disk_that_dies_or_pauses_stalls_nobody_for_three_seconds() {
+    simulate(0..10, |world| async move {
+        let shapes = [(3, 1), (4, 1), (6, 1), (4, 2), (6, 2)];
+        let (disks, hosts) = shapes[world.seed() as usize / 2 % shapes.len()];
+        let cluster = start(&world, disks, hosts).await;
+        let fault = [Process::kill, Process::pause][world.seed() as usize % 2];
+        strike_within_the_bound(&cluster, 1 + world.random_in(0..disks.into()) as u16, fault).await;
+    });
+}
+
+/// Each commit then waits for a note on every disk that is left.
+#[test]
+fn nor_does_one_that_pauses_while_a_log_may_have_a_single_copy() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 2).await;
+        strike_within_the_bound(&cluster, 2, Process::kill).await;
+        strike_within_the_bound(&cluster, [4, 6][world.seed() as usize % 2], Process::pause).await;
+    });
+}
+
+/// P20. Of two failure groups, the one with fewer votes goes, and with it the control node or another.
+#[test]
+fn a_machine_that_dies_with_an_instance_and_its_disks_is_not_waited_for() {
+    let coverage = simulate(0..6, |world| async move {
+        let cluster = start(&world, 4, 2).await;
+        let clients = Clients::start(&cluster);
+        world.sleep(2 * SECOND).await;
+        let machine = [cluster.node(1 + world.seed() as u16 % 3), cluster.disk(2), cluster.disk(4)];
+        machine.iter().for_each([Process::pause, Process::kill][world.seed() as usize % 2]);
+        world.within(4 * SECOND, write_everywhere(&cluster)).await;
+        // Unlike a power cut, this also ends the waits of its clients, who have no timeouts.
+        machine.iter().for_each(Process::kill);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        clients.finish(&cluster).await;
+    });
+    coverage.assert_reached(&[
+        "redo: receipts vouch for a lone copy",
+        "storage: receipts vouch for a lone copy of the metadata",
+    ]);
+}
+
+fn stop_everything(cluster: &SimulatedCluster) {
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power);
+}
+
+#[test]
+fn status_names_the_disk_that_a_recovery_waits_for() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 4, 2).await;
+        stop_everything(&cluster);
+        let mut failing = Some(cluster.disk(2));
+        world.observe(move |_, Published { .. }| failing.take().iter().for_each(Process::kill));
+        world.heal();
+        world.sleep(10 * SECOND).await;
+        let waits = Vec::from_iter(cluster.status().await.disk_waits);
+        assert_eq!(waits, [DiskWait { need: Need::LogEnd, disks: vec![DiskId(2)] }]);
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(cluster.status().await.disk_waits.is_empty());
+    });
+}
+
+async fn assert_serves(cluster: &SimulatedCluster) {
+    let served = cluster.world.runtime().timeout(20 * SECOND, write_everywhere(cluster)).await;
+    assert!(served.is_ok(), "it waits for the disks that are missing");
+}
+
+/// P16. A disk that is there may be an old copy, which only the missing ones could show.
+#[test]
+#[should_panic(expected = "it waits for the disks")]
+fn known_issue_a_cold_start_goes_on_without_a_failure_group() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 4, 2).await;
+        stop_everything(&cluster);
+        let present = [cluster.nodes(), vec![cluster.disk(1), cluster.disk(3)]].concat();
+        present.iter().for_each(|it| drop(it.restart()));
+        assert_serves(&cluster).await;
+    });
+}
+
+/// P16. Likewise, as the third copy of the logs is not current.
+#[test]
+#[should_panic(expected = "it waits for the disks")]
+fn known_issue_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_behind() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 6, 1).await;
+        let pair = cluster.stack(1).unwrap().membership.view().mirror_sets[0].clone();
+        let third = (1..=6).rfind(|it| !pair.contains(&DiskId(*it))).unwrap();
+        cluster.disk(third).kill();
+        world.sleep(3 * SECOND).await;
+        cluster.disk(pair[1].0).kill();
+        cluster.disk(pair[0].0).restart();
+        world.sleep(20 * SECOND).await;
+        let status = cluster.status().await;
+        if !status.disks.iter().any(|it| it.id == pair[0] && it.state == DiskState::Online) {
+            let wait = DiskWait { need: Need::LogEnd, disks: vec![pair[1]] };
+            assert_eq!(Vec::from_iter(status.disk_waits), [wait]);
+            panic!("it waits for the disks that are missing");
+        }
+    });
+}
+
+/// P18. The disk may have gone back by less than a stamp, which only a replay of every log puts right.
+#[test]
+#[should_panic(expected = "a healthy instance was evicted")]
+fn known_issue_a_disk_that_restarts_while_its_mirror_is_down_evicts_nobody() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 6, 1).await;
+        let membership = cluster.stack(1).unwrap().membership;
+        let pair = membership.view().mirror_sets[0].clone();
+        cluster.disk(pair[1].0).kill();
+        world.sleep(3 * SECOND).await;
+        cluster.disk(pair[0].0).restart();
+        world.sleep(3 * SECOND).await;
+        assert_serves(&cluster).await;
+        assert!(!membership.is_evicted(), "a healthy instance was evicted");
+    });
+}
