@@ -10,7 +10,7 @@
 **Fix.** The places that answers have shown are stored when the transaction is lost (`execute::promise`). Its locks may be gone by then, so
 the sequence moves only onwards, and every stock ends. Any skip ahead from a transaction's own `nextval` is now a block.
 
-**Still open.** Others see a pending `setval` only when its transaction ends, and it dies with its instance, as it may in a crash of PostgreSQL.
+**Left open then,** and mended since ([the first](bug-a-setval-was-private.md), [the second](bug-a-block-in-two-transactions.md)). Others see a pending `setval` only when its transaction ends, and it dies with its instance, as it may in a crash of PostgreSQL.
 Carrying it out at once runs the large work again for each call, hundreds of times in a restore of data. And two transactions with no lock do not show
 that their `nextval` and `setval` belong together; taking every such skip for a block would refuse the plain `setval` of a session that has ever drawn.
 

@@ -59,10 +59,10 @@
 //!     - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
 //!       and all that led up to them is the same (`execute::order`). A draw counts as a read of the schema version.
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
-//!     - *`setval`* takes effect with the commit or the confirmed rollback. But no answer leaves earlier
-//!       that may show a value which rests on it: then it is carried out first, as it is in any small transaction
-//!       that stays open, and every later run must call it just so (`execute::place`). One that has been answered
-//!       moves its sequence onwards even if the transaction is lost (`execute::promise`).
+//!     - *`setval`* takes effect with the commit or the confirmed rollback. If its answer leaves earlier, or
+//!       one that may show a value which rests on it, it is carried out first, and every later run must call it
+//!       just so (`execute::place`). Where there can be no later run, it moves its sequence onwards even if the
+//!       transaction is lost (`execute::promise`).
 //!     - *Advisory locks:* when answers leave, the session has just those that the run claims
 //!       (`execute::advisory`).
 //!     - *Holds and places in row queues* only make others wait, and end with the transaction.

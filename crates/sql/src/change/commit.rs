@@ -16,12 +16,14 @@ use crate::catalog::{
     Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold, write_change,
 };
 use crate::execute::Executor;
-use crate::stop::{Flow, Stop};
+use crate::stop::{Flow, Stop, not_serializable};
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
 const ROUNDS_MAX: usize = 16;
 /// So many in a row that each took longer than the last show that, and each further one would add to the wait.
 const GROWING_ROUNDS_MAX: usize = 3;
+/// As long as a commit may wait for a row.
+const SHORT_RUN: Duration = Duration::from_secs(3);
 
 /// A draft that has its place in history.
 pub(crate) struct Settled {
@@ -36,7 +38,8 @@ impl Changer<'_, '_> {
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
         let changes = work.catalog.changes_since(&base, &keys);
         work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
-        if !changes.iter().all(|change| is_covered(&base, change, &work.draft().targets)) {
+        let needs_reads = !changes.iter().all(|it| is_covered(&base, it, &work.draft().targets));
+        if needs_reads {
             let read = work.tables_only_read();
             match work.restricted_role() {
                 None => work.draft().targets.extend(read),
@@ -53,15 +56,33 @@ impl Changer<'_, '_> {
         if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
+            let run_time =
+                self.executor.engine.runtime().now() - self.executor.work.draft().began();
             let outcome = self.catch_up_and_hold(&held, &read).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
                 self.executor.release_late_holds();
+            } else if matches!(outcome, Err(Stop::Conflict)) && needs_reads {
+                self.still_sources(&held, run_time).await?;
             }
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
         Ok(Settled { base, changes, held })
+    }
+
+    /// For a draft that has lost to the writers of tables which must stand until its commit. They wait for its
+    /// next run if that will be short, and an administrator's. Any longer wait has to be asked for.
+    async fn still_sources(&mut self, tables: &[TreeId], run_time: Duration) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        if run_time <= SHORT_RUN && work.restricted_role().is_none() {
+            // If another has one of them, the next run is lost too.
+            return self.executor.try_hold(tables, Exclusion::Writers).await.map(drop);
+        } else if work.draft().has_lost_often() {
+            let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
+            return Err(Stop::Lost(not_serializable(detail)));
+        }
+        Ok(())
     }
 
     fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {

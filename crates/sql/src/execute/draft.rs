@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use conclave_runtime::Instant;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
@@ -46,6 +47,7 @@ pub(crate) struct Draft {
     pub(super) reads_others: bool,
 
     // The rest belongs to one run.
+    began: Option<Instant>,
     /// The catalog of its first snapshot.
     pub base: Arc<Catalog>,
     /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
@@ -73,12 +75,23 @@ pub(crate) enum Space {
 #[derive(Clone, Copy, Default)]
 struct Runs {
     all: u32,
+    /// Those that held no more tables than one before them.
+    in_vain: u32,
     under_holds: u32,
     /// The most tables that any has held at its snapshot.
     most_holds: usize,
 }
 
 impl Draft {
+    pub fn began(&self) -> Instant {
+        self.began.expect("its run has begun")
+    }
+
+    /// Whether it has lost as many runs as it may under holds.
+    pub fn has_lost_often(&self) -> bool {
+        self.runs.in_vain >= RUNS_UNDER_HOLDS_MAX
+    }
+
     pub(super) fn watched_bytes(&self) -> usize {
         let bytes = |watch: &Watch| match &watch.concern {
             Concern::Condition(condition) => condition.memory_bytes(),
@@ -98,9 +111,10 @@ impl Runs {
     /// Counts one that had so many `holds`, and says whether there may be another.
     fn lose(&mut self, holds: usize) -> bool {
         self.all += 1;
+        self.in_vain += u32::from(holds <= self.most_holds);
         self.under_holds += u32::from((1..=self.most_holds).contains(&holds));
         self.most_holds = self.most_holds.max(holds);
-        self.all < RUNS_MAX && self.under_holds < RUNS_UNDER_HOLDS_MAX
+        self.in_vain < RUNS_MAX && self.under_holds < RUNS_UNDER_HOLDS_MAX
     }
 }
 
@@ -271,6 +285,9 @@ impl Work {
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
         let base = self.draft().base.clone();
         let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
+        if holds > self.draft().runs.most_holds {
+            self.tape.spending.note_progress();
+        }
         let draft = self.draft();
         if !draft.runs.lose(holds) {
             return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
@@ -284,9 +301,10 @@ impl Work {
         Ok(())
     }
 
-    pub(super) async fn begin_draft(&mut self) -> Flow<()> {
+    pub(super) async fn begin_draft(&mut self, engine: &Engine) -> Flow<()> {
         let Draft { runs, holds_first, reads_others, .. } = *self.draft();
-        *self.draft() = Draft { runs, holds_first, reads_others, ..Draft::default() };
+        let began = Some(engine.runtime().now());
+        *self.draft() = Draft { runs, holds_first, reads_others, began, ..Draft::default() };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 

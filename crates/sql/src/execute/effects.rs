@@ -62,11 +62,19 @@ impl Executor<'_> {
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
-        !self.work.drawn.own.is_empty() || self.work.has_pending_setval() || self.work.has_guards()
+        let work = &*self.work;
+        !work.drawn.own.is_empty()
+            || work.has_pending_setval()
+            || work.has_guards()
+            || work.is_behind_its_setvals()
     }
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
+        if self.work.is_behind_its_setvals() {
+            return Err(Stop::Again);
+        }
+        self.follow_reserved_moves().await?;
         self.work.adopt_moves();
         if !self.work.is_draft() && !self.work.check_guards(None).await? {
             return Err(Stop::Conflict);

@@ -73,6 +73,8 @@ pub(super) struct Locked {
 pub(super) struct TableLocks {
     /// The statements that were rolled back, and whose tables were given up. They lock nothing any more.
     undone: BTreeSet<u32>,
+    /// The tables of whose present holds word has been left.
+    noted: BTreeSet<TreeId>,
 }
 
 impl Work {
@@ -293,11 +295,17 @@ impl Executor<'_> {
             self.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
         }
         self.hold(tables).await?;
-        let trees = Vec::from_iter(tables.iter().map(|it| it.tree));
+        let noted = &self.work.tape.table_locks.noted;
+        let trees =
+            Vec::from_iter(tables.iter().map(|it| it.tree).filter(|it| !noted.contains(it)));
         let locked =
             |it: &Arc<Table>| Locked { statement, oid: it.oid, tree: it.tree, is_undone: false };
         self.work.effects.locked.extend(tables.iter().map(locked));
-        self.note_locked(&trees).await
+        if !trees.is_empty() && !self.work.answers.is_replaying() {
+            self.note_locked(&trees).await?;
+            self.work.tape.table_locks.noted.extend(trees);
+        }
+        Ok(())
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.
@@ -402,6 +410,7 @@ impl Executor<'_> {
             || Holds { engine: engine.clone(), token: engine.runtime().random(), oversight: None };
         let token = self.work.tape.holds.get_or_insert_with(new).token;
         self.identity()?.activity.note_hold(Some(token));
+        trees.iter().for_each(|tree| _ = self.work.tape.table_locks.noted.remove(tree));
         let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
         let obstacle = |catalog: &Catalog| {
             trees.iter().filter_map(|&tree| catalog.hold_on(tree)).find(|hold| !is_mine(hold))

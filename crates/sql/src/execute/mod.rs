@@ -122,6 +122,8 @@ pub(crate) struct Executor<'a> {
     pub queues: bool,
     /// Within a stable function, the point as of which its caller reads.
     pub as_of: Option<Savepoint>,
+    /// Present in a query that changes nothing: the sequences that it has drawn from.
+    pub shown_draws: Option<Vec<TreeId>>,
     /// Whether even single rows of tables that stand still are read outside the transaction.
     is_loading: bool,
     /// The sessions of the cluster, with the statement that asked and when.
@@ -249,6 +251,7 @@ impl<'a> Executor<'a> {
             trigger_depth: 0,
             queues: false,
             as_of: None,
+            shown_draws: None,
             is_loading: false,
             survey: None,
             query: None,
@@ -311,7 +314,7 @@ impl<'a> Executor<'a> {
         self.enter_stage(Stage::Running);
         self.deadline = self.statement_deadline();
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
-        self.in_use = Default::default();
+        (self.in_use, self.shown_draws) = Default::default();
         self.act_for_session()?;
         self.check_interrupts()
     }

@@ -224,8 +224,7 @@ impl Executor<'_> {
 
     /// Leaves word that a `LOCK` holds these tables, which outlasts the holds.
     pub async fn note_locked(&mut self, tables: &[TreeId]) -> Flow<()> {
-        let token = self.hold_token().filter(|_| !self.work.answers.is_replaying());
-        let Some(token) = token else { return Ok(()) };
+        let Some(token) = self.hold_token() else { return Ok(()) };
         let note = codec::encode(&(self.work.effects.order.version, token));
         let mut transaction = self.engine.database().begin();
         loop {

@@ -7,15 +7,17 @@
 //! or apart after a confirmed rollback or a loss (`promise`). But **no answer leaves before the commit while values rest on a pending
 //! `setval`**, since the transaction may yet be lost. It is *carried out* first: that is a change of schema, so that
 //! every instance drops its stock, and the transaction runs again and draws like any other. Every later run has to
-//! call it again just so. A small transaction that stays open does not wait for a draw, as a run costs it little.
-//! One that cannot run again reserves the values in the sequence's row instead.
+//! call it again just so. **Nor does the answer of a `setval` leave before others can see it.** If nothing rests on
+//! it, a draft goes on without the sequence, and runs again only to use that or to commit. So many cost it one run.
+//! A transaction that cannot run again would not survive the change of schema. It moves the sequence's row instead,
+//! and only onwards.
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
 //! values that it skips, so others must not have drawn those either. **One that goes onwards from what its client
 //! has seen never goes back,** although a value from the stock is not the latest, and no lock stops all draws.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -31,9 +33,12 @@ use super::sequence::{
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, Object, Sequence, SequenceId};
+use crate::catalog::{Catalog, Object, Sequence, SequenceId, Table};
 use crate::configuration::Configuration;
 use crate::stop::{Flow, Stop, fail, not_serializable, unsupported};
+
+/// After so many sequences have each cost a transaction a run, it becomes a draft.
+const SETTINGS_OF_SMALL_WORK: usize = 8;
 
 /// Where a sequence stands.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -51,6 +56,8 @@ pub(crate) struct Places {
     looks: Vec<Look>,
     guards: Vec<Guard>,
     pub(super) pending: Pending,
+    /// The trees that sequences have left by its own `setval`s, although its catalog still has them.
+    left: BTreeSet<TreeId>,
 }
 
 /// By the sequences' trees. One that has been drawn from since is also among the run's own.
@@ -167,6 +174,13 @@ impl Places {
         self.looks.retain(|look| !(look.is_draw() && is_in_row(look)));
     }
 
+    /// Whoever goes on drawing from a sequence is not handing its place to another.
+    pub(super) fn note_draw(&mut self, tree: TreeId) {
+        let earlier = self.looks.iter_mut().filter(|it| it.sequence.tree == tree);
+        earlier.for_each(|look| look.is_under_lock = false);
+        self.guards.retain(|it| !matches!(it, Guard::Still(look) if look.sequence.tree == tree));
+    }
+
     pub(super) fn note_bulk(&mut self) {
         self.looks.retain(|look| !look.is_draw());
     }
@@ -188,6 +202,16 @@ impl Work {
     /// Whether it has called `setval` for a sequence that others can see, and they do not see that yet.
     pub fn has_pending_setval(&self) -> bool {
         !self.effects.places.pending.is_empty()
+    }
+
+    /// Whether it has carried out a `setval` that only its next run will see, so that this one cannot commit.
+    pub fn is_behind_its_setvals(&self) -> bool {
+        !self.effects.places.left.is_empty()
+    }
+
+    /// Must precede any use of a sequence.
+    pub(super) fn require_sequence(&self, sequence: &Sequence) -> Flow<()> {
+        if self.effects.places.left.contains(&sequence.tree) { Err(Stop::Again) } else { Ok(()) }
     }
 
     /// Where the sequence stands for this run, if not where it does for others.
@@ -233,6 +257,7 @@ impl Work {
 impl Executor<'_> {
     /// What `last_value` and `is_called` show: the last value that any instance has taken.
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        self.work.require_sequence(sequence)?;
         self.work.note_sequence_in_draft(sequence.tree);
         self.go_on_from_setval(sequence.tree).await?;
         if let Some(own) = self.work.own_place(sequence.tree) {
@@ -475,6 +500,7 @@ impl Executor<'_> {
         let is_answered = self.work.is_interactive || self.work.answers.is_replaying();
         // A range that the run's own draws have called for must not pass for another's.
         await_ranges_ahead(self.engine, sequence).await;
+        self.work.require_sequence(sequence)?;
         let latest = self.look_at(sequence).await?.0;
         let from =
             self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
@@ -484,17 +510,70 @@ impl Executor<'_> {
 
     /// Ends the run.
     async fn carry_out(&mut self, moved: &Move) -> Flow<()> {
-        let (sequence, draws) = (&moved.sequence, &self.work.tape.draws);
-        let tree = draws.tree_of(sequence);
-        if [Source::Sequence(tree), Source::Setting(sequence.id)]
-            .iter()
-            .any(|&it| draws.is_full(it))
-        {
+        if !self.is_on_tape(moved) {
             unsupported!("setval() after so many values were drawn in the same transaction");
         }
-        // Whether it is called at all may rest on reads, and on rows that the client takes to be locked.
+        self.confirm_moves(std::slice::from_ref(moved)).await?;
+        self.store_move(moved).await?;
+        Err(Stop::Again)
+    }
+
+    /// Whether a later run could repeat all that has led up to it.
+    fn is_on_tape(&self, Move { sequence, .. }: &Move) -> bool {
+        let draws = &self.work.tape.draws;
+        !draws.is_full(Source::Sequence(draws.tree_of(sequence)))
+            && !draws.is_full(Source::Setting(sequence.id))
+    }
+
+    /// Whether they are called at all may rest on reads, and on rows that the client takes to be locked.
+    async fn confirm_moves(&mut self, moves: &[Move]) -> Flow<()> {
         self.queue_for_changed_rows().await?;
-        self.work.transaction.confirm().await?;
+        let back = || moves.iter().filter(|it| it.goes_back());
+        let users = Vec::from_iter(back().flat_map(|it| self.changed_users(&it.sequence)));
+        if !users.is_empty() {
+            self.hold(&users).await?;
+        }
+        // A place that is worked out from an old snapshot would go back over all that others have drawn since.
+        if back().next().is_some() && self.work.draft.as_ref().is_some_and(|it| !it.holds_first) {
+            self.work.transaction.require_current_reads().await?;
+        }
+        Ok(self.work.transaction.confirm().await?)
+    }
+
+    /// The tables that draw from the sequence, as others know them, if the transaction has emptied or altered them.
+    /// In PostgreSQL it would have locked them, so its client counts on nobody's inserting there.
+    fn changed_users(&self, sequence: &Sequence) -> Vec<Arc<Table>> {
+        let shared = self.engine.latest_catalog();
+        let Some(sequence) = shared.sequence_by_id(sequence.id) else { return Vec::new() };
+        let changed = BTreeSet::from_iter(self.catalog().names_changed_since(&shared));
+        let users = shared.dependents(&sequence.name).filter_map(|user| match user {
+            Object::Table(table) if changed.contains(&*table.name) => Some(table.clone()),
+            _ => None,
+        });
+        users.collect()
+    }
+
+    /// No commit can check that a sequence has stood still once it has been set, so this is the last moment.
+    async fn check_handovers(&mut self, sequence: &Sequence) -> Flow<()> {
+        let seen = self.work.effects.places.guards.iter().filter_map(|guard| match guard {
+            Guard::Still(it) if it.sequence.tree == sequence.tree => {
+                Some((it.last, it.track, it.statement))
+            }
+            _ => None,
+        });
+        for (last, track, statement) in Vec::from_iter(seen) {
+            if self.last_taken(sequence).await? != last {
+                self.work.tape.forget_from(track, statement);
+                return Err(Stop::Conflict);
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_move(&mut self, moved: &Move) -> Flow<()> {
+        let sequence = &moved.sequence;
+        let tree = self.work.tape.draws.tree_of(sequence);
+        self.check_handovers(sequence).await?;
         match self.store_apart(sequence.tree, moved.to, moved.limit_for(moved.to)).await? {
             Stored::Done => {}
             Stored::Replaced => return Err(Stop::Conflict),
@@ -506,28 +585,89 @@ impl Executor<'_> {
         tape.draws.note_carried_out(sequence, moved.position);
         tape.redraws_from = None;
         tape.spending.note_progress();
-        Err(Stop::Again)
+        Ok(())
     }
 
-    /// Must precede any answers that leave without a commit.
-    pub async fn secure_values(&mut self) -> Flow<()> {
-        let relied_on = self.work.moves().filter(|(it, place)| it.is_relied_on(*place));
-        let relied_on = Vec::from_iter(relied_on.map(|(it, place)| (it.clone(), place)));
-        if relied_on.is_empty() || self.engine.runtime().planted(Bug::PendingSetvalsAreShown) {
+    /// Must precede any answers that leave without a commit. Unless it `goes_on`, the transaction is rolled back.
+    pub async fn secure_values(&mut self, goes_on: bool) -> Flow<()> {
+        if !self.work.has_pending_setval()
+            || self.engine.runtime().planted(Bug::PendingSetvalsAreShown)
+        {
             return Ok(());
         }
-        if self.work.is_replayable {
+        let is_relied_on = self.work.moves().any(|(it, place)| it.is_relied_on(place));
+        if self.work.is_replayable && (is_relied_on || (goes_on && !self.carries_out_setvals())) {
             let Work { tape, effects, .. } = &mut *self.work;
             let is_pending = |tree: &TreeId| effects.places.pending.contains_key(tree);
             tape.loads.retain(|load| !load.drawn.own.keys().any(is_pending));
             tape.answers_early = true;
             return Err(Stop::Again);
         }
-        self.work.transaction.confirm().await?;
-        for (moved, place) in relied_on {
+        if goes_on && self.work.is_replayable && !self.work.has_outgrown_replay(self.engine) {
+            self.publish_moves().await?;
+        }
+        self.reserve_moves(goes_on).await
+    }
+
+    /// A place beyond the limits that others know goes with the `ALTER SEQUENCE` which has widened them.
+    fn fits_for_others(&self, place: Place) -> bool {
+        let shared = self.engine.latest_catalog();
+        shared
+            .sequence_by_id(place.id)
+            .is_some_and(|it| (it.minimum..=it.maximum).contains(&place.last))
+    }
+
+    /// Carries out the pending moves, on which no value rests.
+    async fn publish_moves(&mut self) -> Flow<()> {
+        let pending = self.work.effects.places.pending.values();
+        let due = pending.filter(|it| self.fits_for_others(it.to) && self.is_on_tape(it));
+        let moves = Vec::from_iter(due.map(|it| Move { is_answered: false, ..it.clone() }));
+        if moves.is_empty() {
+            return Ok(());
+        }
+        self.confirm_moves(&moves).await?;
+        for moved in &moves {
+            self.store_move(moved).await?;
+            let Places { pending, left, looks, .. } = &mut self.work.effects.places;
+            looks.retain(|it| it.sequence.id != moved.to.id);
+            pending.remove(&moved.sequence.tree);
+            left.insert(moved.sequence.tree);
+        }
+        match self.work.is_draft() {
+            true => Ok(()),
+            false if self.work.tape.draws.set_count() > SETTINGS_OF_SMALL_WORK => Err(Stop::Long),
+            false => Err(Stop::Again),
+        }
+    }
+
+    /// Has the sequences' rows stand for the pending moves that cannot be carried out.
+    async fn reserve_moves(&mut self, goes_on: bool) -> Flow<()> {
+        let is_due = |(it, place): &(&Move, Place)| {
+            let skips = place.has_given(&it.sequence, it.from.next(&it.sequence));
+            it.is_relied_on(*place) || (goes_on && skips && self.fits_for_others(*place))
+        };
+        let due = self.work.moves().filter(is_due);
+        for (moved, place) in Vec::from_iter(due.map(|(it, place)| (it.clone(), place))) {
+            self.work.transaction.confirm().await?;
             self.reserve(&moved, place).await?;
             let reserved = Move { from: place, to: place, ..moved };
             self.work.effects.places.pending.insert(reserved.sequence.tree, reserved);
+        }
+        Ok(())
+    }
+
+    /// Others may have drawn on from a place that their row has had. The commit need only end their stocks.
+    pub(super) async fn follow_reserved_moves(&mut self) -> Flow<()> {
+        let reserved = self.work.moves().filter(|(it, place)| it.from == it.to && it.to == *place);
+        let reserved = Vec::from_iter(reserved.map(|(it, _)| it.clone()));
+        for moved in reserved.into_iter().filter(|it| it.is_answered) {
+            let sequence = moved.sequence.clone();
+            let stands = Place::stored(&sequence, self.last_taken(&sequence).await?);
+            if stands.has_given(&sequence, moved.to.next(&sequence)) {
+                self.work.drawn.own.remove(&sequence.tree);
+                let followed = Move { from: stands, to: stands, ..moved };
+                self.work.effects.places.pending.insert(sequence.tree, followed);
+            }
         }
         Ok(())
     }
@@ -562,7 +702,16 @@ impl Executor<'_> {
     /// The place that `placed` is about to get may have been worked out from what the run has seen, as when
     /// a migration hands one sequence's place to another. That must then be the latest, and stay so.
     async fn rely_on_looks(&mut self, placed: &Sequence) -> Flow<()> {
-        let statement = self.work.statement;
+        let is_pinned = self.work.is_pinned();
+        let Work { statement, tape, effects, .. } = &mut *self.work;
+        let statement = *statement;
+        // An earlier run has itself moved these since the look, for good.
+        let is_moved = |it: &Look| {
+            let drawn = Source::Sequence(tape.draws.tree_of(&it.sequence));
+            tape.draws.owes(Source::Setting(it.sequence.id))
+                || (is_pinned && tape.draws.has_more(drawn))
+        };
+        effects.places.looks.retain(|it| it.sequence.id == placed.id || !is_moved(it));
         let is_basis = |look: &mut Look| match look.sequence.id == placed.id {
             true => look.is_draw() && look.statement == statement,
             false => look.is_under_lock,

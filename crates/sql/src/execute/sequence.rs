@@ -3,6 +3,9 @@
 //! An instance takes a range of values in a transaction of its own, and hands them out from memory.
 //! Ranges are one value long while a sequence is cold, so that its values are dense and in order
 //! across the cluster, and they grow while it is hot.
+//!
+//! **A query that only shows its draws begins beyond all values that any instance has given,** unless the sequence
+//! has a `CACHE`. Its client may take that for where the sequence stands, and reserve the next ones by `setval`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -64,6 +67,23 @@ impl Stock {
         self.last_given = Some(value);
         Some((value, is_low))
     }
+
+    /// Drops the ranges after which another instance has taken one, given the `last` value that any has taken.
+    fn drop_overtaken(&mut self, increment: i64, last: i64) {
+        let (increment, mut later, mut kept) = (i128::from(increment), None, 0);
+        for &(next, left) in self.ranges.iter().rev() {
+            let end = next + i128::from(left) * increment;
+            if (end - i128::from(last)).signum() != increment.signum() && later != Some(end) {
+                break;
+            }
+            (later, kept) = (Some(next), kept + 1);
+        }
+        if kept < self.ranges.len() {
+            self.ranges.drain(..self.ranges.len() - kept);
+            // Instances that draw in turns would otherwise waste ever longer ranges.
+            self.range_length /= 4;
+        }
+    }
 }
 
 /// What `currval` and `lastval` answer from.
@@ -123,6 +143,7 @@ impl Stocks {
 impl Executor<'_> {
     pub(super) fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
         let sequence = self.catalog().sequence(&self.catalog().resolve(&parse_name(text)))?.clone();
+        self.work.require_sequence(&sequence)?;
         self.authorize_any(&sequence, privileges).map(|()| sequence)
     }
 
@@ -161,14 +182,35 @@ impl Executor<'_> {
                     if self.work.transaction.is_on_snapshot() {
                         Box::pin(self.require_current(sequence)).await?;
                     }
+                    if self.shown_draws.is_some() {
+                        Box::pin(self.draw_level(sequence)).await?;
+                    }
                     let value = Box::pin(draw(self.engine, sequence)).await?;
                     // The value is good only while the schema is the same: nobody has set the sequence, or locked its table.
                     self.work.transaction.rely_on_reads();
                     self.work.tape.record_anew(source, self.work.statement, value)
                 }
             };
+        self.work.effects.places.note_draw(sequence.tree);
         self.work.note_look(sequence, Some(value), track);
         Ok(value)
+    }
+
+    /// Leaves nothing in the stock that is below a value which another instance may have given.
+    async fn draw_level(&mut self, sequence: &Sequence) -> Flow<()> {
+        let (engine, seen) = (self.engine, self.shown_draws.get_or_insert_default());
+        if sequence.cache > 1 || seen.contains(&sequence.tree) {
+            return Ok(());
+        }
+        seen.push(sequence.tree);
+        if engine.stocks().with(sequence, |it| it.ranges.is_empty() && it.refilled.is_none()) {
+            return Ok(());
+        }
+        if let Some(last) = self.last_taken(sequence).await? {
+            await_refill(engine, sequence).await;
+            engine.stocks().with(sequence, |it| it.drop_overtaken(sequence.increment, last));
+        }
+        Ok(())
     }
 
     /// The stock from before a `setval` overlaps the values after it. A commit would notice the change of

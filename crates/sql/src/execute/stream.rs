@@ -158,7 +158,7 @@ impl Executor<'_> {
     /// Sends the answers so far, in the middle of a statement.
     pub async fn pass_on(&mut self) -> Flow<()> {
         self.require_locks()?;
-        self.secure_values().await?;
+        self.secure_values(true).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
         OptionFuture::from(origin.identity.locks.settle(&self.work.effects.locks)).await;

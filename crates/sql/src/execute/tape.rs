@@ -314,6 +314,11 @@ impl Draws {
         self.tracks.iter().find(|track| track.source == source).map_or((0, 0), |it| it.position)
     }
 
+    /// Whether an earlier run has taken values that this one has yet to come to.
+    pub fn has_more(&self, source: Source) -> bool {
+        self.tracks.iter().any(|it| it.source == source && it.has_values_after(it.position))
+    }
+
     /// The last of the values that this run has yet to take, if they follow each other without a gap.
     pub fn end_of_rest(&self, source: Source, step: i64) -> Option<i64> {
         let track = self.tracks.iter().find(|track| track.source == source)?;
@@ -343,6 +348,11 @@ impl Draws {
             self.set.push((sequence.id, sequence.tree));
         }
         self.track(Source::Setting(sequence.id)).expect("it was called").carried_out = position;
+    }
+
+    /// Of the sequences for which a `setval` has been carried out.
+    pub fn set_count(&self) -> usize {
+        self.set.len()
     }
 
     /// Whether an earlier run has carried out a `setval` that this one has yet to come to.

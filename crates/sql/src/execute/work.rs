@@ -294,6 +294,13 @@ impl Work {
         Ok(())
     }
 
+    /// For a run that has yet to begin.
+    pub fn will_read_snapshot(&self) -> bool {
+        self.is_draft()
+            || (self.wants_snapshot && !self.expects_writes)
+            || self.transaction.is_on_snapshot()
+    }
+
     pub fn has_read(&self) -> bool {
         self.is_catalog_read
     }
@@ -305,7 +312,7 @@ impl Work {
         }
         engine.role().inspect(|&role| self.transaction.charge_to(role));
         if self.is_draft() {
-            Box::pin(self.begin_draft()).await?;
+            Box::pin(self.begin_draft(engine)).await?;
         } else if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot()
         {
             Box::pin(self.transaction.use_snapshot()).await?;

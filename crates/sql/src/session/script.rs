@@ -365,6 +365,8 @@ impl Script {
             let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
             let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
+            let (was_draft, was_on_snapshot) =
+                (self.work.is_draft(), self.work.transaction.is_on_snapshot());
             if matches!(outcome, Err(Stop::Again | Stop::Long | Stop::TooLarge)) {
                 self.work.tape.spending.forgive_other_steps();
             }
@@ -420,6 +422,10 @@ impl Script {
                 }
                 outcome => outcome?,
             }
+            // A long query has asked for a snapshot or for a wider one, or a write to leave it.
+            if !was_draft && (was_on_snapshot || self.work.will_read_snapshot()) {
+                self.work.tape.spending.forgive_other_steps();
+            }
             (start, self.block) = (0, Block::default());
         }
     }
@@ -473,9 +479,15 @@ impl Script {
         match std::mem::replace(&mut self.phase, Phase::Running) {
             Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
             Phase::Behind => 0,
-            _ if self.work.has_given_up_tables() && !only_rolls_back => self.begin_again(engine),
+            _ if self.owes_a_run(engine) && !only_rolls_back => self.begin_again(engine),
             Phase::Running => self.first,
         }
+    }
+
+    /// Whether it must run again before it goes on, or before its steps are dropped.
+    fn owes_a_run(&self, engine: &Engine) -> bool {
+        self.work.has_given_up_tables()
+            || (self.work.is_behind_its_setvals() && self.work.has_outgrown_replay(engine))
     }
 
     /// Returns the step to begin with.
@@ -564,7 +576,7 @@ impl Script {
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
         } else if executor.work.has_pending_setval() {
-            Box::pin(executor.secure_values()).await?;
+            Box::pin(executor.secure_values(ending == Ending::Stays)).await?;
             if ending != Ending::Stays {
                 // It is confirmed there, and must not be run again afterwards.
                 return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
@@ -660,8 +672,7 @@ impl Script {
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
-        // One that has just given up tables has yet to run again without them.
-        if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
+        if self.work.has_outgrown_replay(engine) && !self.owes_a_run(engine) {
             (self.steps, self.work.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;

@@ -115,16 +115,29 @@ fn values_drawn_before_setval_stay_before_it() {
 fn setval_follows_the_rows_that_it_was_computed_from() {
     const SET: &str = "INSERT INTO small SELECT setval('big_id_seq', n * 100) - n * 100 FROM rate";
     const QUERY: &str = "SELECT (SELECT min(n) FROM small), nextval('big_id_seq')";
-    after_race(&["CREATE TABLE new ()", SET], "UPDATE rate SET n = 2", QUERY, "0|201");
-    // This one has taken effect already, and cannot be called a second time.
     simulate(0..2, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
+        let (cluster, mut a, mut b) = pair(&world).await;
         a.run(SETUP).await;
-        a.run(&format!("BEGIN; {SET}")).await;
-        b.run("UPDATE rate SET n = 2").await;
-        assert_eq!(a.refusal("COMMIT").await, "40001");
-        assert_eq!(a.run(QUERY).await, "|101");
+        let change = async {
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            b.run("UPDATE rate SET n = 2").await
+        };
+        let whole = format!("CREATE TABLE new (); {SET}; SELECT pg_sleep(2)");
+        futures::future::join(a.run(&whole), change).await;
+        assert_eq!(a.run(QUERY).await, "0|201");
+        assert_sound(&cluster, 2).await;
     });
+    // These have taken effect already, and cannot be called a second time.
+    for before in ["", "CREATE TABLE new ()"] {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {before}; {SET}")).await;
+            b.run("UPDATE rate SET n = 2").await;
+            assert_eq!(a.refusal("COMMIT").await, "40001");
+            assert_eq!(a.run(QUERY).await, "|101");
+        });
+    }
 }
 
 #[test]

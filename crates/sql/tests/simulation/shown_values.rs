@@ -313,20 +313,43 @@ fn a_block_that_an_open_transaction_reserves_under_a_row_is_nobody_elses() {
     }
 }
 
-/// Nothing tells the database that the two belong together. PostgreSQL has the same only with `CACHE`.
+/// Nothing tells the database that the two belong together.
 #[test]
-#[should_panic(expected = "was given twice")]
-fn known_issue_a_block_that_is_reserved_in_two_transactions_is_nobody_elses() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(SETUP).await;
-        a.run("SELECT max(nextval('s')) FROM generate_series(1, 300)").await;
-        let given = b.run(DRAW).await;
-        let first: i64 = a.run("SELECT nextval('s')").await.parse().unwrap();
-        a.run(&format!("SELECT setval('s', {})", first + 4999)).await;
-        let block = Vec::from_iter((first..first + 5000).map(|it| it.to_string()));
-        assert_distinct(&[&given, &block.join(" ")]);
-    });
+fn a_block_that_is_reserved_in_two_transactions_is_nobody_elses() {
+    for (draw, length) in [("nextval('s')", 5000), ("nextval('s')", 2), ("next()", 5000)] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run("CREATE FUNCTION next() RETURNS bigint LANGUAGE sql AS 'SELECT nextval(''s'')'")
+                .await;
+            a.run("SELECT max(nextval('s')) FROM generate_series(1, 300)").await;
+            let given = b.run(DRAW).await;
+            let first: i64 = a.run(&format!("SELECT {draw}")).await.parse().unwrap();
+            a.run(&format!("SELECT setval('s', {})", first + length - 1)).await;
+            let block = Vec::from_iter((first..first + length).map(|it| it.to_string()));
+            let after = b.run("SELECT nextval('s') FROM generate_series(1, 1000)").await;
+            assert_distinct(&[&given, &block.join(" "), &after]);
+        });
+    }
+}
+
+#[test]
+fn queries_that_draw_in_turns_are_in_order_and_waste_little() {
+    for step in [1i64, -3] {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("CREATE SEQUENCE s INCREMENT {step}")).await;
+            let mut last = 0;
+            for turn in 0..400 {
+                let client = if turn % 7 % 3 == 0 { &mut a } else { &mut b };
+                let value =
+                    client.run("SELECT nextval('s')").await.parse::<i64>().unwrap() * step.signum();
+                assert!(value > last, "{value} came after {last}");
+                last = value;
+            }
+            assert!(last < 1200 * step.abs(), "{last}");
+        });
+    }
 }
 
 const TIME_OUT: &str = "SET statement_timeout = 100; SELECT pg_sleep(9)";
@@ -360,14 +383,165 @@ fn a_setval_that_was_answered_outlives_its_transaction() {
     }
 }
 
-/// Carrying it out at once would run the large work again for every call.
 #[test]
-#[should_panic(expected = "others see it")]
-fn known_issue_a_setval_in_large_work_is_seen_at_once() {
+fn a_setval_in_large_work_is_seen_at_once() {
+    let cases = LARGE.into_iter().flat_map(|it| [(it, 500), (it, 2)]);
+    for ((large, place), is_killed) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            a.run(&format!("{SETUP}; CREATE TABLE u (id bigint DEFAULT nextval('s'))")).await;
+            b.run("INSERT INTO u SELECT FROM generate_series(1, 100)").await;
+            a.run(&format!("BEGIN; {large}; SELECT setval('s', {place})")).await;
+            if is_killed {
+                cluster.node(1).kill();
+                world.sleep(Duration::from_secs(8)).await;
+            }
+            let next = b.run("INSERT INTO u DEFAULT VALUES RETURNING id").await;
+            assert_eq!(next, (place + 1).to_string(), "others see it");
+            if !is_killed {
+                a.run("COMMIT").await;
+                assert_eq!(a.run("SELECT nextval('s')").await, (place + 2).to_string());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_setval_of_a_whole_transaction_is_seen_once_its_answer_has_left() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(SETUP).await;
-        a.run("BEGIN; CREATE TABLE new (); SELECT setval('s', 500)").await;
-        assert_eq!(b.run("SELECT nextval('s')").await, "501", "others see it");
+        let text =
+            "LOCK t; SELECT setval('s', 500); SELECT generate_series(1, 2000); SELECT pg_sleep(3)";
+        let meanwhile = async {
+            world.sleep(Duration::from_secs(2)).await;
+            b.run("SELECT nextval('s')").await
+        };
+        assert_eq!(join(a.run(text), meanwhile).await.1, "501");
+        assert_eq!(a.run("SELECT nextval('s')").await, "502");
+    });
+}
+
+#[test]
+fn many_setvals_cost_large_work_few_runs() {
+    for large in LARGE {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            let create = String::from_iter((0..60).map(|it| format!("CREATE SEQUENCE s{it};")));
+            a.run(&format!("{create} {SETUP}")).await;
+            a.run(&format!("BEGIN; {large}; SELECT last_value FROM s7; SELECT nextval('s9')"))
+                .await;
+            for it in 0..60 {
+                a.run(&format!("SELECT setval('s{it}', 100)")).await;
+                assert_eq!(b.run(&format!("SELECT nextval('s{it}')")).await, "101");
+            }
+            assert_eq!(a.run("SELECT nextval('s3'), last_value FROM s4").await, "102|101");
+            a.run("SELECT setval('s5', 200); COMMIT").await;
+            assert_eq!(b.run("SELECT nextval('s0'), nextval('s5')").await, "102|201");
+        });
+    }
+}
+
+#[test]
+fn a_setval_back_is_not_worked_out_from_an_old_snapshot() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const INSERT: &str = "INSERT INTO u SELECT FROM generate_series(1, 10)";
+        a.run(&format!("{SETUP}; CREATE TABLE u (id bigint DEFAULT nextval('s') UNIQUE)")).await;
+        b.run(INSERT).await;
+        let set = "SELECT setval('s', (SELECT max(id) FROM u) + length(pg_sleep(2)::text))";
+        let meanwhile = async {
+            world.sleep(Duration::from_secs(1)).await;
+            b.run(INSERT).await
+        };
+        a.run("BEGIN; LOCK t").await;
+        assert_eq!(join(a.run(set), meanwhile).await.0, "20");
+        b.run(INSERT).await;
+    });
+}
+
+#[test]
+fn nobody_inserts_into_a_table_that_is_being_emptied_from_its_sequence_set_back() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const INSERT: &str = "INSERT INTO u DEFAULT VALUES RETURNING id";
+        b.run(&format!("CREATE TABLE u (id serial); {INSERT}; SET lock_timeout = 500")).await;
+        a.run("BEGIN; TRUNCATE u; SELECT setval('u_id_seq', 1, false)").await;
+        assert_eq!(b.refusal(INSERT).await, "55P03");
+        assert_eq!(a.run(&format!("{INSERT}; COMMIT")).await, "1");
+        assert_eq!(b.run(INSERT).await, "2");
+    });
+}
+
+/// Leaves a transaction open that has more statements than are kept.
+async fn outgrow_replay(client: &mut Connection) {
+    for _ in 0..4 {
+        client.run(&format!("SELECT length('{}')", "x".repeat(3 << 20))).await;
+    }
+}
+
+#[test]
+fn a_setval_onwards_is_seen_although_its_transaction_cannot_run_again() {
+    for (large, is_early) in LARGE.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {large}")).await;
+            if !is_early {
+                outgrow_replay(&mut a).await;
+            }
+            a.run("SELECT setval('s', 500)").await;
+            assert_eq!(b.run("SELECT nextval('s')").await, "501");
+            outgrow_replay(&mut a).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.run("SELECT nextval('s')").await, "502");
+        });
+    }
+}
+
+/// The stocks of other instances end only with a change of schema, which the transaction would not survive.
+#[test]
+#[should_panic(expected = "others see it")]
+fn known_issue_a_setval_back_is_seen_although_its_transaction_cannot_run_again() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; {DRAW}")).await;
+        a.run("BEGIN").await;
+        outgrow_replay(&mut a).await;
+        a.run("SELECT setval('s', 2)").await;
+        assert_eq!(b.run("SELECT nextval('s')").await, "3", "others see it");
+    });
+}
+
+#[test]
+fn a_lone_migration_may_use_a_sequence_again_after_it_has_set_another() {
+    let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
+    for (large, look) in LARGE.into_iter().flat_map(|it| looks.map(|look| (it, look))) {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, _) = pair(&world).await;
+            a.run(&format!("{SETUP}; CREATE SEQUENCE r")).await;
+            const OTHER: &str = "SELECT setval('r', 50)";
+            for steps in
+                [[OTHER, DRAW], [OTHER, "SELECT setval('s', 1)"], ["SELECT setval('s', 9)", OTHER]]
+            {
+                for step in
+                    ["BEGIN", large, look, steps[0], steps[1], "DROP TABLE IF EXISTS new; COMMIT"]
+                {
+                    a.run(step).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_sequence_that_has_handed_its_place_over_is_not_reset_over_the_draws_of_others() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; {DRAW}")).await;
+        a.run("BEGIN; CREATE SEQUENCE heir; SELECT setval('heir', last_value) FROM s").await;
+        b.run(DRAW).await;
+        assert_eq!(a.refusal("SELECT setval('s', 1000)").await, "40001");
     });
 }

@@ -124,11 +124,26 @@ impl Transaction {
     /// Moves the draft to a new snapshot. It is stale, and this a `Conflict`, if anything in its
     /// footprint has changed. What was excused is for the caller to check.
     pub async fn next_round(&mut self) -> Result<Round> {
+        let round = self.open_round().await?;
+        self.attempt.snapshot = Some(round.to.clone());
+        self.attempt.read_ahead = Default::default();
+        self.check_footprint(&round).await.map(|()| round)
+    }
+
+    /// The same check, but the draft stays on its snapshot.
+    pub async fn require_current_reads(&mut self) -> Result<()> {
+        let round = self.open_round().await?;
+        self.check_footprint(&round).await
+    }
+
+    async fn open_round(&mut self) -> Result<Round> {
         let from = self.attempt.snapshot.clone().expect("it is a draft");
         let opening = self.database.0.snapshots.open(from.coverage());
         let to = self.database.unless_blocked(opening).await?;
-        (self.attempt.snapshot, self.attempt.read_ahead) = (Some(to.clone()), Default::default());
-        let round = Round { database: self.database.clone(), from, to };
+        Ok(Round { database: self.database.clone(), from, to })
+    }
+
+    async fn check_footprint(&mut self, round: &Round) -> Result<()> {
         let mut trees = self.trees_read();
         trees.extend(self.draft().patches.iter().map(|it| it.tree));
         trees.sort_unstable();
@@ -136,14 +151,14 @@ impl Transaction {
         trees.retain(|&tree| !self.attempt.attached.iter().any(|fresh| fresh.id() == tree));
         trees.iter().try_for_each(|&tree| self.require_coverage(&round.from, tree))?;
         for wave in trees.chunks(LOOK_UPS_AT_ONCE) {
-            let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(&round, tree)));
+            let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(round, tree)));
             if try_join_all(checks).await?.contains(&false)
                 && !self.database.0.runtime.planted(Bug::DraftIgnoresChanges)
             {
                 return Err(self.declare_stale());
             }
         }
-        Ok(round)
+        Ok(())
     }
 
     async fn reads_stand(&self, round: &Round, tree: TreeId) -> Result<bool> {

@@ -21,10 +21,22 @@ fn a_late_row_is_not_numbered_from_where_the_draft_has_moved_its_sequence() {
         ] {
             a.run("CREATE TABLE t (id int PRIMARY KEY)").await;
             a.run(&fill("t", "g", 1, 100)).await;
-            a.run(&format!("BEGIN; ALTER TABLE t ADD number serial; DO $$ BEGIN {later}; END $$"))
-                .await;
+            let migration = format!("ALTER TABLE t ADD number serial; DO $$ BEGIN {later}; END $$");
+            a.run(&format!("BEGIN; {migration}")).await;
             b.run("INSERT INTO t VALUES (0)").await;
-            a.run("COMMIT").await;
+            if sequence == OWN {
+                a.run("COMMIT").await;
+            } else {
+                // Others have seen that `setval`, so only a migration that arrives whole can call another.
+                assert_eq!(a.refusal("COMMIT").await, "40001");
+                b.run("DELETE FROM t WHERE id = 0").await;
+                let late = async {
+                    world.sleep(std::time::Duration::from_secs(1)).await;
+                    b.run("INSERT INTO t VALUES (0)").await
+                };
+                futures::future::join(a.run(&format!("{migration}; SELECT pg_sleep(2)")), late)
+                    .await;
+            }
             let query =
                 format!("SELECT count(DISTINCT number), max(number), nextval('{sequence}') FROM t");
             assert_eq!(b.run(&query).await, format!("101|101|{next}"), "{later}");

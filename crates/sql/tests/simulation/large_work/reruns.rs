@@ -140,10 +140,9 @@ fn a_rerun_that_a_statement_asks_for_costs_earlier_ones_nothing() {
     }
 }
 
-/// Each `LOCK` costs a run, and those count as lost.
+/// Each `LOCK` costs a run, but those are not lost.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_request_locks_over_a_thousand_tables_one_by_one() {
+fn a_request_locks_over_a_thousand_tables_one_by_one() {
     simulate(0..1, |world| async move {
         let settings = conclave_transaction::Settings::default();
         let cluster = start_with(&world, Settings::default(), settings).await;
@@ -156,4 +155,24 @@ fn known_issue_a_request_locks_over_a_thousand_tables_one_by_one() {
         assert!(a.query(&for_each("CREATE TABLE t%s ()")).await.is_ok());
         assert_eq!(a.query(&for_each("LOCK t%s")).await.err(), None);
     });
+}
+
+/// A long query has the message run again on a snapshot, and a write after it has it leave that.
+#[test]
+fn a_move_to_a_snapshot_or_off_it_costs_earlier_statements_nothing() {
+    for text in [
+        "SELECT pg_sleep(2); SELECT count(*) FROM big",
+        "SELECT pg_sleep(2); SELECT * FROM big",
+        "SELECT count(*) FROM big; SELECT pg_sleep(2); INSERT INTO big VALUES (0, '')",
+        "SELECT count(*) FROM big; SELECT pg_sleep(2); SELECT pg_advisory_xact_lock(1)",
+    ] {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world).await;
+            let mut a = connect(&cluster, 1).await;
+            a.run("CREATE TABLE big (id int PRIMARY KEY, pad text)").await;
+            a.run(&fill("big", "g, repeat('x', 200)", 1, 3000)).await;
+            a.run("SET statement_timeout = 3000").await;
+            assert_eq!(a.query(text).await.err(), None, "{text}");
+        });
+    }
 }
