@@ -16,6 +16,7 @@ use crate::catalog::Catalog;
 use crate::execute::Interrupts;
 use crate::memory::{GRAIN, Reservation};
 use crate::plan::Plan;
+use crate::plan::effort::{BINDING_FUEL, PART_FUEL};
 use crate::stop::{Flow, fail};
 
 /// A longer statement is unlikely to come again, and its plan is large.
@@ -60,7 +61,7 @@ impl Template {
 
 impl Statement {
     pub fn parse(template: Template) -> Result<Arc<Self>> {
-        let mut parsed = conclave_syntax::parse(&template.text)?;
+        let mut parsed = conclave_syntax::parse_paced(&template.text)?;
         if parsed.len() > 1 {
             fail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -148,6 +149,7 @@ impl Statement {
             types.len().max(conclave_syntax::parameter_count(&self.template.text)),
             Type::Unknown,
         );
+        fuel::burn(BINDING_FUEL * 8 + PART_FUEL * types.len())?;
         let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types));
         // What was stopped must not be kept.
         fuel::burn(0)?;

@@ -1,11 +1,34 @@
 //! From text to tokens.
 
-use conclave_value::{Result, SqlError, SqlState, Text, client_text};
+use conclave_value::{Result, SqlError, SqlState, Text, client_text, fuel};
 
 const NAME_LENGTH_MAX: usize = 63;
 
 /// Bounds the memory that one message can make the parser take.
 pub(crate) const TOKENS_MAX: usize = 1 << 20;
+
+/// What it takes to make a token and its part of the tree, beside the looks at it.
+const TOKEN_FUEL: usize = 64;
+
+/// Whether the work on a text burns fuel, and so can be stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Free,
+    Counted,
+}
+
+impl Pace {
+    #[inline]
+    pub fn burn(self, units: usize) -> Result<()> {
+        if self == Self::Counted { fuel::burn(units) } else { Ok(()) }
+    }
+
+    /// Where nothing can fail. The next [`Pace::burn`] will.
+    #[inline]
+    pub fn note(self, units: usize) {
+        _ = self == Self::Counted && fuel::note(units);
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -70,7 +93,7 @@ pub(crate) fn number_length(text: &[u8]) -> usize {
 }
 
 /// The last token is always of [`Kind::End`].
-pub(crate) fn tokenize(source: &str) -> Result<Vec<Token>> {
+pub(crate) fn tokenize(source: &str, pace: Pace) -> Result<Vec<Token>> {
     if u32::try_from(source.len()).is_err() {
         return Err(too_complex("is too long"));
     }
@@ -84,6 +107,7 @@ pub(crate) fn tokenize(source: &str) -> Result<Vec<Token>> {
         counted = start;
         let (kind, text) =
             skipped.and_then(|()| lexer.token()).map_err(|error| error.at(position))?;
+        pace.burn(TOKEN_FUEL + lexer.offset - start)?;
         tokens.push(Token { kind, text, start: start as u32, end: lexer.offset as u32, position });
         if kind == Kind::End {
             return Ok(tokens);

@@ -88,11 +88,6 @@ pub fn watched<T>(watch: Watch, work: impl FnOnce() -> T) -> Option<T> {
     WATCH.replace(outer).map(|_| result)
 }
 
-/// For work that fills a cache, and so must be completed whoever has asked for it.
-pub fn unstoppable<T>(work: impl FnOnce() -> T) -> T {
-    with_mark(u64::MAX, work).0
-}
-
 /// Returns also whether the work has stayed below the mark.
 #[inline]
 fn with_mark<T>(mark: u64, work: impl FnOnce() -> T) -> (T, bool) {
@@ -142,7 +137,6 @@ mod tests {
         let rationed = || Ration::new(MUCH).run(count);
         assert_eq!(watched(Box::new(|| true), rationed), Some(Some(100)));
         assert_eq!(watched(Box::new(|| false), rationed), None);
-        assert_eq!(within(0, || assert_eq!(unstoppable(count), 100)), None);
         assert_eq!(within(0, || assert!(count() == 0 && burn(0).is_err())), None);
     }
 }

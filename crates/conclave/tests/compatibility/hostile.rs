@@ -282,3 +282,81 @@ fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
         }
     }
 }
+
+/// Each took over a gigabyte before anybody was asked to pay.
+#[test]
+fn no_text_takes_much_memory_to_parse() {
+    let nest = |inner, level| format!("DO $a{level}$ BEGIN {inner}; END $a{level}$");
+    let prepare = format!("PREPARE p(public./*{}*/t) AS SELECT {}1;", " ".repeat(1000), "$1,".repeat(900));
+    let cases = [
+        (0..40).fold(format!("PERFORM '{}'", "x".repeat(30_000_000)), nest),
+        prepare.repeat(1000),
+        format!("DO $$ BEGIN RAISE '{}'; END $$", "%a".repeat(19_000_000)),
+        "SELECT;".repeat(500_000),
+    ];
+    let options = Options { instances: 1, disks: 3, ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    Peer::log_in(&cluster, 1).query("CREATE USER bank PASSWORD 'secret'");
+    for text in cases {
+        let answer = log_in_as_bank(&cluster, 1).query(&text);
+        let peak = peak_mebibytes(&cluster, Process::Instance(1));
+        assert!(answer.has("ERROR 54001") && peak < 700, "{text:.40}: {peak} MiB");
+    }
+}
+
+#[test]
+fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
+    let options = Options { disks: 3, instances: 1, threads: Some(2), ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let variables = String::from_iter((0..60_000).map(|n| format!("v{n} int;")));
+    // It is soon compiled until the table is there.
+    let setup = administrator.query(&format!(
+        "CREATE USER bank PASSWORD 'secret'; CREATE TABLE t (n int);
+         INSERT INTO t SELECT generate_series(1, 20000); GRANT SELECT ON t TO bank;
+         CREATE PROCEDURE slow() LANGUAGE plpgsql AS $$ DECLARE {variables} BEGIN PERFORM {} FROM later; END $$;
+         CREATE TABLE later ()",
+        format_args!("1 IN ({}1)", "v0,".repeat(50_000))
+    ));
+    assert!(!setup.is_error(), "{setup}");
+    let numbers = format!("SELECT 1 IN ({}1)", format!("{},", "9".repeat(130_000)).repeat(250));
+    let endless = |step: String| format!("DO $$ DECLARE v int = 0; BEGIN LOOP {step}; END LOOP; END $$");
+    let cases = [
+        (100, numbers.clone()),
+        (100, format!("{} {numbers}", "SELECT 1 INTO t;".repeat(100_000))),
+        (100, "DO $$ BEGIN EXECUTE repeat('SELECT 1 INTO t;', 100000); END $$".into()),
+        (100, "CALL slow()".into()),
+        (
+            300,
+            format!(
+                "DO $$ DECLARE v jsonb; t text = '[' || repeat('1,', 4000000) || '1]';
+                 BEGIN SELECT {}t INTO {}v; END $$",
+                "t,".repeat(9),
+                "v,".repeat(9)
+            ),
+        ),
+        // These must be running when their time is up.
+        (1000, format!("SELECT count(*) FROM generate_series(1, 100000) g WHERE -g IN ({}0)", "g,".repeat(100_000))),
+        (1000, endless(format!("v = (v IN ({}1))::int * 0", "1,".repeat(100_000)))),
+        (1000, endless(format!("SELECT 1 INTO {}v", "v,".repeat(100_000)))),
+    ];
+    let mut late = Vec::new();
+    for (millis, statement) in cases {
+        let mut bank = log_in_as_bank(&cluster, 1);
+        bank.query(&format!("SET statement_timeout = {millis}"));
+        let before = processor_time(&cluster);
+        // A quick machine may get far enough to refuse it.
+        let is_error = bank.query(&statement).is_error();
+        let spent = processor_time(&cluster) - before;
+        eprintln!("{spent:?} for {statement:.60}");
+        if !is_error || spent > Duration::from_millis(1000 + millis) {
+            late.push(format!("{statement:.60}: {spent:?}"));
+        }
+    }
+    assert_eq!(late, [""; 0]);
+
+    let mut bank = log_in_as_bank(&cluster, 1);
+    bank.query("SET statement_timeout = 10");
+    let answer = bank.query(&format!("BEGIN; {numbers}"));
+    assert!(answer.has("ERROR 57014") && answer.has("ready E"), "{answer}");
+}

@@ -273,7 +273,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn view_query(&mut self, view: &View) -> Result<(Node, Relation)> {
-        let parsed = conclave_syntax::parse(&view.text)?;
+        let parsed = conclave_syntax::parse_paced(&view.text)?;
         let Some(Statement::Query(query)) = parsed.first().map(|statement| &statement.tree) else {
             fail!(DATA_CORRUPTED, "the text of view \"{}\" is not a query", view.name);
         };

@@ -441,17 +441,18 @@ impl Catalog {
             Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.name,
         });
         let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
-        Ok(kept.find(|program| program.basis.holds_in(self)).unwrap_or_else(|| {
-            let program = conclave_value::fuel::unstoppable(|| match &compiled.subject {
-                Subject::Routine(routine) => Program::of_routine(self, routine),
-                Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
-                Subject::Condition(table, position) => {
-                    Program::of_condition(self, table, *position)
-                }
-            });
-            compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
-            program
-        }))
+        if let Some(program) = kept.find(|program| program.basis.holds_in(self)) {
+            return Ok(program);
+        }
+        let program = match &compiled.subject {
+            Subject::Routine(routine) => Program::of_routine(self, routine),
+            Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
+            Subject::Condition(table, position) => Program::of_condition(self, table, *position),
+        };
+        // What was stopped must not be kept.
+        conclave_value::fuel::burn(0)?;
+        compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
+        Ok(program)
     }
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {

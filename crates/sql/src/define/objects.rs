@@ -211,7 +211,8 @@ impl Definer<'_, '_> {
             binder.require_lasting(&self.executor.work.context)?;
         }
         let routine = Arc::new(routine);
-        Source::parse(routine.clone()).validate(self.catalog())?;
+        let validate = || Source::parse(routine.clone()).validate(self.catalog());
+        self.executor.interrupts().run(validate)??;
         self.executor.work.put_object(Object::Routine(routine)).await
     }
 }

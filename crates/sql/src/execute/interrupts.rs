@@ -4,13 +4,17 @@
 //! arrange. If that runs out, it begins again under a watch, beside the worker threads.
 
 use std::cell::Cell;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use conclave_runtime::{Instant, Runtime};
-use conclave_value::fuel;
+use conclave_value::{Value, fuel};
 use futures::FutureExt;
 
 use super::{EFFORT_PER_PAUSE, Executor, timed_out};
+use crate::catalog::{Catalog, RoutineId};
+use crate::plan::Expression;
+use crate::plan::effort::COMPILING_FUEL;
+use crate::routine::Program;
 use crate::session::Identity;
 use crate::stop::{Flow, Stop, error};
 
@@ -43,6 +47,32 @@ impl<'a> Executor<'a> {
             (None, Some(query)) => Interrupts::Worker(query),
             (None, None) => Interrupts::Nothing,
         }
+    }
+
+    /// A routine's program, which may have to be compiled.
+    #[inline]
+    pub fn program_in(&self, catalog: &Catalog, id: RoutineId) -> Flow<Arc<Program>> {
+        let find = || catalog.program(id);
+        Ok(match self.interrupts() {
+            // A hub that gave up as early as for other work would never get to run a long routine.
+            Interrupts::Nothing => fuel::within(COMPILING_FUEL, find).ok_or(Stop::Declined)?,
+            interrupts => interrupts.run(find)?,
+        }?)
+    }
+
+    /// For one of many conversions of a row's values, with no place to pause between them.
+    #[inline]
+    pub fn convert(&mut self, conversion: &Expression, row: &[Value]) -> Flow<Value> {
+        if let Some(copy) = conversion.copy(row) {
+            return Ok(copy);
+        }
+        let made = self.interrupts().run(|| conversion.evaluate(row, &self.work.context))?;
+        self.effort_since_pause += fuel::take();
+        if self.effort_since_pause > EFFORT_PER_PAUSE {
+            self.note_copied(self.effort_since_pause);
+            self.interrupts().check()?;
+        }
+        Ok(made?)
     }
 }
 
@@ -81,7 +111,7 @@ impl Interrupts<'_> {
     }
 
     /// For a long stretch of work that has no place to pause.
-    pub(super) fn check(self) -> Flow<()> {
+    pub fn check(self) -> Flow<()> {
         self.interruption().map_or(Ok(()), Err)
     }
 

@@ -65,7 +65,7 @@ pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Meter, Report, Stage};
 use crate::catalog::{Catalog, RoutineId};
 use crate::memory::{Charge, GRAIN, size_of_values};
-use crate::plan::effort::Effort;
+use crate::plan::effort::{Effort, PART_FUEL};
 use crate::plan::{Evaluator, Expression, Halt, Query, Slot, Task, Uses};
 use crate::session::Identity;
 use crate::stop::{Flow, Stop, error, not_serving};
@@ -431,7 +431,7 @@ impl<'a> Executor<'a> {
             Some(outcome) => outcome,
             None => self.interrupts().run_watched(&mut attempt).unwrap_or(Err(Halt::Interrupted)),
         };
-        self.effort_since_weighing += added.max(fuel::take());
+        self.effort_since_weighing += added.max(fuel::take()) + PART_FUEL;
         // A routine may catch the error, and must then be able to go on.
         self.effort_since_tick =
             if let Err(Halt::Error(_)) = outcome { 0 } else { self.effort_since_tick + added };
@@ -469,6 +469,7 @@ impl<'a> Executor<'a> {
         self.made_since_tick += made_bytes;
         self.effort_since_pause += std::mem::take(&mut self.effort_since_weighing);
         if self.engine.role().is_some() {
+            self.effort_since_pause += frame.slots.len();
             frame
                 .charge
                 .resize(size_of_values(&frame.slots) + self.made_since_tick, self.engine)?;

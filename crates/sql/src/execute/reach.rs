@@ -56,7 +56,7 @@ impl Executor<'_> {
         while let Some((id, view)) = reached.get(next).cloned() {
             next += 1;
             let catalog = view.as_deref().unwrap_or(start);
-            let Ok(program) = catalog.program(id) else { return true };
+            let Ok(program) = self.program_in(catalog, id) else { return true };
             let view = program.view_for_callees(catalog).map(Arc::new).or(view);
             let catalog = view.as_deref().unwrap_or(start);
             if program.depends_on_user(catalog, administrator) || is_sought(&program, catalog) {

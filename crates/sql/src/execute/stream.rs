@@ -51,10 +51,11 @@ impl Portal {
             return Ok(());
         }
         let mut stable = uses.routines.clone();
-        stable.retain(|&id| !catalog.program(id).is_ok_and(|it| it.is_volatile()));
+        stable.retain(|&id| !executor.program_in(catalog, id).is_ok_and(|it| it.is_volatile()));
         if !uses.tables.iter().all(|table| catalog.has_table(table))
             || executor.may_use_changes(&stable, &self.catalog)
         {
+            executor.check_interrupts()?;
             unsupported!(
                 "reading on in a cursor that cannot read ahead, after this change of schema,"
             );

@@ -27,6 +27,12 @@ pub(crate) const PREDICTING_FUEL: usize = 4 << 20;
 /// What it takes to bind one expression.
 pub(crate) const BINDING_FUEL: usize = 128;
 
+/// What it takes to evaluate one operand, however short. An expression may have a million.
+pub(crate) const PART_FUEL: usize = 4;
+
+/// For a routine that is compiled or walked where nothing interrupts: on a hub, or for a prediction.
+pub(crate) const COMPILING_FUEL: usize = 64 << 20;
+
 /// These make large values from short ones.
 const EXPANDING: [&str; 4] = ["repeat", "lpad", "rpad", "format"];
 

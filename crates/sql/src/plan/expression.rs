@@ -10,7 +10,7 @@ use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::effort::{Effort, is_long};
+use super::effort::{Effort, PART_FUEL, is_long};
 use super::{Node, Query, Slot};
 use crate::catalog::{Domain, RoutineId, Table};
 use crate::system::SystemFunction;
@@ -393,18 +393,23 @@ impl Expression {
                 operand.as_slot().map(|slot| &slots[slot]).or_else(|| operand.as_constant());
             value.filter(|value| !value.is_null())
         }
+        fn counted(operands: &[Expression]) -> std::slice::Iter<'_, Expression> {
+            fuel::note(PART_FUEL * operands.len());
+            operands.iter()
+        }
         match (&self.operation, &self.operands[..]) {
             (Operation::Function(function), [left, right]) => {
                 let pair = value(left, slots).zip(value(right, slots));
                 pair.zip(function.comparison()).is_some_and(|((a, b), it)| it.holds(a.cmp(b)))
             }
             (Operation::In, [sought, list @ ..]) => {
+                fuel::note(PART_FUEL * list.len());
                 let sought = value(sought, slots);
                 sought.is_some() && list.iter().any(|item| value(item, slots) == sought)
             }
             (Operation::IsNull, [operand]) => value(operand, slots).is_none(),
-            (Operation::And, all) => all.iter().all(|it| it.test(slots)),
-            (Operation::Or, all) => all.iter().any(|it| it.test(slots)),
+            (Operation::And, all) => counted(all).all(|it| it.test(slots)),
+            (Operation::Or, all) => counted(all).any(|it| it.test(slots)),
             _ => unreachable!("it is not a test"),
         }
     }
@@ -467,8 +472,8 @@ impl Evaluator<'_> {
     }
 
     fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
-        fuel::burn(0)?;
         let operands = expression.operands.as_slice();
+        fuel::burn(PART_FUEL * operands.len())?;
         let operand = |position: usize| self.evaluate(&operands[position]);
         Ok(match &expression.operation {
             Operation::Slot(_) | Operation::Constant(_) => self.evaluate(expression)?,

@@ -7,7 +7,7 @@
 //! is not understood is left out.
 
 use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
-use conclave_value::fuel::Ration;
+use conclave_value::fuel::{self, Ration};
 use conclave_value::{Context, Value, key};
 
 use smallvec::SmallVec;
@@ -68,7 +68,8 @@ impl Plan {
     }
 
     /// Adds to `access_set`. `catalog` must be committed, and one that the plan is for. Returns false,
-    /// having evaluated and added nothing, if the statement may need more than these `rights`.
+    /// having evaluated and added nothing, if the statement may need more than these `rights`, or if
+    /// its routines take too long to look through.
     pub fn predict(
         &self,
         (catalog, rights): (&Catalog, Rights),
@@ -82,7 +83,9 @@ impl Plan {
         let Prediction { touches, needs, .. } = match kept.as_deref() {
             Some(prediction) if prediction.version == catalog.version => prediction,
             _ => {
-                fresh = Arc::new(self.prediction(catalog));
+                let made = fuel::within(effort::COMPILING_FUEL, || self.prediction(catalog));
+                let Some(made) = made else { return false };
+                fresh = Arc::new(made);
                 self.prediction.store(Some(fresh.clone()));
                 &*fresh
             }
@@ -343,7 +346,7 @@ impl Walk<'_> {
         known: &mut Known,
     ) {
         let mut position = range.start;
-        while position < range.end {
+        while position < range.end && fuel::note(effort::PART_FUEL * known.len()) {
             let instruction = &program.instructions[position];
             position += 1;
             match instruction {

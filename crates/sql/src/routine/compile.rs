@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ExprKind, Statement, Variable, VariableType};
-use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value};
+use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value, fuel};
 
 use super::control::Enclosure;
 use super::reshape::Findings;
@@ -420,7 +420,7 @@ impl Compiler<'_> {
             Some((last, others)) if !is_void || self.gives_void(last) => (Some(last), others),
             _ => (None, statements),
         };
-        for statement in others {
+        for statement in fuel::paced(others, plan::effort::BINDING_FUEL) {
             let run = self.plan(statement).map(|plan| Instruction::Run {
                 plan,
                 into: None,

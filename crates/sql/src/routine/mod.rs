@@ -28,8 +28,9 @@ use crate::Field;
 use crate::catalog::{
     Basis, Catalog, Grants, Routine, RoutineId, SearchPath, Table, parse_search_path,
 };
+use crate::execute::Executor;
 use crate::plan::{Expression, Plan, Slot, Uses};
-use crate::stop::unsupported;
+use crate::stop::{Flow, unsupported};
 
 /// A routine with its body parsed.
 pub(crate) struct Source {
@@ -174,7 +175,7 @@ impl Source {
 
     pub fn parse(routine: Arc<Routine>) -> Self {
         let body = match routine.is_sql {
-            true => conclave_syntax::parse(&routine.body).map(|statements| {
+            true => conclave_syntax::parse_paced(&routine.body).map(|statements| {
                 Body::Sql(statements.into_iter().map(|statement| statement.tree).collect())
             }),
             false => conclave_syntax::parse_block(&routine.body).map(Body::Procedural),
@@ -258,11 +259,13 @@ impl Program {
     /// The same routine for another catalog or other records, to go on from `position`.
     fn recompile(
         &self,
-        catalog: &Catalog,
+        executor: &Executor,
         position: usize,
         findings: &Findings,
-    ) -> Result<Arc<Self>> {
-        let program = Self::for_records(catalog, &self.source, findings);
+    ) -> Flow<Arc<Self>> {
+        let compile = || Self::for_records(executor.catalog(), &self.source, findings);
+        let program = executor.interrupts().run(compile)?;
+        executor.check_interrupts()?;
         let mut pairs = self.borrowed_types.iter().zip(&program.borrowed_types);
         if pairs.any(|((declared_at, before), (_, after))| {
             *declared_at < position && !(before == after && before.base.is_same_version(after.base))

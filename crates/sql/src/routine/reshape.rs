@@ -40,7 +40,7 @@ impl Reshaping {
         if !is_other {
             return Ok(None);
         }
-        let new = program.recompile(executor.catalog(), position, &self.findings)?;
+        let new = program.recompile(executor, position, &self.findings)?;
         executor.note_copied(new.memory_bytes);
         self.charge.resize_for_role(new.memory_bytes, executor.engine)?;
         // Otherwise the old one stays, and refuses to read the record.

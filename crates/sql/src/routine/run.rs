@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_transaction::{Intent, Savepoint};
-use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value};
+use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 use futures::future::BoxFuture;
 
 use super::path::CallersPath;
@@ -16,6 +16,7 @@ use super::{
 };
 use crate::catalog::{RoutineId, Table};
 use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
+use crate::plan::effort::PART_FUEL;
 use crate::plan::{Body, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Charge, Engine, Field, Severity};
@@ -116,7 +117,7 @@ pub(crate) fn call<'s>(
 ) -> BoxFuture<'s, Flow<()>> {
     Box::pin(async move {
         let (mut program, changes) =
-            (executor.catalog().program(id)?, executor.work.catalog_changes);
+            (executor.program_in(executor.catalog(), id)?, executor.work.catalog_changes);
         let mut frame = Frame::new(&[], program.slot_count);
         for (slot, argument) in arguments.iter().enumerate() {
             frame.slots[slot] = match argument.copy(&caller.slots) {
@@ -125,7 +126,7 @@ pub(crate) fn call<'s>(
             };
         }
         if changes != executor.work.catalog_changes {
-            program = executor.catalog().program(id)?;
+            program = executor.program_in(executor.catalog(), id)?;
         }
         let routine = &program.source.routine;
         if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
@@ -147,11 +148,17 @@ pub(crate) fn call<'s>(
         // What a procedure reads reaches its client only through its outputs.
         executor.queues &=
             !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
-        if path.is_some() && !program.is_for(executor.catalog()) {
-            program = Arc::new(Program::by_path_of(executor.catalog(), &program.source));
-        }
-        let result =
-            Interpreter::new(executor).interpret(program, caller.nesting, &mut frame, rows).await;
+        let program = match path.is_some() && !program.is_for(executor.catalog()) {
+            true => compiled_for_path(executor, &program.source),
+            false => Ok(program),
+        };
+        let result = match program {
+            Ok(program) => {
+                let mut interpreter = Interpreter::new(executor);
+                interpreter.interpret(program, caller.nesting, &mut frame, rows).await
+            }
+            Err(stop) => Err(stop),
+        };
         path.inspect(|path| path.restore(executor.work));
         (executor.open_statements, executor.queues, executor.as_of) = before;
         if let Some(outer) = outer {
@@ -159,6 +166,11 @@ pub(crate) fn call<'s>(
         }
         result
     })
+}
+
+#[cold]
+fn compiled_for_path(executor: &Executor, source: &Arc<Source>) -> Flow<Arc<Program>> {
+    executor.interrupts().run(|| Arc::new(Program::by_path_of(executor.catalog(), source)))
 }
 
 pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
@@ -177,13 +189,16 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
 }
 
 fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+    executor.note_copied(4 * PART_FUEL * targets.len());
     for Target { slot, field, value } in targets {
-        let (value, old) = (value.evaluate(row, &executor.work.context)?, &frame.slots[*slot]);
+        let (value, old) = (executor.convert(value, row)?, &frame.slots[*slot]);
         executor.note_copied(value.handling_size());
         let value = match *field {
             None => value,
             Some((base, position)) => {
                 let fields = base.fields().unwrap_or_default();
+                fuel::note(4 * PART_FUEL * fields.len());
+                executor.check_interrupts()?;
                 let mut values =
                     old.items().map_or_else(|| vec![Value::Null; fields.len()], <[_]>::to_vec);
                 values[position] = value;
@@ -245,8 +260,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 && !program.is_for(self.executor.catalog())
             {
                 let Activation { position, reshaping, .. } = &self.activation;
-                program =
-                    program.recompile(self.executor.catalog(), *position, &reshaping.findings)?;
+                program = program.recompile(self.executor, *position, &reshaping.findings)?;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }
@@ -321,6 +335,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 store(self.executor, targets, &[Value::text(text)], frame)?;
             }
             Instruction::Protect(protection) => {
+                let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
+                self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
                 self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
                 self.activation.guards.push(((**protection).clone(), self.executor.work.mark()));
                 self.activation.weigh(self.executor.engine)?;
@@ -350,7 +366,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         let types: Vec<_> = command.using.iter().map(Expression::base).collect();
         let (mut result, mut fields, routine) =
             (RowStore::default(), Vec::new(), &program.source.routine);
-        for statement in conclave_syntax::parse(text)? {
+        for statement in self.executor.interrupts().run(|| conclave_syntax::parse_paced(text))?? {
             self.executor.tick().await?;
             let bind = || crate::bind::bind(self.executor.catalog(), &statement.tree, &types);
             let plan = self.executor.interrupts().run(bind)??;
@@ -364,7 +380,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 dispatch::run(self.executor, &plan, &mut own, &mut result, usize::MAX).await?;
             frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
         }
-        let targets = compile::fill(self.executor.catalog(), &command.into, &fields)?;
+        let fill = || compile::fill(self.executor.catalog(), &command.into, &fields);
+        let targets = self.executor.interrupts().run(fill)??;
         match (command.mode, result.len()) {
             (DynamicMode::First { strict: true }, 0) => {
                 fail!(NO_DATA_FOUND, "query returned no rows")
@@ -384,6 +401,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             (DynamicMode::Return, count) => {
                 frame.slots[program.found] = Value::Bool(count > 0);
                 for row in (0..count).filter_map(|position| result.get(position)) {
+                    self.executor.tick().await?;
                     store(self.executor, &targets, row, frame)?;
                     rows.push(
                         command.into.iter().map(|it| frame.slots[it.slot].clone()),
@@ -409,10 +427,10 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         let outcome = dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await;
         if let (Err(Stop::Error(_)), Some(targets)) = (&outcome, returned) {
             // If the error is caught, the rows before it are part of the result.
-            let Executor { work, engine, .. } = &*self.executor;
             for row in (0..).map_while(|position| rows.get(position)) {
-                let values = targets.iter().map(|target| target.value.evaluate(row, &work.context));
-                result.push(values.collect::<Result<Vec<_>, _>>()?, engine)?;
+                self.executor.tick().await?;
+                let values = targets.iter().map(|it| self.executor.convert(&it.value, row));
+                result.push(values.collect::<Flow<Vec<_>>>()?, self.executor.engine)?;
             }
         }
         outcome?;

@@ -25,7 +25,7 @@ use conclave_value::{SqlError, fuel, timestamp_of};
 
 pub use self::cancel::Canceller;
 pub(crate) use self::forward::{BatchTurns, serve};
-use self::names::Names;
+use self::names::{Names, Reader};
 pub(crate) use self::remote::HostedSessions;
 use self::script::{Ending, Script};
 use self::step::Step;
@@ -251,19 +251,12 @@ impl Session {
         }
         let has_sync = matches!(requests.last(), Some(Request::Sync));
         let mut steps = take(&mut self.steps);
-        let mut query_start = None;
         let query = if let Some(Request::Query(text)) = requests.last() {
             Some(text.clone())
         } else {
             None
         };
-        for request in requests.drain(..) {
-            if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
-                break;
-            }
-            query_start = matches!(request, Request::Query(_)).then_some(steps.len());
-            self.names.resolve(request, engine, &mut steps);
-        }
+        let query_start = self.resolve(engine, requests, &mut steps);
         let limited = engine.filter(|engine| engine.role().is_some());
         let opens_block = Step::leave_block_open(&steps);
         let is_paid = match limited {
@@ -307,6 +300,30 @@ impl Session {
             client.ready(self.status());
         }
         Ok(())
+    }
+
+    /// Turns requests into steps, until one fails. Returns where those of a `Query` start.
+    fn resolve(
+        &mut self,
+        engine: Option<&Engine>,
+        requests: &mut Vec<Request>,
+        steps: &mut Vec<Step>,
+    ) -> Option<usize> {
+        let (identity, timeout) = (&self.identity, self.current_configuration().statement_timeout);
+        let mut query_start = None;
+        for request in requests.drain(..) {
+            if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
+                break;
+            }
+            query_start = matches!(request, Request::Query(_)).then_some(steps.len());
+            let reader = engine.map(|engine| {
+                let runtime = engine.runtime();
+                let deadline = timeout.map(|limit| runtime.now() + limit);
+                Reader { engine, interrupts: Interrupts::Session { identity, runtime, deadline } }
+            });
+            self.names.resolve(request, reader, steps);
+        }
+        query_start
     }
 
     /// Charges a role for its statements and their names. The first that it cannot afford fails.

@@ -8,8 +8,9 @@ use conclave_types::{HashMap, codec};
 use conclave_value::{Result, SqlError, Type, client_text};
 
 use super::step::{Arguments, Prepared, Run, Sent, Step};
+use crate::execute::Interrupts;
 use crate::statement::{Statement, Template};
-use crate::stop::{error, fail, unsupported};
+use crate::stop::{Stop, error, fail, unsupported};
 use crate::{Bind, Charge, Engine, Formats, Request, Target};
 
 const STATEMENTS_MAX: usize = 10_000;
@@ -18,6 +19,9 @@ const STATEMENT_BYTES_MAX: usize = 2 << 20;
 const PORTALS_MAX: usize = 1_000;
 /// The shapes of simple queries that a session remembers, which spares it the shared cache's lock.
 const SHAPES_MAX: usize = 32;
+
+/// So many statements of one text are given their names between two looks for a cancellation.
+const STATEMENTS_PER_LOOK: usize = 256;
 
 type Name = Box<[u8]>;
 
@@ -46,38 +50,63 @@ fn shown(name: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(name)
 }
 
+/// What parses the texts of a batch. There is none while the instance is not serving.
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    pub engine: &'a Engine,
+    pub interrupts: Interrupts<'a>,
+}
+
+fn watch<T>(reader: Option<Reader>, mut parse: impl FnMut() -> Result<T>) -> Result<T> {
+    match reader {
+        Some(reader) => reader.interrupts.run(parse).map_err(Stop::into_error)?,
+        None => parse(),
+    }
+}
+
 /// Keys begin with the kind of message, so that a text is never taken for a shape.
 fn look_up(
-    engine: Option<&Engine>,
+    reader: Option<Reader>,
     key: &[&[u8]],
-    template: impl FnOnce() -> Template,
+    template: impl Fn() -> Template,
 ) -> Result<Arc<Prepared>> {
-    Ok(Prepared::new(match engine {
-        Some(engine) => engine.statements().get(&key.concat(), template)?,
-        None => Statement::parse(template())?,
-    }))
+    let find = || match reader {
+        Some(reader) => reader.engine.statements().get(&key.concat(), &template),
+        None => Statement::parse(template()),
+    };
+    watch(reader, find).map(Prepared::new)
+}
+
+/// The `BEGIN` among the first statements of a text whose parsing was stopped.
+fn leading_begin(source: &str) -> Option<Step> {
+    const HEAD_BYTES: usize = 4096;
+    let pieces = source[..source.floor_char_boundary(HEAD_BYTES)].split(';');
+    let parsed = pieces.filter_map(|piece| conclave_syntax::parse(piece).ok()?.pop());
+    let prepared = parsed.map(|one| Prepared::new(Statement::of(one, Vec::new())));
+    let mut steps = prepared.map(|it| Step::Run(Run::simple(it, Arguments::Values(Vec::new()))));
+    steps.find(Step::begins_transaction)
 }
 
 impl Names {
     /// Adds the steps for one message. If the last is a failure, no more may follow.
-    pub fn resolve(&mut self, request: Request, engine: Option<&Engine>, steps: &mut Vec<Step>) {
+    pub fn resolve(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
         let position = steps.len();
-        self.add_steps(request, engine, steps);
+        self.add_steps(request, reader, steps);
         if steps[position..].iter().any(Step::ends_transaction) {
             self.portals.clear();
         }
     }
 
-    fn add_steps(&mut self, request: Request, engine: Option<&Engine>, steps: &mut Vec<Step>) {
+    fn add_steps(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
         let position = steps.len();
         let step = match request {
             Request::Sync => return,
-            Request::Query(text) => match self.query(&text, engine, steps) {
+            Request::Query(text) => match self.query(&text, reader, steps) {
                 Ok(()) => return,
                 Err(error) => Err(error),
             },
             Request::Parse { name, text, parameter_types } => {
-                self.parse(&name, &text, &parameter_types, engine, position)
+                self.parse(&name, &text, &parameter_types, reader, position)
             }
             Request::Bind(bind) => self.bind(bind),
             Request::Describe(Target::Statement(name)) => {
@@ -192,7 +221,7 @@ impl Names {
         name: &[u8],
         text: &[u8],
         oids: &[u32],
-        engine: Option<&Engine>,
+        reader: Option<Reader>,
         position: usize,
     ) -> Result<Step> {
         let of_oid = |&oid| {
@@ -203,7 +232,8 @@ impl Names {
         let (types, source): (Vec<_>, _) =
             (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
         let key = [b"P", &codec::encode(&types)[..], text];
-        let prepared = look_up(engine, &key, || Template { text: source.to_owned(), types })?;
+        let template = || Template { text: source.to_owned(), types: types.clone() };
+        let prepared = look_up(reader, &key, template)?;
         let prepared =
             if name.is_empty() { prepared } else { Prepared::named(prepared.statement.clone()) };
         if let Some(ast::Statement::Execute { .. }) = prepared.statement.tree {
@@ -255,11 +285,11 @@ impl Names {
     fn query(
         &mut self,
         text: &Bytes,
-        engine: Option<&Engine>,
+        reader: Option<Reader>,
         steps: &mut Vec<Step>,
     ) -> Result<()> {
         let first = steps.len();
-        self.statements(text, engine, steps)?;
+        self.statements(text, reader, steps)?;
         if let several @ [_, _, ..] = &mut steps[first..] {
             for step in several {
                 let Step::Run(run) = step else { unreachable!("a query only runs statements") };
@@ -272,25 +302,31 @@ impl Names {
     fn statements(
         &mut self,
         text: &Bytes,
-        engine: Option<&Engine>,
+        reader: Option<Reader>,
         steps: &mut Vec<Step>,
     ) -> Result<()> {
         let (source, first) = (client_text(text)?, steps.len());
         if self.lifter.lift(source)
-            && self.lifted(text, engine, steps).is_ok()
+            && self.lifted(text, reader, steps).is_ok()
             && steps.len() > first
         {
             return Ok(());
         }
         steps.truncate(first);
-        let mut statements: Vec<_> = conclave_syntax::parse(source)?
+        let parsed = watch(reader, || Ok(conclave_syntax::parse_paced(source)));
+        // A client may go on after the error. What it meant for one block must not commit piece by piece.
+        let mut statements: Vec<_> = parsed
+            .inspect_err(|_| steps.extend(leading_begin(source)))??
             .into_iter()
             .map(|one| Statement::of(one, Vec::new()))
             .collect();
         if statements.is_empty() {
             statements.push(Statement::parse(Template { text: String::new(), types: Vec::new() })?);
         }
-        for statement in statements {
+        for (count, statement) in (1_usize..).zip(statements) {
+            if let Some(reader) = reader.filter(|_| count.is_multiple_of(STATEMENTS_PER_LOOK)) {
+                reader.interrupts.check().map_err(Stop::into_error)?;
+            }
             let run = Run::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
             let run = self.name_statements(run, steps.len())?;
             steps.push(Step::Run(run));
@@ -301,7 +337,7 @@ impl Names {
     fn lifted(
         &mut self,
         text: &Bytes,
-        engine: Option<&Engine>,
+        reader: Option<Reader>,
         steps: &mut Vec<Step>,
     ) -> Result<()> {
         const SHAPE_LENGTH_MAX: usize = 1024;
@@ -313,7 +349,7 @@ impl Names {
                         let (text, types) = lifted.template();
                         Template { text, types }
                     };
-                    let prepared = look_up(engine, &[b"Q", lifted.shape], template)?;
+                    let prepared = look_up(reader, &[b"Q", lifted.shape], template)?;
                     if self.shapes.len() == SHAPES_MAX {
                         self.shapes.clear();
                     }

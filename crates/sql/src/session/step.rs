@@ -406,7 +406,9 @@ impl Run {
     /// The statement as it was written is always right, and its errors have their true positions.
     fn bind_unlifted(&mut self, around: Surroundings) -> Flow<(Arc<Plan>, Vec<Value>)> {
         if let Arguments::Lifted { text, position, .. } = &self.arguments {
-            let parsed = conclave_syntax::parse(client_text(text)?)?.swap_remove(*position);
+            let text = client_text(text)?;
+            let mut parsed = around.interrupts.run(|| conclave_syntax::parse_paced(text))??;
+            let parsed = parsed.swap_remove(*position);
             (self.prepared, self.arguments) =
                 (Prepared::new(Statement::of(parsed, Vec::new())), Arguments::Values(Vec::new()));
         }

@@ -19,11 +19,15 @@ pub(crate) use operand::{expansion, number_literal};
 
 use crate::ast::Sourced;
 use crate::keywords::{Reservation, is_among, names_missing_feature, reservation};
-use crate::lexer::{Kind, TOKENS_MAX, Token, syntax_error, tokenize, too_complex};
+use crate::lexer::{Kind, Pace, TOKENS_MAX, Token, syntax_error, tokenize, too_complex};
 use crate::{DEPTH_MAX, Referent};
+
+/// So much of a text within a text counts as a token, for the copies that are kept of it.
+const INNER_BYTES_PER_TOKEN: usize = 64;
 
 pub(crate) struct Parser<'a> {
     source: &'a str,
+    pace: Pace,
     tokens: Vec<Token>,
     next: usize,
     /// How far below the root the part now being parsed will lie.
@@ -102,9 +106,18 @@ impl<'a> Parser<'a> {
     }
 
     pub fn whole<T>(source: &'a str, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        Self::at_pace(source, Pace::Free, parse)
+    }
+
+    pub fn at_pace<T>(
+        source: &'a str,
+        pace: Pace,
+        parse: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let mut parser = Self {
             source,
-            tokens: tokenize(source)?,
+            pace,
+            tokens: tokenize(source, pace)?,
             next: 0,
             depth: 0,
             deepest: 0,
@@ -117,11 +130,24 @@ impl<'a> Parser<'a> {
             selected_into: None,
         };
         let tree = parse(&mut parser)?;
+        pace.burn(0)?;
         let is_done = parser.peek().kind == Kind::End && parser.selected_into.is_none();
         if is_done { Ok(tree) } else { Err(parser.unexpected()) }
     }
 
+    /// Parses a text that this one holds or stands for, within what is left of this one's limits.
+    fn inner<T>(&mut self, text: &str, parse: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
+        self.allow_copies(text.len() / INNER_BYTES_PER_TOKEN, 1)?;
+        Parser::at_pace(text, self.pace, |inner| {
+            (inner.depth, inner.deepest, inner.copied) = (self.depth, self.depth, self.copied);
+            let tree = parse(inner);
+            self.copied = inner.size();
+            tree
+        })
+    }
+
     fn ahead(&self, distance: usize) -> &Token {
+        self.pace.note(2);
         &self.tokens[(self.next + distance).min(self.tokens.len() - 1)]
     }
 
@@ -246,6 +272,7 @@ impl<'a> Parser<'a> {
 
     /// Notes that all of the current level's tree is about to become the child of a new node.
     fn deepen(&mut self) -> Result<()> {
+        self.pace.burn(0)?;
         self.deepest += 1;
         if self.deepest > DEPTH_MAX {
             Err(too_complex("is nested too deeply").at(self.peek().position))
@@ -261,6 +288,7 @@ impl<'a> Parser<'a> {
 
     /// To be called before a part of that size is copied, since copies of copies grow exponentially.
     fn allow_copies(&mut self, size: usize, copies: usize) -> Result<()> {
+        self.pace.burn(0)?;
         self.copied = self.copied.saturating_add(size.saturating_mul(copies));
         if self.copied > TOKENS_MAX { Err(too_complex("is too complex")) } else { Ok(()) }
     }

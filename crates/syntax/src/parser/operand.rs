@@ -220,6 +220,7 @@ impl Parser<'_> {
 
     /// There it would stand for the row's fields, and not for the row.
     pub(super) fn refuse_spread_row(&self, start: usize) -> Result<()> {
+        self.pace.burn(8 * (self.next - start))?;
         if self.spreads_row(start) {
             Err(self.unsupported("a row's .* in a list of values"))
         } else {

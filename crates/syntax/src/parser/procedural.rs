@@ -364,7 +364,9 @@ impl Parser<'_> {
         });
         let mut default_message = "P0001".to_owned();
         if self.peek().kind == Kind::String {
-            raise.format = format_pieces(&self.advance().text);
+            let format = self.advance().text;
+            self.allow_copies(format.bytes().filter(|&byte| byte == b'%').count(), 1)?;
+            raise.format = format_pieces(&format);
             raise.arguments = self.list_after(",", Self::expression)?;
             if raise.arguments.len() + 1 != raise.format.len() {
                 let amount =

@@ -7,7 +7,7 @@ use super::expression::Precedence;
 use crate::Referent;
 use crate::ast::*;
 use crate::keywords::needs_as;
-use crate::lexer::{Kind, Token};
+use crate::lexer::Kind;
 
 /// Of those that are in sight at once. Each name is looked for among them.
 const COMMON_TABLES_MAX: usize = 1024;
@@ -275,8 +275,8 @@ impl Parser<'_> {
 
     fn select_into(&mut self) -> Result<()> {
         let count = |text| {
-            let is_it = |token: &&Token| token.kind == Kind::Punctuation && token.text == text;
-            self.tokens[..self.next].iter().filter(is_it).count()
+            let signs = self.tokens[..self.next].iter().filter(|it| it.kind == Kind::Punctuation);
+            signs.rev().take_while(|it| it.text != ";").filter(|it| it.text == text).count()
         };
         if count("(") != count(")") || self.selected_into.is_some() || !self.enclosing.is_empty() {
             return Err(self.invalid("SELECT ... INTO is not allowed here"));
@@ -407,6 +407,7 @@ impl Parser<'_> {
 
     fn read_relation(&mut self) -> Result<(Option<String>, String)> {
         let (start, (schema, name)) = (self.next, self.qualified_name()?);
+        self.pace.burn(2 * self.mentions.len())?;
         if schema.is_none()
             && let Some((_, count)) = self.mentions.iter_mut().rfind(|(own, _)| *own == name)
         {

@@ -5,7 +5,7 @@ use conclave_value::{Interval, Result, SqlError, SqlState, Type, Value, parse_bo
 use super::Parser;
 use crate::ast::*;
 use crate::keywords::is_among;
-use crate::lexer::Kind;
+use crate::lexer::{Kind, too_complex};
 
 const MISSING_STATEMENTS: &str =
     "checkpoint cluster import listen load merge notify reassign refresh reindex security";
@@ -15,6 +15,9 @@ const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversio
     owned policy procedural procedure publication recursive routine rule schema sequence server statistics \
     subscription system tablespace temp temporary text transform trigger trusted type unlogged view";
 
+/// In one text. Each takes far more memory than its tokens tell.
+const STATEMENTS_MAX: usize = 1 << 17;
+
 /// Of a prepared statement into which the types of its parameters have been written.
 const CAST_TEXT_MAX: usize = 1 << 20;
 
@@ -23,6 +26,10 @@ impl Parser<'_> {
         let mut statements = Vec::new();
         while self.peek().kind != Kind::End {
             if !self.eat(";") {
+                if statements.len() == STATEMENTS_MAX {
+                    return Err(too_complex("is too long"));
+                }
+                self.pace.burn(0)?;
                 statements.push(self.sourced(Self::outermost_statement)?);
                 if !self.at_statement_end() {
                     return Err(self.unexpected());
@@ -175,12 +182,7 @@ impl Parser<'_> {
         if early.or(self.after("language", Self::language)?) == Some(Language::Sql) {
             return Err(self.unsupported("DO in the language sql"));
         }
-        let block = Parser::whole(&body, |inner| {
-            (inner.depth, inner.deepest, inner.copied) = (self.depth, self.depth, self.copied);
-            let block = inner.routine_body();
-            self.copied = inner.size();
-            block
-        });
+        let block = self.inner(&body, |inner| inner.routine_body());
         Ok(Statement::Do(Box::new(block.map_err(|mut error| {
             error.position = None;
             error
@@ -399,7 +401,7 @@ impl Parser<'_> {
         }
         if !text.is_empty() {
             text += &self.source[copied..self.tokens[self.next - 1].end as usize];
-            statement = Parser::whole(&text, |parser| parser.sourced(Parser::row_statement))?;
+            statement = self.inner(&text, |inner| inner.sourced(Parser::row_statement))?;
         }
         Ok(Statement::Prepare { name, parameters: types, statement: Box::new(statement) })
     }

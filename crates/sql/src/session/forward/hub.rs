@@ -18,7 +18,7 @@ use crate::Engine;
 use crate::answers::Answers;
 use crate::catalog::{Catalog, SchemaVersion};
 use crate::configuration::Configuration;
-use crate::execute::Work;
+use crate::execute::{Interrupts, Work};
 use crate::session::remote::Name;
 use crate::session::script::{Ending, Script, Site};
 use crate::session::step::{Arguments, Prepared, Run, Step};
@@ -214,7 +214,8 @@ fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
         let statement = match call.statement {
             Reference::Fingerprint(fingerprint) => engine.statements().find(&fingerprint)?,
             Reference::Template(template) => {
-                engine.statements().add(None, template.into_owned()).ok()?
+                let add = || engine.statements().add(None, template.as_ref().clone());
+                Interrupts::Nothing.run(add).ok()?.ok()?
             }
         };
         let run =
