@@ -8,6 +8,7 @@ mod files;
 mod init;
 mod instances;
 mod local;
+mod log;
 mod scrub;
 mod secrets;
 mod serve;

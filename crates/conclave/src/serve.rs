@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
@@ -11,13 +12,11 @@ use conclave_runtime::Runtime;
 use conclave_types::{DiskId, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_appender::non_blocking::WorkerGuard;
 use tracing_subscriber::EnvFilter;
 
+use crate::log::Log;
 use crate::{WrongUsage, no_such, secrets};
-
-/// Beyond this many unwritten lines, the log drops new ones rather than hold anything up.
-const LOG_BACKLOG_LINES: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct DiskArguments {
@@ -73,8 +72,7 @@ impl Common {
                 std::process::exit(1);
             });
         }
-        let backlog = NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG_LINES);
-        let (writer, guard) = backlog.thread_name("log").finish(io::stderr());
+        let (writer, guard) = Log::start(io::stderr());
         let log = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log))
             .with_writer(writer);
@@ -175,7 +173,11 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut settings = Settings::of(&deployment.config, own);
-        machine_memory().inspect(|&bytes| settings.fit_into(bytes));
+        if let Some(bytes) = machine_memory() {
+            settings.fit_into(bytes);
+            let alarm = settings.sql.memory_alarm.clone();
+            runtime.spawn(watch_memory(runtime.clone(), bytes, move |sounds| alarm.set(sounds)));
+        }
         settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
         settings.cluster.give_up_damaged_log_ends = arguments.give_up_damaged_log_ends;
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
@@ -241,4 +243,46 @@ fn machine_memory() -> Option<u64> {
     let own = std::path::PathBuf::from(format!("/sys/fs/cgroup{own}"));
     let limits = own.ancestors().filter_map(|it| read(&it.join("memory.max")).trim().parse().ok());
     limits.chain([total << 10]).min()
+}
+
+/// Sounds the alarm while this process has nearly all of so much memory, well before the kernel would end it.
+async fn watch_memory(runtime: Runtime, bytes: u64, set_alarm: impl Fn(bool) -> bool) {
+    const PERIOD: Duration = Duration::from_millis(50);
+    let limit = bytes - (bytes / 16).min(1 << 30);
+    loop {
+        let resident = resident_memory().unwrap_or_default();
+        if !set_alarm(resident > limit) && resident > limit {
+            tracing::warn!(resident, limit, "short of memory: large statements are refused");
+            // One line a second at most.
+            runtime.sleep(20 * PERIOD).await;
+        }
+        runtime.sleep(PERIOD).await;
+    }
+}
+
+/// In bytes.
+fn resident_memory() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn the_alarm_sounds_only_if_the_process_nearly_fills_its_machine() {
+        Runtime::run(1, async |runtime| {
+            for (bytes, is_full) in [(1 << 20, true), (1 << 40, false)] {
+                let alarm = Cell::new(!is_full);
+                let watch = watch_memory(runtime.clone(), bytes, |sounds| alarm.replace(sounds));
+                assert!(runtime.timeout(Duration::from_millis(1), watch).await.is_err());
+                assert_eq!(alarm.get(), is_full);
+            }
+        })
+        .unwrap();
+    }
 }

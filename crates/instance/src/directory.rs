@@ -142,8 +142,11 @@ impl Directory {
             let (authority, peer, server) =
                 (read("authority.pem")?, read("peer.pem")?, read("server.pem")?);
             let tls = Tls::from_pem(authority.as_ref(), peer.as_ref(), read("peer.key")?.as_ref());
-            credentials =
-                credentials.with_tls(tls.map_err(problem_with(&self.secret_path("peer.*")))?);
+            let mut tls = tls.map_err(problem_with(&self.secret_path("peer.*")))?;
+            if let Some(expiry) = expiries_in(&peer).min() {
+                tls = tls.outlasting(expiry);
+            }
+            credentials = credentials.with_tls(tls);
             // Of several authorities, the older is on its way out.
             let expiries =
                 expiries_in(&peer).chain(expiries_in(&server)).chain(expiries_in(&authority).max());

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Stream};
 use conclave_transport::{
-    Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Purpose,
+    Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Purpose, Seat,
 };
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
@@ -78,8 +78,8 @@ pub(crate) async fn accept_all(
                 let (runtime, credentials) = (runtime.clone(), credentials.clone());
                 let (mesh, lobby) = (mesh.cloned(), lobby.clone());
                 runtime.clone().spawn(async move {
-                    let greeting =
-                        lobby.admit(&address, greet(&runtime, &credentials, stream, mesh));
+                    let greeting = lobby
+                        .seat(&address, |seat| greet(&runtime, &credentials, (seat, stream), mesh));
                     if let Ok(Err(error)) = runtime.timeout(GREETING_TIME, greeting).await {
                         tracing::debug!(address, %error, "a caller was turned away");
                     }
@@ -96,11 +96,10 @@ pub(crate) async fn accept_all(
 async fn greet(
     runtime: &Runtime,
     credentials: &Credentials,
-    stream: Stream,
+    (mut seat, stream): (Seat, Stream),
     mesh: Option<Mesh>,
 ) -> Result<(), Error> {
-    let mut connection =
-        conclave_transport::accept(runtime, credentials, stream, Purpose::Mesh).await?;
+    let mut connection = seat.accept(runtime, credentials, stream, Purpose::Mesh).await?;
     let Opening::Link(Hello { rank, to, channel }) = connection.reader.receive().await? else {
         let _hung_up = connection.echo().await;
         return Ok(());

@@ -13,7 +13,7 @@ use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, Oid, read_version};
 use crate::deadline::{Deadline, Pulse, Verdict};
 use crate::execute::{LastingBars, Rests, Stocks, Tenancies};
-use crate::memory::Budget;
+use crate::memory::{Budget, MemoryAlarm};
 use crate::plan::Samples;
 use crate::session::{BatchTurns, HostedSessions, sweep_temporary_schemas};
 use crate::statement::StatementCache;
@@ -31,6 +31,7 @@ pub struct Settings {
     pub parallel_rows: usize,
     /// What they may hold together with all else that clients make an instance keep.
     pub client_memory_bytes: usize,
+    pub memory_alarm: MemoryAlarm,
     /// An insert of so many rows is sent to the hub, instead of fetching its leaves.
     pub batch_rows: usize,
     /// An insert whose rows take more memory than this becomes a bulk load.
@@ -79,6 +80,7 @@ impl Default for Settings {
             spill_bytes: 1 << 30,
             parallel_rows: 30_000,
             client_memory_bytes: 384 << 20,
+            memory_alarm: MemoryAlarm::default(),
             batch_rows: 24,
             load_threshold_bytes: 24 << 20,
             busy_entries_max: 32_768,
@@ -148,13 +150,13 @@ impl Engine {
         let batch_turns = BatchTurns::new(runtime.parallelism().div_ceil(2).max(2));
         let engine = Self(
             Arc::new(Shared {
-                spill_budget: Budget::new(settings.spill_bytes),
+                spill_budget: Budget::new(settings.spill_bytes, MemoryAlarm::default()),
                 samples: Samples::default(),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
                 router,
-                budget: Budget::new(settings.client_memory_bytes),
+                budget: Budget::new(settings.client_memory_bytes, settings.memory_alarm.clone()),
                 settings,
                 catalogs,
                 sessions: Arc::default(),

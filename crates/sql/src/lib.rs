@@ -38,7 +38,8 @@
 //! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!    that nothing happened, or after the layer below has proved as much.
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
-//!    every loop yields its thread and notices cancellation. No request outlives its incarnation: it
+//!    every loop yields its thread and notices cancellation; what cannot pause, from parsing on, burns fuel
+//!    under a watch (`execute::interrupts`), and is kept by no cache if it is stopped. No request outlives its incarnation: it
 //!    ends with 57P03, or with 08007 if it may have committed.
 //! 9. **Code has no rights until it is given a principal** (`execute::authority`), and a session knows
 //!    its role by an identifier that no later role has. Nothing is predicted, forwarded or queued for
@@ -101,6 +102,6 @@ pub use activity::{Blockage, Pid, Progress, Report, Stage};
 pub use busiest::Busy;
 pub use deadline::Pace;
 pub use engine::{Engine, Login, Settings};
-pub use memory::Charge;
+pub use memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 pub use protocol::*;
 pub use session::{Canceller, Session, User};

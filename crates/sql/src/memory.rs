@@ -2,9 +2,14 @@
 //!
 //! Sorts and hash tables, variables, prepared statements, open transactions, and messages and
 //! results on their way each have a [`Charge`]. A role may hold no more than it leaves free, so
-//! one role takes at most half, and there is always some left for another.
+//! one role takes at most half. Many together could still leave next to nothing, so beside the budget
+//! lies a reserve, of which every role has an equal part whatever the others hold.
+//!
+//! Some sizes are guesses, and some memory is taken before it is charged for. So whoever watches the
+//! process can sound a [`MemoryAlarm`], and nothing more is then given but those parts.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_types::HashMap;
 use conclave_value::{Result, SqlError, Value};
@@ -22,11 +27,34 @@ pub(crate) const GRAIN: usize = 32 << 10;
 /// reports cannot keep a payment from being prepared.
 const ALLOWANCE: usize = 1 << 20;
 
+/// The reserve is as large as the budget divided by this.
+pub const RESERVE_DIVISOR: usize = 4;
+
+/// Sounds while the process has nearly all the memory that it can get. Its clones are one alarm.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryAlarm(Arc<AtomicBool>);
+
+impl MemoryAlarm {
+    /// Returns whether it sounded before.
+    pub fn set(&self, sounds: bool) -> bool {
+        self.0.swap(sounds, Ordering::Relaxed)
+    }
+
+    pub(crate) fn sounds(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn refusal(&self) -> Option<SqlError> {
+        self.sounds().then(|| out_of_memory("The instance's machine has none to spare.".into()))
+    }
+}
+
 /// Absent for the administrator.
 type Owner = Option<Oid>;
 
 pub(crate) struct Budget {
     limit: usize,
+    alarm: MemoryAlarm,
     taken: Mutex<Taken>,
 }
 
@@ -43,6 +71,8 @@ pub(crate) struct Reservation {
     bytes: usize,
     /// How much more it could have taken when it last asked.
     room: usize,
+    /// Its owner's part of the reserve.
+    part: usize,
 }
 
 /// The memory that one thing holds, of which the first `GRAIN` bytes are free.
@@ -53,21 +83,24 @@ pub struct Charge {
 }
 
 impl Budget {
-    pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, taken: Mutex::default() })
+    pub fn new(limit: usize, alarm: MemoryAlarm) -> Arc<Self> {
+        Arc::new(Self { limit, alarm, taken: Mutex::default() })
     }
 }
 
 impl Reservation {
     pub fn new(engine: &Engine) -> Self {
-        Self { budget: engine.budget().clone(), owner: engine.role(), bytes: 0, room: usize::MAX }
+        let (budget, owner) = (engine.budget().clone(), engine.role());
+        let reserve = budget.limit / RESERVE_DIVISOR;
+        let part = owner.map_or(0, |_| reserve / engine.latest_catalog().role_count().max(1));
+        Self { budget, owner, bytes: 0, room: usize::MAX, part }
     }
 
     /// Of the disks' space, which is shared out in the same way.
     pub fn on_disk(bytes: usize, engine: &Engine) -> Result<Self> {
         let budget = engine.spill_budget();
         let mut reservation =
-            Self { budget: budget.clone(), owner: engine.role(), bytes: 0, room: 0 };
+            Self { budget: budget.clone(), owner: engine.role(), bytes: 0, room: 0, part: 0 };
         reservation.resize(bytes).map(|()| reservation).map_err(|_| {
             error!(CONFIGURATION_LIMIT_EXCEEDED, "the query spills too much to disk").with_detail(format!(
                 "The queries of an instance share {} MiB, and a role may hold as much as it leaves free.",
@@ -97,10 +130,13 @@ impl Reservation {
         taken.by_owner.extend((own > 0).then_some((self.owner, own)));
         taken.total = taken.total + bytes - before;
         let needed = taken.total + if self.owner.is_some() { own } else { 0 };
-        self.room = self.budget.limit.saturating_sub(needed) >> u32::from(self.owner.is_some());
-        if bytes <= before || needed <= self.budget.limit {
+        let limit = if self.budget.alarm.sounds() { 0 } else { self.budget.limit };
+        self.room = limit.saturating_sub(needed) >> u32::from(self.owner.is_some());
+        self.room = self.room.max(self.part.saturating_sub(own));
+        if bytes <= before || needed <= limit || own <= self.part {
             return Ok(());
         }
+        self.budget.alarm.refusal().map_or(Ok(()), Err)?;
         Err(out_of_memory(format!(
             "The clients of an instance share {} MiB, and a role may hold as much as it leaves free.",
             self.budget.limit >> 20

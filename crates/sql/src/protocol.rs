@@ -144,6 +144,31 @@ pub enum CopyInput {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Disconnected;
 
+/// The audit log has a change of schema twice, since its instance may die between the commit and the next line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeStage {
+    /// The thread that logs this waits until the line has been written.
+    Committing,
+    Committed,
+}
+
+impl ChangeStage {
+    /// The field that only lines of the first kind have.
+    pub const AWAITED_FIELD: &str = "intent";
+
+    /// `unlogged` lines of the kind have been left out before it.
+    pub fn log(self, user: &str, pid: u32, change: &str, unlogged: Option<u64>) {
+        match self {
+            Self::Committing => {
+                tracing::info!(target: "audit", user, pid, intent = change, unlogged, "committing");
+            }
+            Self::Committed => {
+                tracing::info!(target: "audit", user, pid, change, unlogged, "schema");
+            }
+        }
+    }
+}
+
 /// The other end of a session.
 pub trait Client: Send {
     /// Queues a message. The session calls [`Client::flush`] before it has queued much.
@@ -158,9 +183,12 @@ pub trait Client: Send {
     /// Waits for the next message of a copy, passing over `Flush` and `Sync`.
     fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>>;
 
-    /// Writes the audit line of a change that a role with limited rights has committed. It may repeat
+    /// Writes the audit line of a change that a role with limited rights makes. It may repeat
     /// that at will, but can make only so many different ones.
-    fn audit_change(&mut self, _change: &str) {}
+    fn audit_change(&mut self, _change: &str, _stage: ChangeStage) {}
+
+    /// Says that the batch has been parsed, and that a role has paid for the trees or let go of them.
+    fn note_parsed(&mut self) {}
 
     /// Whether the connection is known to be closed. It is asked while a statement waits for a lock.
     fn has_gone(&mut self) -> bool {

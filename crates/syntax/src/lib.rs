@@ -8,8 +8,8 @@
 //! 2. A tree is at most [`DEPTH_MAX`] levels high, long chains such as `a + b + …` included, so the
 //!    layers above may recurse over it. Expanding shorthand adds a bounded number of nodes.
 //! 3. Lifting literals never changes a statement's meaning: see [`Lifter`].
-//! 4. A text within a text, as in `DO`, counts towards the limits of the outermost. All work of
-//!    [`parse_paced`] and [`parse_block`] burns [fuel](conclave_value::fuel), and fails once it is stopped.
+//! 4. A text within a text, as in `DO`, counts towards the limits of the outermost. All parsing but that of
+//!    [`parse`] burns [fuel](conclave_value::fuel), and fails once it is stopped.
 
 pub mod ast;
 mod lexer;
@@ -29,12 +29,12 @@ pub const DEPTH_MAX: u32 = 128;
 
 /// Parses any number of statements; empty ones are dropped.
 pub fn parse(text: &str) -> Result<Vec<ast::Sourced<ast::Statement>>> {
-    Parser::whole(text, Parser::statements)
+    Parser::at_pace(text, Pace::Free, Parser::statements)
 }
 
 /// The same for a text that may be long, where the result is not kept if the work is stopped.
 pub fn parse_paced(text: &str) -> Result<Vec<ast::Sourced<ast::Statement>>> {
-    Parser::at_pace(text, Pace::Counted, Parser::statements)
+    Parser::whole(text, Parser::statements)
 }
 
 /// The highest `$n` in a text that has been parsed.
@@ -50,7 +50,7 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
 
 /// Parses the body of a PL/pgSQL routine. Positions count from the start of the body.
 pub fn parse_block(text: &str) -> Result<ast::Block> {
-    Parser::at_pace(text, Pace::Counted, Parser::routine_body)
+    Parser::whole(text, Parser::routine_body)
 }
 
 pub fn parse_type(text: &str) -> Result<ast::TypeName> {

@@ -8,8 +8,9 @@ use conclave_types::ClusterId;
 use parking_lot::Mutex;
 use ring::hmac;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -139,7 +140,29 @@ impl Tls {
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
 
+    /// Has certificates judged as of `expiry` at the latest, which is when this process's own ends. One that
+    /// nobody has renewed then keeps no member out, and an older one is refused as soon as it has been replaced.
+    #[must_use]
+    pub fn outlasting(self, expiry: SystemTime) -> Self {
+        let since_epoch = expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let clock = Arc::new(StoppingClock(UnixTime::since_unix_epoch(since_epoch)));
+        let mut client = ClientConfig::clone(self.connector.config());
+        let mut server = ServerConfig::clone(self.acceptor.config());
+        (client.time_provider, server.time_provider) = (clock.clone(), clock);
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
+
     pub(crate) fn peer_name() -> ServerName<'static> {
         ServerName::try_from(Self::PEER_NAME).expect("the peer name is a valid DNS name")
+    }
+}
+
+/// The time of day, up to an instant that it never passes.
+#[derive(Debug)]
+struct StoppingClock(UnixTime);
+
+impl TimeProvider for StoppingClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        DefaultTimeProvider.current_time().map(|now| now.min(self.0))
     }
 }

@@ -1,7 +1,7 @@
 //! How a connection starts.
 //!
 //! ```text
-//! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:16    (the greeting)
+//! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:8 pass:8    (the greeting)
 //! callee: "CONCLAVE" version:u16 verdict:u8 nonce:16                       (the challenge)
 //!         -- the TLS handshake, if both want it --
 //! caller: HMAC(secret, "caller" greeting challenge), for each of its two secrets
@@ -10,6 +10,9 @@
 //!
 //! The first two messages are in the clear and keep their shape in every version, so that any
 //! mismatch gets a clear error rather than a failure to decrypt or decode.
+//!
+//! The pass is four bytes of HMAC(secret, "pass" what precedes it), for each of the two secrets. It can be
+//! replayed, so it proves nothing. It only keeps the caller's place in a [`Lobby`](crate::Lobby).
 
 use std::time::Duration;
 
@@ -30,6 +33,9 @@ const GREETING_BYTES: usize = 36;
 const CHALLENGE_BYTES: usize = 27;
 const PROOF_BYTES: usize = 32;
 const WELCOME: u8 = 0;
+const PASS_BYTES: usize = 8;
+
+pub(crate) type Pass = [u8; PASS_BYTES];
 
 /// For each stage of a handshake. With TLS one has two round trips, which may be five seconds late.
 /// Callers that must act sooner add a timeout of their own.
@@ -137,7 +143,7 @@ pub struct Incoming {
 
 impl Incoming {
     /// Reads the caller's greeting, and turns it away unless it wants one of `served`.
-    pub async fn greet(
+    pub(crate) async fn greet(
         runtime: &Runtime,
         credentials: &Credentials,
         mut stream: Stream,
@@ -159,6 +165,15 @@ impl Incoming {
 
     pub fn purpose(&self) -> Purpose {
         self.purpose
+    }
+
+    /// Present if it was made with one of the cluster's secrets. It is ours, since a caller could vary
+    /// one half of its own.
+    pub(crate) fn pass(&self, credentials: &Credentials) -> Option<Pass> {
+        let (head, shown) = self.greeting.split_at(GREETING_BYTES - PASS_BYTES);
+        let own = pass_for(head, credentials);
+        let is_shown = |half| shown.chunks(PASS_BYTES / 2).any(|it| it == half);
+        own.chunks(PASS_BYTES / 2).any(is_shown).then_some(own)
     }
 
     /// Hands the socket to the thread behind `runtime`.
@@ -203,7 +218,18 @@ async fn within_deadline<T>(
 fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> Vec<u8> {
     let mut fields = vec![purpose as u8, u8::from(credentials.keys().tls.is_some())];
     fields.put_u64_le(credentials.cluster().0);
-    opening(runtime, &fields)
+    let mut greeting = opening(runtime, &fields);
+    let (head, pass) = greeting.split_at_mut(GREETING_BYTES - PASS_BYTES);
+    pass.copy_from_slice(&pass_for(head, credentials));
+    greeting
+}
+
+fn pass_for(head: &[u8], credentials: &Credentials) -> Pass {
+    let (mut pass, message) = (Pass::default(), [b"pass", head].concat());
+    for (half, secret) in pass.chunks_mut(PASS_BYTES / 2).zip(&credentials.keys().secrets) {
+        half.copy_from_slice(&hmac::sign(secret, &message).as_ref()[..PASS_BYTES / 2]);
+    }
+    pass
 }
 
 fn challenge(runtime: &Runtime, verdict: u8) -> Vec<u8> {

@@ -7,7 +7,7 @@
 //!    replayed nor reflected.
 //! 2. Both ends speak the same protocol version, and agree on what the connection is for.
 //! 3. A stranger costs a fixed few bytes and a bounded time: the handshake has no length fields,
-//!    and has a deadline. In a [`Lobby`], no number of idle strangers keeps a member out.
+//!    and has a deadline. In a [`Lobby`], no number of strangers keeps a member out, from any host.
 //! 4. A frame arrives whole and in order, or the connection fails. Its length is checked against
 //!    the reader's limit before any memory is set aside for it.
 //!
@@ -29,7 +29,7 @@ use conclave_types::codec::Malformed;
 pub use credentials::{Credentials, Secret, Tls, TlsError};
 pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, append_frame};
 pub use handshake::{Incoming, PROTOCOL_VERSION, Purpose, Refusal, accept, connect};
-pub use lobby::Lobby;
+pub use lobby::{Lobby, Seat};
 pub use outbox::Outbox;
 pub use redial::{HANDSHAKE_TIME_MAX, Redialer};
 

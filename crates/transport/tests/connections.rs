@@ -2,9 +2,10 @@
 
 use conclave_runtime::Runtime;
 use conclave_transport::{
-    Connection, Credentials, Error, Outbox, Purpose, Refusal, Tls, accept, connect,
+    Connection, Credentials, Error, Lobby, Outbox, Purpose, Refusal, Seat, Tls, accept, connect,
 };
 use conclave_types::ClusterId;
+use futures::FutureExt;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -127,6 +128,34 @@ fn an_oversized_frame_is_refused_from_its_length_alone() {
         reader.set_limit(100);
         writer.write_frames(&101_u32.to_le_bytes()).await.unwrap();
         assert!(matches!(reader.next().await, Err(Error::TooLarge { length: 101, limit: 100 })));
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_flood_from_a_members_own_host_does_not_keep_it_out() {
+    Runtime::run(1, |runtime| async move {
+        let (listener, lobby) = (runtime.listen("127.0.0.1:0").unwrap(), Lobby::new(4));
+        let (runtime, lobby, credentials) = (&runtime, &lobby, &plain());
+        let handshake = |(stream, peer): (_, String)| async move {
+            let greet_and_flood = |mut seat: Seat| async move {
+                let incoming = seat.greet(runtime, credentials, stream, &[Purpose::Mesh]).await?;
+                let stranger = || lobby.admit("127.0.0.1:1", std::future::pending::<Outcome>());
+                let mut flood = Vec::from_iter((0..100).map(|_| Box::pin(stranger())));
+                assert!(flood.iter_mut().all(|it| it.now_or_never().is_none()));
+                runtime.yield_now().await;
+                incoming.authenticate(runtime, credentials).await
+            };
+            lobby.seat(&peer, greet_and_flood).await
+        };
+        let (changing, guess) = ([[2; 32], [1; 32]], [[2; 32]; 2]);
+        for (secrets, is_member) in [(changing, true), (guess, false)] {
+            let caller = Credentials::with_secrets(ClusterId(1), secrets);
+            let calling = connect(runtime, &caller, listener.address(), Purpose::Mesh);
+            let accepting = async { handshake(listener.accept().await.unwrap()).await };
+            let callee = tokio::join!(calling, accepting).1;
+            assert!(if is_member { callee.is_ok() } else { matches!(callee, Err(Error::Closed)) });
+        }
     })
     .unwrap();
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_runtime::Instant;
+use conclave_sql::ChangeStage;
 use conclave_value::SqlError;
 use parking_lot::Mutex;
 
@@ -69,10 +70,10 @@ impl Audit {
         }
     }
 
-    pub fn changed(&self, now: Instant, user: &str, pid: u32, change: &str) {
+    pub fn changed(&self, now: Instant, user: &str, pid: u32, change: &str, stage: ChangeStage) {
         let account = Account::Changes(user.to_owned(), change.to_owned());
         if let Some(unlogged) = self.charge(now, account) {
-            tracing::info!(target: "audit", user, pid, change, unlogged, "schema");
+            stage.log(user, pid, change, unlogged);
         }
     }
 

@@ -36,6 +36,9 @@ pub(crate) async fn serve(
         Ok((mut socket, session)) => {
             socket.canceller = session.canceller().clone();
             session.set_client_address(&peer);
+            if let Some((_, throttle)) = &registration.role {
+                socket.large_messages = throttle.large_messages.clone();
+            }
             let (engine, welcome, batch) = Default::default();
             let mut connection =
                 Connection { runtime, registration, socket, session, engine, welcome, batch };
@@ -96,7 +99,7 @@ impl Connection {
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {
-                let may_hog = self.socket.may_hog();
+                let may_hog = self.socket.may_hog().await;
                 let mut run = pin!(self.session.run(engine, &mut self.batch, &mut self.socket));
                 match &self.registration.role {
                     None => run.await?,

@@ -11,7 +11,7 @@
 //!    ever dropped halfway, short of the end of the process.
 //! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
 //!    seconds. Afterwards what a role sends, and has yet to read, counts towards its share of the
-//!    engine's memory. Large messages also wait for each other.
+//!    engine's memory. Its large messages also wait for each other, and for others' only while those are parsed.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing
@@ -55,7 +55,7 @@ pub struct Settings {
     pub message_bytes_max: usize,
     /// A pipeline longer than this is run in parts, as an interactive transaction.
     pub batch_bytes_max: usize,
-    /// For all the messages above `batch_bytes_max` that are being received or run.
+    /// For all the messages of one user above `batch_bytes_max` that are being received or run.
     pub large_messages_bytes_max: usize,
 }
 

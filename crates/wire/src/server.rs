@@ -64,8 +64,9 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub administrator: String,
     secrets: Mutex<Arc<Secrets>>,
-    /// In bytes.
+    /// In bytes: the administrator's, and those of all roles that are being parsed.
     pub large_messages: Arc<Semaphore>,
+    pub parsing: Arc<Semaphore>,
     pub lobby: Lobby,
     /// For all who have yet to log in.
     pub strangers: Throttle,
@@ -147,9 +148,10 @@ impl Server {
         let gate = Gate::new(&runtime);
         let shared = Arc::new(Shared {
             lobby: Lobby::new(settings.logins_max),
-            strangers: Throttle::new(&runtime, &gate, Duration::ZERO),
+            strangers: Throttle::new(&runtime, &gate, Duration::ZERO, 0),
             gate,
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
+            parsing: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             secrets: Mutex::new(Secrets { verifier, salt_key, tls }.into()),
             audit: Default::default(),
             guesses: Default::default(),
@@ -320,7 +322,8 @@ impl Registration {
         let key = (pid.0.cast_unsigned(), runtime.random() as u32);
         session.canceller().tell(self.signal.clone());
         state.sessions.insert(key, (self.signal.clone(), session.canceller().clone()));
-        let first = || (0, Arc::new(Throttle::new(runtime, &self.shared.gate, REQUEST_GRACE)));
+        let (gate, large) = (&self.shared.gate, self.shared.settings.large_messages_bytes_max);
+        let first = || (0, Arc::new(Throttle::new(runtime, gate, REQUEST_GRACE, large)));
         let (held, throttle) = state.shares.entry(role).or_insert_with(first);
         *held += 1;
         self.role = role.map(|role| (role, throttle.clone()));

@@ -9,13 +9,14 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Runtime, Stream};
 use conclave_sql::{
-    Canceller, Charge, Client, CopyInput, Disconnected, Engine, Response, TransactionStatus,
+    Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Response,
+    TransactionStatus,
 };
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::server::Shared;
 use crate::{decode, encode};
@@ -73,6 +74,10 @@ pub(crate) struct Socket {
     read_bytes: usize,
     /// Pays for a large message, from its header until it has been dealt with.
     budget: Option<OwnedSemaphorePermit>,
+    /// What that is taken from. Each role has its own, since it can keep it for as long as it likes.
+    pub large_messages: Arc<Semaphore>,
+    /// Pays for the tree of a role's large statement, until that has been charged for.
+    parsing: Option<OwnedSemaphorePermit>,
     /// The administrator's large statements are taken to be loads, and cost only their length.
     pub is_trusted: bool,
     /// Who has logged in, and the session's pid.
@@ -98,6 +103,8 @@ impl Socket {
     pub fn new(runtime: Runtime, shared: Arc<Shared>, stream: Stream) -> Self {
         Self {
             runtime,
+            large_messages: shared.large_messages.clone(),
+            parsing: None,
             shared,
             stream,
             input: BytesMut::new(),
@@ -216,8 +223,7 @@ impl Socket {
                 let is_weighted = !self.is_trusted && matches!(self.input[0], b'Q' | b'P');
                 let cost = if is_weighted { size * STATEMENT_WEIGHT } else { size };
                 let bytes = cost.min(self.shared.settings.message_bytes_max) as u32;
-                self.budget =
-                    self.shared.large_messages.clone().acquire_many_owned(bytes).await.ok();
+                self.budget = self.large_messages.clone().acquire_many_owned(bytes).await.ok();
             }
             self.fill(size).await
         };
@@ -227,9 +233,13 @@ impl Socket {
         runtime.timeout_at(deadline, receive).await.map_err(|_| stalled())?
     }
 
-    /// Whether the messages so far may keep a thread for long while they are parsed and planned.
-    pub fn may_hog(&self) -> bool {
-        self.budget.is_some() && !self.is_trusted
+    /// Whether the messages so far may keep a thread for long while they are parsed and planned. If so, it
+    /// waits for other roles' to have been, which no client can draw out.
+    pub async fn may_hog(&mut self) -> bool {
+        let Some(budget) = self.budget.as_ref().filter(|_| !self.is_trusted) else { return false };
+        let bytes = budget.num_permits() as u32;
+        self.parsing = self.shared.parsing.clone().acquire_many_owned(bytes).await.ok();
+        true
     }
 
     /// Gives back the memory that the messages so far have taken. To be called between messages,
@@ -333,9 +343,13 @@ impl Client for Socket {
         Box::pin(self.write_out())
     }
 
-    fn audit_change(&mut self, change: &str) {
+    fn audit_change(&mut self, change: &str, stage: ChangeStage) {
         let (audit, now) = (&self.shared.audit, self.runtime.now());
-        self.user.iter().for_each(|(user, pid)| audit.changed(now, user, *pid, change));
+        self.user.iter().for_each(|(user, pid)| audit.changed(now, user, *pid, change, stage));
+    }
+
+    fn note_parsed(&mut self) {
+        self.parsing = None;
     }
 
     fn has_gone(&mut self) -> bool {

@@ -39,6 +39,8 @@ pub(crate) struct Throttle {
     is_held_back: AtomicBool,
     /// Its time is known only when it ends, so the role is held back while there is one.
     pub long_calls: Arc<AtomicUsize>,
+    /// In bytes.
+    pub large_messages: Arc<Semaphore>,
     account: Mutex<Account>,
 }
 
@@ -56,7 +58,7 @@ impl Gate {
 }
 
 impl Throttle {
-    pub fn new(runtime: &Runtime, gate: &Gate, grace: Duration) -> Self {
+    pub fn new(runtime: &Runtime, gate: &Gate, grace: Duration, large_bytes: usize) -> Self {
         let now = runtime.now();
         Self {
             runtime: runtime.clone(),
@@ -65,6 +67,7 @@ impl Throttle {
             grace,
             is_held_back: AtomicBool::new(false),
             long_calls: Arc::default(),
+            large_messages: Arc::new(Semaphore::new(large_bytes)),
             account: Mutex::new(Account {
                 debt: Duration::ZERO,
                 settled_at: now,

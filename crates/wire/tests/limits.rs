@@ -247,3 +247,27 @@ fn guesses_are_slowed_even_if_they_are_made_at_once() {
         assert!(runtime.now() - guessed < Duration::from_millis(100));
     });
 }
+
+#[test]
+fn a_roles_large_message_delays_nobody_elses() {
+    simulate(0..1, |world| async move {
+        let (_server, runtime) = start(&world).await;
+        let mut administrator = log_in(&runtime).await.unwrap();
+        let users = b"create user bank password 'secret'; create user other password 'secret'\0";
+        ask(&mut administrator, &message(b"Q", users), b'Z').await.unwrap();
+        drop(administrator);
+        world.sleep(STALL / 10).await;
+        let mut bank = log_in_as(&runtime, "bank").await.unwrap();
+        let sleep = message(b"Q", format!("{:3000}\0", "select pg_sleep(1e6)").as_bytes());
+        // It first stalls within the message, and then within its statement.
+        for part in [&sleep[..2000], &sleep[2000..]] {
+            bank.write_all(part).await.unwrap();
+            for user in ["root", "other"] {
+                world.sleep(STALL / 10).await;
+                let (mut client, query) =
+                    (log_in_as(&runtime, user).await.unwrap(), query_of_length(3000));
+                world.within(STALL / 10, ask(&mut client, &query, b'D')).await.unwrap();
+            }
+        }
+    });
+}

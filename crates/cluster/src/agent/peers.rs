@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use conclave_runtime::{Listener, Stream, Task};
-use conclave_transport::{Connection, Error, Lobby, Purpose};
+use conclave_transport::{Connection, Error, Lobby, Purpose, Seat};
 use conclave_types::NodeId;
 
 use super::Agent;
@@ -119,9 +119,10 @@ impl Agent {
         lobby: &Lobby,
     ) -> Result<Infallible, Error> {
         let (runtime, credentials) = (&self.runtime, &self.config.credentials);
-        let handshake =
-            conclave_transport::accept(runtime, credentials, stream, Purpose::Heartbeat);
-        let Connection { mut reader, mut writer } = lobby.admit(peer, handshake).await?;
+        let handshake = |mut seat: Seat| async move {
+            seat.accept(runtime, credentials, stream, Purpose::Heartbeat).await
+        };
+        let Connection { mut reader, mut writer } = lobby.seat(peer, handshake).await?;
         loop {
             let answer = async {
                 let Beat { report, settled } = reader.receive().await?;

@@ -287,7 +287,8 @@ fn no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second() {
 #[test]
 fn no_text_takes_much_memory_to_parse() {
     let nest = |inner, level| format!("DO $a{level}$ BEGIN {inner}; END $a{level}$");
-    let prepare = format!("PREPARE p(public./*{}*/t) AS SELECT {}1;", " ".repeat(1000), "$1,".repeat(900));
+    let prepare =
+        format!("PREPARE p(public./*{}*/t) AS SELECT {}1;", " ".repeat(1000), "$1,".repeat(900));
     let cases = [
         (0..40).fold(format!("PERFORM '{}'", "x".repeat(30_000_000)), nest),
         prepare.repeat(1000),
@@ -320,12 +321,14 @@ fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
     ));
     assert!(!setup.is_error(), "{setup}");
     let numbers = format!("SELECT 1 IN ({}1)", format!("{},", "9".repeat(130_000)).repeat(250));
-    let endless = |step: String| format!("DO $$ DECLARE v int = 0; BEGIN LOOP {step}; END LOOP; END $$");
+    let endless =
+        |step: String| format!("DO $$ DECLARE v int = 0; BEGIN LOOP {step}; END LOOP; END $$");
     let cases = [
         (100, numbers.clone()),
         (100, format!("{} {numbers}", "SELECT 1 INTO t;".repeat(100_000))),
         (100, "DO $$ BEGIN EXECUTE repeat('SELECT 1 INTO t;', 100000); END $$".into()),
         (100, "CALL slow()".into()),
+        (100, "SELECT pg_get_expr(repeat('(', 99) || 'a IN (' || repeat('1,', 400000) || '1)' || repeat(')', 99), 0, true)".into()),
         (
             300,
             format!(
@@ -336,7 +339,13 @@ fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
             ),
         ),
         // These must be running when their time is up.
-        (1000, format!("SELECT count(*) FROM generate_series(1, 100000) g WHERE -g IN ({}0)", "g,".repeat(100_000))),
+        (
+            1000,
+            format!(
+                "SELECT count(*) FROM generate_series(1, 100000) g WHERE -g IN ({}0)",
+                "g,".repeat(100_000)
+            ),
+        ),
         (1000, endless(format!("v = (v IN ({}1))::int * 0", "1,".repeat(100_000)))),
         (1000, endless(format!("SELECT 1 INTO {}v", "v,".repeat(100_000)))),
     ];

@@ -302,6 +302,19 @@ fn the_audit_log_has_what_it_should_and_nothing_else() {
     assert!(!log.contains("hush") && !log.contains("abandoned"), "{log}");
 }
 
+/// P68.
+#[test]
+fn a_change_whose_instance_dies_as_it_commits_is_in_the_audit_log() {
+    let (cluster, instance) =
+        (Testbed::start(PROGRAM, Options { traps: true, ..lone() }), Process::Instance(1));
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let kill = cluster.kill_at(instance, "sql: committed a change of schema");
+    administrator.send(&query("CREATE USER intruder SUPERUSER"));
+    kill();
+    let log = cluster.log(instance);
+    assert!(log.lines().any(|it| it.contains("audit") && it.contains("role intruder")), "{log}");
+}
+
 /// P74.
 #[test]
 fn a_process_of_another_protocol_is_told_ours_and_sent_away() {

@@ -122,6 +122,34 @@ fn an_operator_can_supply_the_certificates() {
 }
 
 #[test]
+fn a_certificate_that_has_expired_keeps_no_member_out_until_it_is_replaced() {
+    let cluster = Testbed::new(PROGRAM, Options { tls: true, ..small() });
+    let (directory, secrets) =
+        (Directory::new(cluster.directory()), cluster.directory().join("secrets"));
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    authority.distinguished_name.push(DnType::CommonName, "The operator");
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    fs::write(secrets.join("authority.pem"), authority.pem()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    fs::write(secrets.join("peer.key"), key.serialize_pem()).unwrap();
+    let certify_until = |year| {
+        let mut leaf = CertificateParams::new([Tls::PEER_NAME.into()]).unwrap();
+        leaf.not_after = rcgen::date_time_ymd(year, 1, 1);
+        fs::write(secrets.join("peer.pem"), leaf.signed_by(&key, &authority).unwrap().pem())
+            .unwrap();
+        directory.load().unwrap().credentials
+    };
+    let expired = certify_until(2001);
+    cluster.launch(Process::Disk(1));
+    let door = &doors(&cluster)[3];
+    knock(&expired, door).unwrap();
+    let renewed = certify_until(3001);
+    cluster.await_until("the old one is refused", || knock(&expired, door).err());
+    knock(&renewed, door).unwrap();
+}
+
+#[test]
 fn every_secret_can_be_changed_while_the_cluster_serves() {
     let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
     let (directory, before) = (Directory::new(cluster.directory()), cluster.status());

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Listener, Runtime, Scope, Stream};
-use conclave_transport::{Credentials, Incoming, Lobby, Purpose};
+use conclave_transport::{Credentials, Lobby, Purpose, Seat};
 use conclave_types::{BLOCK_SIZE, DiskId, Member};
 
 use self::control::ControlLane;
@@ -170,22 +170,25 @@ impl Door {
         match self.route(stream, &peer).await {
             Ok(()) | Err(Closed) => {}
             Err(Io(error)) => tracing::debug!(peer, %error, "a connection broke"),
-            Err(error) => tracing::warn!(peer, %error, "hung up on a caller"),
+            Err(error) if self.lobby.may_complain(self.control_runtime.now()) => {
+                tracing::warn!(peer, %error, "hung up on a caller");
+            }
+            Err(error) => tracing::debug!(peer, %error, "hung up on a caller"),
         }
     }
 
     async fn route(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
         let (runtime, credentials) = (&self.control_runtime, &self.credentials);
         let served = [Purpose::DiskControl, Purpose::DiskData];
-        let handshake = async {
-            let mut incoming = Incoming::greet(runtime, credentials, stream, &served).await?;
+        let handshake = |mut seat: Seat| async move {
+            let mut incoming = seat.greet(runtime, credentials, stream, &served).await?;
             let purpose = incoming.purpose();
             if purpose == Purpose::DiskData {
                 incoming = incoming.move_to(&self.data_runtime)?;
             }
             Ok((purpose, incoming.authenticate(runtime, credentials).await?))
         };
-        let (purpose, connection) = self.lobby.admit(peer, handshake).await?;
+        let (purpose, connection) = self.lobby.seat(peer, handshake).await?;
         if purpose == Purpose::DiskControl {
             return self.control.clone().serve(connection).await;
         }

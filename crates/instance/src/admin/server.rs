@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Stream, Watched};
 use conclave_storage::{File, Kind, Options, Priority};
-use conclave_transport::{Connection, Credentials, Lobby, Purpose};
+use conclave_transport::{Connection, Credentials, Lobby, Purpose, Seat};
 use conclave_types::codec;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -63,7 +63,9 @@ impl Service {
             self.runtime.spawn(async move {
                 let opening =
                     service.runtime.timeout(OPENING_PATIENCE, service.open(stream, &peer));
-                if let Ok(Err(conclave_transport::Error::Refused(refusal))) = opening.await {
+                if let Ok(Err(conclave_transport::Error::Refused(refusal))) = opening.await
+                    && service.lobby.may_complain(service.runtime.now())
+                {
                     tracing::warn!(peer, %refusal, "hung up on an admin connection");
                 }
             });
@@ -71,9 +73,10 @@ impl Service {
     }
 
     async fn open(&self, stream: Stream, peer: &str) -> Result<(), conclave_transport::Error> {
-        let handshake =
-            conclave_transport::accept(&self.runtime, &self.credentials, stream, Purpose::Admin);
-        let mut connection = self.lobby.admit(peer, handshake).await?;
+        let handshake = |mut seat: Seat| async move {
+            seat.accept(&self.runtime, &self.credentials, stream, Purpose::Admin).await
+        };
+        let mut connection = self.lobby.seat(peer, handshake).await?;
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         match (connection.reader.receive().await?, self.vitals.phase.get()) {
             (Opening::Report, phase) => connection.writer.send(&self.report(phase).await).await,

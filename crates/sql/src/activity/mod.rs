@@ -297,6 +297,13 @@ impl Engine {
 }
 
 impl Report {
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let texts = [&self.database, &self.application, &self.client, &self.statement];
+        size_of::<Self>()
+            + size_of_val(&*self.blocked_by)
+            + texts.map(String::len).iter().sum::<usize>()
+    }
+
     /// Fills in who blocks whom, from the reports and the row queues of all instances.
     pub fn connect(reports: &mut [Self], row_waits: &[(Pid, Pid)]) {
         let holders: BTreeMap<_, _> =

@@ -1,5 +1,6 @@
 //! Asking all members about their sessions.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::deadlock::Waits;
 use super::{Pid, Report, Waiter};
 use crate::catalog::{Oid, Rights};
-use crate::execute::Executor;
+use crate::execute::{Executor, interruptible};
 use crate::stop::{Flow, error, fail};
 use crate::{Engine, Severity};
 
@@ -94,6 +95,19 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     Answer::Signalled
 }
 
+/// Thousands may be before it, which is no sign of a failure.
+async fn take_turn<'a>(executor: &mut Executor<'a>) -> Flow<tokio::sync::MutexGuard<'a, ()>> {
+    let (engine, identity) = (executor.engine, executor.identity()?);
+    let mut turn =
+        pin!(identity.deadline.suspended(engine.runtime(), engine.sessions().asking.lock()));
+    loop {
+        match interruptible(engine, identity, Some(executor.next_look()), &mut turn).await {
+            Some(turn) => return Ok(turn),
+            None => executor.check_interrupts()?,
+        }
+    }
+}
+
 /// The answers of the members that give one in time. The client is warned of the others.
 async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Answer>> {
     let (engine, identity) = (executor.engine, executor.identity()?);
@@ -110,8 +124,7 @@ async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<A
         Ok(codec::decode(&reply).expect("members speak one protocol"))
     };
     // An administrator never waits behind the roles.
-    let _turn =
-        if engine.role().is_some() { Some(engine.sessions().asking.lock().await) } else { None };
+    let _turn = if engine.role().is_some() { Some(take_turn(executor).await?) } else { None };
     let outcomes =
         identity.deadline.suspended(engine.runtime(), join_all(view.members.iter().map(ask))).await;
     let mut answers = Vec::new();
@@ -187,6 +200,9 @@ pub(crate) async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
             row_waits.extend(own_waits);
         }
     }
+    executor.survey = None;
+    let bytes = reports.iter().map(Report::memory_bytes).sum();
+    executor.survey_charge.resize_for_role(bytes, executor.engine)?;
     Report::connect(&mut reports, &row_waits);
     reports.sort_by_key(|report| report.pid);
     let made = (statement, executor.engine.runtime().now(), reports.into());

@@ -460,6 +460,10 @@ impl Catalog {
         self.whole().roles.get(name)
     }
 
+    pub fn role_count(&self) -> usize {
+        self.contents.roles.size()
+    }
+
     pub fn referrers(&self, table: &Table) -> &[Referrer] {
         self.named(&table.name).map_or(&[], |named| &named.referrers)
     }

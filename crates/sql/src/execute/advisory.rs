@@ -10,6 +10,7 @@
 //! does not claim it leave, and so are those that lost runs have left.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
@@ -24,11 +25,14 @@ use serde::{Deserialize, Serialize};
 use super::Executor;
 use super::tape::Source;
 use crate::activity::{Blockage, Pid};
+use crate::memory::{Charge, Reservation};
 use crate::stop::{Flow, Stop, error, fail};
 use crate::{Engine, Severity};
 
 /// Beside the catalog's prefixes.
 const KEY_PREFIX: u8 = 3;
+/// What a role pays for each lock: about what a row of `pg_locks` takes, for whoever may read that.
+const LOCK_BYTES: usize = 1024;
 const LOCKS_PER_SESSION_MAX: usize = 4096;
 /// So many of those in a waiter's way are looked at for a deadlock.
 const RIVALS_MAX: usize = 256;
@@ -97,6 +101,7 @@ struct Grant {
     engine: Engine,
     key: Vec<u8>,
     holder: Holder,
+    _payment: Option<Arc<Reservation>>,
 }
 
 /// A lock's key, and whether it is shared.
@@ -202,13 +207,14 @@ pub(crate) struct HeldLock {
 }
 
 /// Those of the whole cluster, at one instant.
-pub(crate) async fn advisory_locks(engine: &Engine) -> Flow<BTreeSet<HeldLock>> {
+pub(crate) async fn advisory_locks(executor: &mut Executor<'_>) -> Flow<BTreeSet<HeldLock>> {
+    let (engine, interrupts) = (executor.engine, executor.interrupts());
     let mut transaction = engine.database().begin();
     loop {
         let attempt = async {
             let mut cursor =
                 Cursor::prefix(TreeId::ROOT, &[KEY_PREFIX], Direction::Forward, Intent::Read);
-            let mut locks = BTreeSet::new();
+            let (mut locks, mut charge) = (BTreeSet::new(), Charge::default());
             while let rows = transaction.scan(&mut cursor, 256).await?
                 && !rows.is_empty()
             {
@@ -231,12 +237,14 @@ pub(crate) async fn advisory_locks(engine: &Engine) -> Flow<BTreeSet<HeldLock>> 
                             .map(held),
                     );
                 }
+                charge.resize_for_role(locks.len() * LOCK_BYTES, engine)?;
+                interrupts.check()?;
             }
-            transaction.confirm().await.map(|()| locks)
+            Ok(transaction.confirm().await.map(|()| locks)?)
         };
         match attempt.await {
-            Err(Error::Conflict) => transaction.restart().await?,
-            outcome => return Ok(outcome?),
+            Err(Stop::Conflict) => transaction.restart().await?,
+            outcome => return outcome,
         }
     }
 }
@@ -456,8 +464,10 @@ impl Executor<'_> {
             is_shared: request.is_shared,
             is_waiting: request.verb == Verb::Lock,
         };
+        let payment = engine.role().map(|_| Reservation::for_statement(LOCK_BYTES, engine));
+        let _payment = payment.transpose()?.map(Arc::new);
         // If this fails or is dropped, the row may have been written all the same.
-        let grant = Grant { engine: engine.clone(), key: lock.0.clone(), holder };
+        let grant = Grant { engine: engine.clone(), key: lock.0.clone(), holder, _payment };
         let grant = scopeguard::guard(grant, |grant| drop(grant.release()));
         match change_holders(engine, &lock.0, |list| holder.enter(engine, list, false)).await? {
             Some(_) if request.verb == Verb::Try => {

@@ -40,7 +40,7 @@ impl Executor<'_> {
             }
             Task::System(function) => {
                 let arguments = self.values(operands, frame).await?;
-                function.call(self, &arguments)
+                self.interrupts().run(|| function.call(self, &arguments))?
             }
             Task::Builtin(builtin) => {
                 let arguments = self.values(operands, frame).await?;

@@ -6,7 +6,8 @@ use super::order::Order;
 use super::place::{Pending, Places};
 use super::stream::FinishedPortals;
 use super::tape::Positions;
-use super::{Drawn, Executor, Work};
+use super::{Drawn, Executor, Origin, Work};
+use crate::ChangeStage;
 use crate::stop::{Flow, Stop};
 
 #[derive(Default)]
@@ -62,6 +63,10 @@ impl Executor<'_> {
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
+        self.has_places_or_guards() || !self.catalog().changes.is_empty()
+    }
+
+    fn has_places_or_guards(&self) -> bool {
         let work = &*self.work;
         !work.drawn.own.is_empty()
             || work.has_pending_setval()
@@ -71,6 +76,12 @@ impl Executor<'_> {
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
+        if !self.catalog().changes.is_empty() {
+            self.announce_changes().await?;
+        }
+        if !self.has_places_or_guards() {
+            return Ok(());
+        }
         if self.work.is_behind_its_setvals() {
             return Err(Stop::Again);
         }
@@ -80,6 +91,14 @@ impl Executor<'_> {
             return Err(Stop::Conflict);
         }
         self.store_places().await
+    }
+
+    /// Has the changes of schema in the audit log before they can be committed.
+    async fn announce_changes(&mut self) -> Flow<()> {
+        let Origin { client, identity } = self.origin.as_mut().ok_or(Stop::Declined)?;
+        let log = async { identity.audit(&self.work.catalog, ChangeStage::Committing, *client) };
+        self.engine.runtime().aside(log).await;
+        Ok(())
     }
 
     /// Carries out those that no rollback undoes.

@@ -6,11 +6,12 @@
 use std::cell::Cell;
 use std::sync::{Arc, Weak};
 
-use conclave_runtime::{Instant, Runtime};
+use conclave_runtime::Instant;
 use conclave_value::{Value, fuel};
 use futures::FutureExt;
 
 use super::{EFFORT_PER_PAUSE, Executor, timed_out};
+use crate::Engine;
 use crate::catalog::{Catalog, RoutineId};
 use crate::plan::Expression;
 use crate::plan::effort::COMPILING_FUEL;
@@ -26,7 +27,7 @@ const LOOKS_MAX: usize = 4096;
 pub(crate) enum Interrupts<'a> {
     Session {
         identity: &'a Identity,
-        runtime: &'a Runtime,
+        engine: &'a Engine,
         deadline: Option<Instant>,
     },
     /// It runs a part of a query, for as long as that keeps this alive.
@@ -41,7 +42,7 @@ impl<'a> Executor<'a> {
         match (&self.origin, self.query) {
             (Some(origin), _) => Interrupts::Session {
                 identity: origin.identity,
-                runtime: self.engine.runtime(),
+                engine: self.engine,
                 deadline: self.deadline,
             },
             (None, Some(query)) => Interrupts::Worker(query),
@@ -90,13 +91,16 @@ impl Interrupts<'_> {
     #[cold]
     pub(super) fn run_watched<T>(self, work: &mut dyn FnMut() -> T) -> Flow<T> {
         let result = match self {
-            Self::Session { identity, runtime, deadline } => {
+            Self::Session { identity, engine, deadline } => {
+                let (runtime, alarm) = (engine.runtime(), engine.settings().memory_alarm.clone());
                 // It computes for long, and must not be taken for one that a failure has blocked.
                 identity.deadline.lift();
                 let _long = identity.deadline.begin_long_call();
                 let (canceller, clock) = (identity.canceller.clone(), runtime.clone());
                 let goes_on = move || {
-                    canceller.reason().is_none() && deadline.is_none_or(|at| clock.now() < at)
+                    canceller.reason().is_none()
+                        && !alarm.sounds()
+                        && deadline.is_none_or(|at| clock.now() < at)
                 };
                 let watch = watch(goes_on, !identity.user.is_administrator);
                 runtime.aside(async { fuel::watched(watch, work) }).now_or_never().flatten()
@@ -117,7 +121,8 @@ impl Interrupts<'_> {
 
     fn interruption(self) -> Option<Stop> {
         match self {
-            Self::Session { identity, runtime, deadline } => {
+            Self::Session { identity, engine, deadline } => {
+                let runtime = engine.runtime();
                 let timeout = || deadline.filter(|&at| runtime.now() >= at).map(|_| timed_out());
                 identity.canceller.reason().or_else(timeout).map(Stop::Interrupted)
             }
@@ -131,6 +136,11 @@ impl Interrupts<'_> {
     /// Why the work has been stopped.
     pub(super) fn stop(self) -> Stop {
         self.interruption().unwrap_or_else(|| {
+            if let Self::Session { engine, .. } = self
+                && let Some(refusal) = engine.settings().memory_alarm.refusal()
+            {
+                return refusal.into();
+            }
             error!(PROGRAM_LIMIT_EXCEEDED, "one expression or one plan takes too much work").into()
         })
     }

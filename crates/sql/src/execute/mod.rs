@@ -128,6 +128,7 @@ pub(crate) struct Executor<'a> {
     is_loading: bool,
     /// The sessions of the cluster, with the statement that asked and when.
     pub survey: Option<(u32, Instant, Arc<[Report]>)>,
+    pub survey_charge: Charge,
     /// Present if it runs a part of another's query, which notices cancellation for it.
     query: Option<&'a Weak<()>>,
     /// That query's.
@@ -254,6 +255,7 @@ impl<'a> Executor<'a> {
             shown_draws: None,
             is_loading: false,
             survey: None,
+            survey_charge: Charge::default(),
             query: None,
             worker_meter: None,
             counts: None,
@@ -470,9 +472,9 @@ impl<'a> Executor<'a> {
         self.effort_since_pause += std::mem::take(&mut self.effort_since_weighing);
         if self.engine.role().is_some() {
             self.effort_since_pause += frame.slots.len();
-            frame
-                .charge
-                .resize(size_of_values(&frame.slots) + self.made_since_tick, self.engine)?;
+            let memos: usize = frame.memos.iter().map(|(_, memo)| memo.unpaid_bytes()).sum();
+            let bytes = size_of_values(&frame.slots) + memos + self.made_since_tick;
+            frame.charge.resize(bytes, self.engine)?;
         }
         Ok(())
     }
@@ -654,7 +656,7 @@ impl<'a> Executor<'a> {
     }
 
     /// When a wait must next be broken off, to see whether it still makes sense.
-    fn next_look(&self) -> Instant {
+    pub fn next_look(&self) -> Instant {
         let soon = self.engine.runtime().now() + Duration::from_millis(200);
         self.deadline.map_or(soon, |deadline| deadline.min(soon))
     }

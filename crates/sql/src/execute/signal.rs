@@ -13,6 +13,9 @@ use crate::Severity;
 use crate::activity::{Pid, Report, Signal, send_signal};
 use crate::stop::{Flow, Stop, error};
 
+/// With its texts, a report takes about so many times its own size at most.
+const REPORT_WEIGHT: usize = 6;
+
 /// Those that have reached a session, by the statements that sent them.
 #[derive(Default)]
 pub(crate) struct Signals(BTreeMap<(u32, Pid, Signal), Sent>);
@@ -59,7 +62,9 @@ impl Signals {
 
     pub(super) fn memory_bytes(&self) -> usize {
         let surveys = self.0.values().filter_map(|sent| sent.survey.as_ref());
-        let share = |(_, it): &(_, Arc<[Report]>)| size_of_val(&**it) / Arc::strong_count(it);
+        let share = |(_, it): &(_, Arc<[Report]>)| {
+            size_of_val(&**it) * REPORT_WEIGHT / Arc::strong_count(it)
+        };
         self.0.len() * size_of::<Sent>() + surveys.map(share).sum::<usize>()
     }
 }

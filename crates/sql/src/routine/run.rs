@@ -334,16 +334,18 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 let text = field_of(self.activation.error(*state), *field).unwrap_or_default();
                 store(self.executor, targets, &[Value::text(text)], frame)?;
             }
-            Instruction::Protect(protection) => {
-                let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
-                self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
-                self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
-                self.activation.guards.push(((**protection).clone(), self.executor.work.mark()));
-                self.activation.weigh(self.executor.engine)?;
-            }
+            Instruction::Protect(protection) => self.protect(protection, position)?,
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
         Ok(())
+    }
+
+    fn protect(&mut self, protection: &Protection, position: usize) -> Flow<()> {
+        let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
+        self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
+        self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
+        self.activation.guards.push((protection.clone(), self.executor.work.mark()));
+        self.activation.weigh(self.executor.engine)
     }
 
     async fn run_dynamic(

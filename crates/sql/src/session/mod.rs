@@ -31,7 +31,7 @@ use self::script::{Ending, Script};
 use self::step::Step;
 pub(crate) use self::sweeper::sweep_temporary_schemas;
 use crate::activity::{Activity, Listing, Pid};
-use crate::catalog::RoleId;
+use crate::catalog::{Catalog, RoleId};
 use crate::configuration::Configuration;
 use crate::deadline::{Deadline, Pace};
 use crate::execute::{
@@ -39,7 +39,7 @@ use crate::execute::{
 };
 use crate::plan::effort::PREDICTING_FUEL;
 use crate::stop::{Stop, blames_a_failure, not_serving};
-use crate::{Client, Disconnected, Engine, Request, Response, TransactionStatus};
+use crate::{ChangeStage, Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
 /// Who a client has proved to be.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,25 +70,17 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// Logs the changes of schema that the session has committed.
-    pub fn audit(
-        &self,
-        catalog: &crate::catalog::Catalog,
-        has_committed: bool,
-        client: &mut dyn Client,
-    ) {
-        if !(catalog.is_private && has_committed) {
-            return;
-        }
+    /// Logs the changes of schema that the session has made.
+    pub fn audit(&self, catalog: &Catalog, stage: ChangeStage, client: &mut dyn Client) {
         let mut changes = Vec::from_iter(&catalog.changes);
         changes.dedup();
         let is_limited = !self.user.is_administrator
             && catalog.rights_of(self.startup.role.as_ref()).role().is_some();
         for change in changes.into_iter().rev() {
             if is_limited {
-                client.audit_change(change);
+                client.audit_change(change, stage);
             } else {
-                tracing::info!(target: "audit", user = &*self.user.name, pid = self.pid().0, change, "schema");
+                stage.log(&self.user.name, self.pid().0.cast_unsigned(), change, None);
             }
         }
     }
@@ -263,6 +255,7 @@ impl Session {
             Some(engine) => self.pay(engine, &mut steps).await,
             None => true,
         };
+        client.note_parsed();
         if self.is_skipping && !has_sync {
             return Ok(());
         }
@@ -319,7 +312,7 @@ impl Session {
             let reader = engine.map(|engine| {
                 let runtime = engine.runtime();
                 let deadline = timeout.map(|limit| runtime.now() + limit);
-                Reader { engine, interrupts: Interrupts::Session { identity, runtime, deadline } }
+                Reader { engine, interrupts: Interrupts::Session { identity, engine, deadline } }
             });
             self.names.resolve(request, reader, steps);
         }
@@ -352,7 +345,7 @@ impl Session {
         fuel::take();
         for (position, step) in steps.iter().enumerate() {
             let deadline = timeout.map(|limit| runtime.now() + limit);
-            let interrupts = Interrupts::Session { identity, runtime, deadline };
+            let interrupts = Interrupts::Session { identity, engine, deadline };
             step.pay(engine, interrupts).map_err(|stop| (position, stop))?;
             burnt += fuel::take();
             if burnt > PREDICTING_FUEL {
@@ -456,6 +449,9 @@ impl Session {
                 (script.ending_when_lost(), Some(script.unanswered()))
             }
         };
+        if ending == Ending::Committed && !script.work.catalog.changes.is_empty() {
+            engine.runtime().probe("sql: committed a change of schema");
+        }
         if ending == Ending::Stays {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
@@ -469,7 +465,9 @@ impl Session {
     async fn end_transaction(&mut self, work: &mut Work, ending: Ending, client: &mut dyn Client) {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
-        self.identity.audit(&work.catalog, has_committed, client);
+        if has_committed && work.catalog.is_private {
+            self.identity.audit(&work.catalog, ChangeStage::Committed, client);
+        }
         if !self.identity.locks.is_empty() {
             work.note_draw_under_lock();
         }

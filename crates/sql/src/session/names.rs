@@ -282,12 +282,7 @@ impl Names {
         self.name_statements(run, position).map(Step::Run)
     }
 
-    fn query(
-        &mut self,
-        text: &Bytes,
-        reader: Option<Reader>,
-        steps: &mut Vec<Step>,
-    ) -> Result<()> {
+    fn query(&mut self, text: &Bytes, reader: Option<Reader>, steps: &mut Vec<Step>) -> Result<()> {
         let first = steps.len();
         self.statements(text, reader, steps)?;
         if let several @ [_, _, ..] = &mut steps[first..] {

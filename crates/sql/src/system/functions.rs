@@ -19,7 +19,7 @@ const PRIVILEGES_BYTES_MAX: usize = 4096;
 /// To find an object by its name or its identifier may take a look at all.
 const LOOKUP_FUEL: usize = 4096;
 
-/// Its result is null if its first argument is.
+/// Its result is null if its first argument is. It has no effect, and may be stopped or run twice.
 pub(crate) struct SystemFunction {
     names: &'static [&'static str],
     pub parameters: &'static [Type],
@@ -197,13 +197,12 @@ fn try_to_refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<
     })
 }
 
-fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Flow<Vec<Value>> {
+fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Vec<Value>> {
     let each = |it: &[Value]| {
         fuel::burn(LOOKUP_FUEL)?;
         if it[0].is_null() { Ok(Value::Null) } else { refer(executor, kind, it) }
     };
-    let items = arguments[0].items().unwrap_or_default();
-    Ok(executor.interrupts().run(|| items.chunks(1).map(each).collect::<Result<_>>())??)
+    arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
 }
 
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
@@ -366,5 +365,7 @@ pub(crate) fn cast_to(target: Type) -> &'static SystemFunction {
 pub(crate) fn row_type_of(function: &str, names: &[Text], values: &[Expression]) -> Option<Type> {
     let fields = || names.iter().cloned().zip(values.iter().map(|it| it.base().into())).collect();
     let intern = || UserType::new(Type::Record.oid(), "record", Shape::Row(fields())).intern();
-    (function == "_pg_expandarray").then(intern)
+    // Types are never freed, so a loop must not be able to make ever deeper ones.
+    let is_made = |it: &Expression| it.base().user().is_some_and(|it| it.oid == Type::Record.oid());
+    (function == "_pg_expandarray" && !values.iter().any(is_made)).then(intern)
 }

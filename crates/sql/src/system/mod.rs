@@ -114,6 +114,11 @@ pub(crate) fn oid_of(table: &str) -> Oid {
 }
 
 impl SystemTable {
+    /// The rows of the others are few, or are made once for all who read them.
+    pub fn is_of_sessions(&self) -> bool {
+        matches!(self.name, "pg_stat_activity" | "pg_locks")
+    }
+
     /// An array with an array for each row.
     pub async fn read(&self, executor: &mut Executor<'_>) -> Flow<Value> {
         let mut rows = Rows { table: self, rows: Vec::new() };

@@ -45,7 +45,7 @@ pub(super) async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -
 /// Advisory locks, the holds on tables, and whoever waits for those or for a row. Nothing else is a lock here.
 pub(super) async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let reports = survey(executor).await?;
-    for lock in advisory_locks(executor.engine).await? {
+    for lock in advisory_locks(executor).await? {
         let (parts, mode) =
             (lock.key.len(), if lock.is_shared { "ShareLock" } else { "ExclusiveLock" });
         let (high, low) = match lock.key[..] {

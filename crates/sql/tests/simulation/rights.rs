@@ -344,3 +344,144 @@ fn a_role_changes_its_password_once_a_second_through_all_instances() {
         assert!((9..=11).contains(&(world.elapsed() - began).as_secs()));
     });
 }
+
+/// Keeps so many bytes until its transaction ends.
+fn hoard(bytes: usize) -> String {
+    format!("PREPARE p(text) AS SELECT 1; BEGIN; EXECUTE p(repeat('x', {bytes}))")
+}
+
+#[test]
+fn many_roles_together_leave_another_its_part_of_the_memory() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database| {
+            let settings =
+                conclave_sql::Settings { client_memory_bytes: 16 << 20, ..Default::default() };
+            Engine::start(runtime, conclave_routing::Router::small(&database), settings)
+        };
+        let cluster =
+            conclave_transaction::testing::start(&world, 1, Default::default(), open).await;
+        let users = String::from_iter((0..10).map(|n| format!("CREATE USER u{n};")));
+        connect(&cluster, 1).await.run(&users).await;
+        let (engine, mut hoarders) = (cluster.next_life(1).await.layers, Vec::new());
+        for (user, shift) in (1..10).flat_map(|user| (15..22).rev().map(move |it| (user, it))) {
+            let mut hoarder = Connection::new(engine.clone(), &format!("u{user}"), false);
+            _ = hoarder.query(&hoard(1 << shift)).await;
+            hoarders.push(hoarder);
+        }
+        let mut bank = Connection::new(engine, "u0", false);
+        let block = |bytes| format!("DO $$ DECLARE v text = repeat('x', {bytes}); BEGIN END $$");
+        bank.run(&block(300_000)).await;
+        assert_eq!(bank.refusal(&block(500_000)).await, "53200");
+    });
+}
+
+#[test]
+fn an_instance_that_is_short_of_memory_does_only_small_work() {
+    simulate(0..1, |world| async move {
+        let alarm = conclave_sql::MemoryAlarm::default();
+        let settings = conclave_sql::Settings { memory_alarm: alarm.clone(), ..Default::default() };
+        let open = move |runtime, database| {
+            let router = conclave_routing::Router::small(&database);
+            std::future::ready(Engine::start(runtime, router, settings.clone()))
+        };
+        let cluster =
+            conclave_transaction::testing::start(&world, 1, Default::default(), open).await;
+        let mut client = connect(&cluster, 1).await;
+        // The one is charged for as it grows, and the other only when it has been planned.
+        let gather = "SELECT cardinality(array_agg(g)) FROM generate_series(1, 100000) g";
+        let wide = format!("SELECT 1 IN ({}1)", "1,".repeat(100_000));
+        alarm.set(true);
+        for text in [gather, &wide] {
+            assert_eq!(client.refusal(text).await, "53200");
+        }
+        client.run(PRIVATE).await;
+        assert_eq!(client.run("UPDATE private SET id = 2 RETURNING id").await, "2");
+        alarm.set(false);
+        assert_eq!(client.run(&format!("{gather}; {wide}")).await, "100000 t");
+    });
+}
+
+/// With a budget of so many bytes, and the role `bank`.
+async fn with_budget(world: &World, client_memory_bytes: usize) -> (Cluster<Engine>, Engine) {
+    let open = move |runtime, database| {
+        let settings = conclave_sql::Settings { client_memory_bytes, ..Default::default() };
+        let router = conclave_routing::Router::small(&database);
+        std::future::ready(Engine::start(runtime, router, settings))
+    };
+    let cluster = conclave_transaction::testing::start(world, 1, Default::default(), open).await;
+    connect(&cluster, 1).await.run("CREATE USER bank").await;
+    let engine = cluster.next_life(1).await.layers;
+    (cluster, engine)
+}
+
+#[test]
+fn a_role_pays_for_the_values_that_the_steps_of_its_query_keep() {
+    simulate(0..1, |world| async move {
+        let (_cluster, engine) = with_budget(&world, 16 << 20).await;
+        let mut bank = Connection::new(engine, "bank", false);
+        let large = "repeat('x', 1000000 + g)";
+        let queries = |count| {
+            let each = |part: &dyn Fn(usize) -> String| String::from_iter((1..=count).map(part));
+            let list = |n| {
+                format!(
+                    ", LATERAL (SELECT length(x) l{n} FROM unnest(ARRAY['a', {large} || l{}]) x OFFSET 0) t{n}",
+                    n - 1
+                )
+            };
+            let memo =
+                |n| format!("WHEN {n} THEN length((SELECT {large} FROM generate_series(1, 1) g)) ");
+            let extreme = |n| format!(", max({large}) FILTER (WHERE g = {n})");
+            [
+                format!(
+                    "SELECT 1 FROM generate_series(1, 1) g, generate_series(1, 1) l0 {} LIMIT 1",
+                    each(&list)
+                ),
+                format!("SELECT count(CASE h {} END) FROM generate_series(1, 30) h", each(&memo)),
+                // It never comes to make their results.
+                format!(
+                    "SELECT sum(1 / (30 - g)) {} FROM generate_series(1, 30) g",
+                    each(&extreme)
+                ),
+            ]
+        };
+        let mut outcomes = Vec::new();
+        for query in [queries(2), queries(20)].concat() {
+            outcomes.push(bank.query(&query).await.err().unwrap_or_default());
+        }
+        assert_eq!(outcomes, ["", "", "22012", "53200", "53200", "53200"]);
+    });
+}
+
+#[test]
+fn a_role_pays_for_its_advisory_locks_and_for_what_it_is_told_of_sessions() {
+    simulate(0..1, |world| async move {
+        let (_cluster, engine) = with_budget(&world, 256 << 10).await;
+        let mut banks =
+            Vec::from_iter((0..200).map(|_| Connection::new(engine.clone(), "bank", false)));
+        let (ask, lock) = (
+            "SELECT pg_blocking_pids(1)",
+            "SELECT count(pg_advisory_xact_lock(g)) FROM generate_series",
+        );
+        banks[0].run(ask).await;
+        assert_eq!(banks[0].run(&format!("{lock}(1, 100) g")).await, "100");
+        for bank in &mut banks {
+            bank.run(&format!("SELECT /* {} */ 1", "x".repeat(1000))).await;
+        }
+        let outcomes =
+            [banks[0].query(ask).await, banks[0].query(&format!("{lock}(1, 1100) g")).await];
+        assert_eq!(outcomes.map(|it| it.err().unwrap_or_default()), ["53200"; 2]);
+    });
+}
+
+/// A type is never freed, and what looks into one does so by recursion.
+#[test]
+fn a_role_cannot_make_ever_deeper_types() {
+    simulate(0..1, |world| async move {
+        let (_cluster, _administrator, mut bank) = with_bank(&world, "").await;
+        let expand = |inner: &str| format!("information_schema._pg_expandarray(ARRAY[{inner}])");
+        let inner = format!("SELECT {} a", expand("7"));
+        assert_eq!(bank.run(&format!("SELECT (a).x FROM ({inner}) t")).await, "7");
+        let outer = format!("SELECT ((b).x).x FROM (SELECT {} b FROM ({inner}) t) t", expand("a"));
+        assert_eq!(bank.refusal(&outer).await, "0A000");
+    });
+}

@@ -106,7 +106,7 @@ impl<'a> Parser<'a> {
     }
 
     pub fn whole<T>(source: &'a str, parse: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        Self::at_pace(source, Pace::Free, parse)
+        Self::at_pace(source, Pace::Counted, parse)
     }
 
     pub fn at_pace<T>(

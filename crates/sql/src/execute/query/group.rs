@@ -25,6 +25,8 @@ pub(crate) struct Groups {
     calls: Vec<CallState>,
     pool: Option<Pool>,
     charge: Charge,
+    /// A role's, for the one value that each of `min` and `max` keeps.
+    extremes: Charge,
 }
 
 struct CallState {
@@ -211,6 +213,7 @@ impl Groups {
         grouping: &Grouping,
         frame: &mut Frame,
     ) -> Flow<()> {
+        let (is_charged, mut kept_bytes) = (executor.engine.role().is_some(), 0);
         for (call, state) in grouping.calls.iter().zip(&mut self.calls) {
             if call.is_distinct || !call.order.is_empty() {
                 let pool = self.pool.get_or_insert_with(|| executor.pool());
@@ -221,6 +224,7 @@ impl Groups {
                 if !add_at_once(call, &mut state.accumulator, frame)? {
                     accumulate(executor, call, &mut state.accumulator, frame).await?;
                 }
+                kept_bytes += if is_charged { state.accumulator.memory_size() } else { 0 };
             } else {
                 let before = state.accumulator.memory_size();
                 Box::pin(accumulate(executor, call, &mut state.accumulator, frame)).await?;
@@ -228,7 +232,7 @@ impl Groups {
                     .add(state.accumulator.memory_size().saturating_sub(before), executor.engine)?;
             }
         }
-        Ok(())
+        Ok(self.extremes.resize(kept_bytes, executor.engine)?)
     }
 }
 

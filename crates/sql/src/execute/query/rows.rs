@@ -37,7 +37,7 @@ pub(crate) enum Cursor {
     At(usize),
     Scan(Box<ScanState>),
     Series(Box<[Value; 3]>),
-    Unnest(Box<(Vec<Value>, usize)>),
+    Unnest(Box<(Vec<Value>, usize, crate::Charge)>),
     Stored(Box<(RowStore, usize)>),
     Spooled(Box<SpoolState>),
     Copy(Box<CopyState>),

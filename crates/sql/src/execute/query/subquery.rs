@@ -24,6 +24,13 @@ pub(crate) enum Memo {
     Rows(Arc<RowSet>),
 }
 
+impl Memo {
+    /// What it has not paid for itself.
+    pub fn unpaid_bytes(&self) -> usize {
+        if let Self::Value(value) = self { value.memory_size() } else { 0 }
+    }
+}
+
 /// What a long statement and its workers work out only once, by the addresses of its parts.
 #[derive(Default)]
 pub(crate) struct Shared {

@@ -3,6 +3,7 @@
 use conclave_value::Value;
 
 use super::rows::{Cursor, state};
+use crate::Charge;
 use crate::execute::{Executor, Frame};
 use crate::plan::{ListSource, Unnest};
 use crate::stop::Flow;
@@ -13,8 +14,8 @@ pub(super) async fn next(
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let (arrays, given) = state!(cursor, Unnest, {
-        let mut arrays = Vec::new();
+    let (arrays, given, _) = state!(cursor, Unnest, {
+        let (mut arrays, mut charge) = (Vec::new(), Charge::default());
         for list in &unnest.lists {
             arrays.push(match &list.source {
                 ListSource::Array(array) => executor.value(array, frame).await?,
@@ -28,8 +29,12 @@ pub(super) async fn next(
                 }
                 ListSource::System(table) => table.read(executor).await?,
             });
+            if !matches!(list.source, ListSource::System(table) if !table.is_of_sessions()) {
+                let bytes = charge.used() + arrays.last().map_or(0, Value::memory_size);
+                charge.resize_for_role(bytes, executor.engine)?;
+            }
         }
-        (arrays, 0)
+        (arrays, 0, charge)
     });
     let element = |array| Value::items(array)?.get(*given);
     if arrays.iter().all(|array| element(array).is_none()) {
