@@ -75,7 +75,7 @@ fn a_truncated_table_gives_its_runs_back_at_once() {
 #[test]
 #[should_panic(expected = "the runs are still there")]
 fn known_issue_saturated_machines_give_space_back_in_ten_seconds() {
-    simulate(0..1, |world| async move {
+    simulate(0..6, |world| async move {
         let cluster = start(&world).await;
         let mut client = connect(&cluster, 1).await;
         client.run("CREATE TABLE t (id int PRIMARY KEY)").await;
