@@ -10,6 +10,9 @@ use crate::node::{Bearing, Node};
 use crate::space::require_written;
 use crate::{Direction, Forest, LeafCopy, Result, Side, TreeId, Want};
 
+/// A scan that fetches fewer leaves at a time is still short, and follows the links.
+const PURSUED_BATCH_MIN: usize = 16;
+
 /// How a reader that needs only copies gets leaves that are elsewhere.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fetch {
@@ -130,14 +133,41 @@ impl Forest {
         let borrows = likely[fetched.len()..].iter().map(|&page| self.borrow_page(page));
         fetched.extend(try_join_all(borrows.collect::<Vec<_>>()).await?);
         fetched.reverse();
+        self.put_in_order(stretch, fetched, count).await
+    }
 
-        let mut copies: Vec<PageCopy> = Vec::with_capacity(fetched.len());
-        while copies.is_empty() || (!fetched.is_empty() && copies.len() < count) {
-            let last = copies.last().map(|copy| Node::new(copy.body()));
-            let Some(rest) = last.map_or(Some(stretch), |last| stretch.after(last)) else { break };
-            let want = rest.first();
-            let copy = match fetched.iter().rposition(|copy| want.found_in(copy.body()).is_some()) {
+    /// Takes the nodes of `stretch` from the end of `fetched`, and borrows those that are missing between.
+    async fn put_in_order(
+        &self,
+        stretch: Stretch<'_>,
+        mut fetched: Vec<PageCopy>,
+        count: usize,
+    ) -> Result<Vec<PageCopy>> {
+        let may_pursue = stretch.direction == Direction::Forward && count >= PURSUED_BATCH_MIN;
+        let (mut copies, mut misses) = (Vec::<PageCopy>::with_capacity(fetched.len()), 0_u32);
+        while copies.len() < count.max(1) {
+            let last = copies.last().map(|copy| (copy.page(), Node::new(copy.body())));
+            let rest = last.map_or(Some(stretch), |(_, node)| stretch.after(node));
+            let Some(want) = rest.map(|rest| rest.first()) else { break };
+            let find = |fetched: &[PageCopy]| {
+                fetched.iter().rposition(|copy| want.found_in(copy.body()).is_some())
+            };
+            let mut found = find(&fetched);
+            if let Some((page, node)) = last.filter(|_| found.is_none() && may_pursue) {
+                // One split that the cached nodes have missed is not worth asking about.
+                let is_outrun = match fetched.is_empty() {
+                    true => self.guess(want) == Some(page),
+                    false => misses.is_power_of_two(),
+                };
+                if is_outrun {
+                    fetched.extend(Box::pin(self.pursue(page, node)).await.into_iter().rev());
+                    found = find(&fetched);
+                }
+            }
+            misses = if found.is_some() { 0 } else { misses + 1 };
+            let copy = match found {
                 Some(index) => fetched.drain(index..).next().expect("the copy was just seen"),
+                None if fetched.is_empty() && last.is_some() => break,
                 None => self.borrow_node(want).await?,
             };
             copies.push(copy);
@@ -157,7 +187,14 @@ impl Forest {
         let mut search = Search::default();
         let mut page = self.descend(want, Descent::Cached).await?;
         loop {
-            let copy = self.borrow_page(page).await?;
+            let mut copy = self.borrow_page(page).await?;
+            if search.is_outrun() && matches!(want.bearing(copy.body()), Bearing::Right(..)) {
+                let mut row = Box::pin(self.pursue(page, Node::new(copy.body()))).await;
+                let found = row.iter().position(|it| want.found_in(it.body()).is_some());
+                row.truncate(found.map_or(usize::MAX, |index| index + 1));
+                copy = row.pop().unwrap_or(copy);
+                page = copy.page();
+            }
             page = match want.bearing(copy.body()) {
                 Bearing::Here(_) => return Ok(copy),
                 Bearing::Right(fence, right) if search.should_follow_link() => {

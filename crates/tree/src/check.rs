@@ -22,8 +22,8 @@ use crate::{Direction, Error, Forest, Marks, Result, Side, TreeId, Want};
 /// More problems than this tell nothing new.
 const PROBLEMS_MAX: usize = 100;
 
-/// Leaks are looked for among so many pages, which takes 64 MiB. That is all of them up to 2 TiB,
-/// and beyond that a stretch drawn at random.
+/// Leaks are looked for among so many pages at a time, which takes 64 MiB. So the trees are walked once
+/// for each 2 TiB.
 const LEAK_SEARCH_PAGES: u64 = 1 << 29;
 
 /// The counts are exact if nobody changed the tree during the check.
@@ -97,11 +97,25 @@ impl Forest {
 
     /// Checks every tree, and that every page is either in one or listed as free.
     pub async fn check_all(&self) -> Result<ForestReport> {
+        self.check_in_stretches(LEAK_SEARCH_PAGES).await
+    }
+
+    async fn check_in_stretches(&self, stretch_pages: u64) -> Result<ForestReport> {
         let pages = Space::of(self.borrow_page(SPACE_PAGE).await?.body()).frontier;
-        let mut total = ForestReport { pages, ..Default::default() };
-        let stretch = self.0.runtime.random_in(0..pages.div_ceil(LEAK_SEARCH_PAGES));
-        let first = stretch * LEAK_SEARCH_PAGES;
-        let searched = first.max(FIRST_ALLOCATED_PAGE)..pages.min(first + LEAK_SEARCH_PAGES);
+        let mut first = FIRST_ALLOCATED_PAGE;
+        loop {
+            let end = pages.min(first + stretch_pages);
+            let report = ForestReport { pages, ..self.check_stretch(first..end).await? };
+            if end == pages || !report.problems.is_empty() {
+                return Ok(report);
+            }
+            first = end;
+        }
+    }
+
+    /// Checks every tree, and looks for leaks among the `searched` pages.
+    async fn check_stretch(&self, searched: Range<u64>) -> Result<ForestReport> {
+        let mut total = ForestReport::default();
         let seen = Arc::new(PageSet::new(searched.clone()));
         let registered = self.trees().await?.into_iter().map(|entry| entry.id);
         for tree in TreeId::FIXED.into_iter().chain(registered) {
@@ -405,6 +419,36 @@ mod tests {
             freeing.await.unwrap();
             drop(claim);
             assert!(!forest.check_all().await.unwrap().problems.is_empty());
+        });
+    }
+
+    #[test]
+    fn a_leak_is_found_in_any_stretch() {
+        conclave_simulator::simulate(0..4, |world| async move {
+            let open = |pages: Pages| Forest::open(pages, Settings::small());
+            let (shape, setup) = (Shape::new(1, 3), Setup::small(100));
+            let cluster = testing::start_with(&world, shape, setup, crate::apply, open).await;
+            let forest = cluster.next_life(1).await.layers;
+            let tree = forest.create_tree().await.unwrap();
+            for key in 0..80 {
+                forest.write(tree, &[(&[key], Some(&[0; 900]))]).await.unwrap();
+            }
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            assert_eq!(forest.check_in_stretches(4).await.unwrap().problems, Vec::<String>::new());
+            let capacity = Space::of(forest.borrow_page(SPACE_PAGE).await.unwrap().body()).frontier;
+            let (mut claim, leaked) = (forest.claim(), PageId(capacity));
+            forest.pages().ensure_capacity(capacity + 1).await.unwrap();
+            let pages = [SPACE_PAGE, leaked];
+            let leaking = forest.rewrite_unchecked(&mut claim, &pages, |latches, changes| {
+                let mut space = Space::of(latches.body(SPACE_PAGE));
+                space.frontier += 1;
+                space.write(SPACE_PAGE, changes);
+                changes.add(leaked, |output| crate::change::store(&[], output));
+            });
+            leaking.await.unwrap();
+            drop(claim);
+            let problems = forest.check_in_stretches(4).await.unwrap().problems;
+            assert_eq!(problems, [format!("page {leaked} is neither used nor free")]);
         });
     }
 }

@@ -121,6 +121,11 @@ impl Search {
         self.links == 1 || !self.links.is_power_of_two()
     }
 
+    /// Whether it has met links even after a fresh descent, so that more splits than one are unposted.
+    pub fn is_outrun(&self) -> bool {
+        self.links > 2
+    }
+
     pub fn went_astray(&mut self, tree: TreeId) -> Result<()> {
         self.strays += 1;
         if self.strays > STRAYS_MAX {

@@ -6,7 +6,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `node`, `key`, `change` | the bytes of a page, and of its redo |
-//! | `find`, `inner_cache`, `announce`, `borrow` | the way from a key to its leaf |
+//! | `find`, `inner_cache`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
 //! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
@@ -55,6 +55,7 @@ mod leaf;
 mod marks;
 mod muster;
 mod node;
+mod pursuit;
 mod registry;
 mod sample;
 mod space;
@@ -231,6 +232,7 @@ impl Forest {
             settings,
         }));
         forest.listen_for_news();
+        forest.serve_pursuits();
         loop {
             match forest.lay_out().await {
                 Err(Error::Pages(conclave_pages::Error::Unavailable)) => {}

@@ -145,6 +145,11 @@ impl Pool {
         self.state.lock().ready.len() >= 2
     }
 
+    /// The pages that the next splits will probably take, in order.
+    pub fn upcoming(&self, count: usize) -> Vec<PageId> {
+        self.state.lock().ready.iter().take(count).map(|spare| spare.page).collect()
+    }
+
     /// Waits until `spares` has at least `count`.
     pub async fn top_up(self: &Arc<Self>, spares: &mut Spares, count: usize) -> Result<()> {
         while spares.list.len() < count {

@@ -93,3 +93,64 @@ fn a_snapshot_that_has_kept_a_table_still_misses_no_change() {
     ]);
     catch_bug(Bug::QuietTreeStaysQuiet, 0..3, a_quiet_table_is_written_after_all);
 }
+
+/// Runs `read` while another instance adds leaves at the end of the table, several in each round trip.
+async fn beside_a_growing_table<T>(
+    (world, cluster): (&World, &SimulatedCluster),
+    read: impl Future<Output = T>,
+) -> T {
+    let mut writer = connect(cluster, 3).await.unwrap();
+    let append = async {
+        for first in (ROWS..).step_by(40) {
+            let insert = format!(
+                "INSERT INTO notes SELECT i, 0, repeat('x', 1500) \
+                 FROM generate_series({first}, {first} + 39) i"
+            );
+            assert_eq!(ask(&mut writer, &insert).await.error, None);
+        }
+    };
+    let read = async {
+        world.sleep(100 * MILLISECOND).await;
+        world.within(2 * BOUND, read).await
+    };
+    tokio::select! {
+        biased;
+        result = read => result,
+        () = append => unreachable!("the keys never end"),
+    }
+}
+
+#[test]
+fn a_check_does_not_chase_the_end_of_a_growing_table() {
+    simulate(0..4, |world| async move {
+        let (cluster, _) = start(&world, 20).await;
+        let mut session =
+            Session::attach(&world.runtime(), &cluster.deployment, None).await.unwrap();
+        let report = beside_a_growing_table((&world, &cluster), session.check(false)).await;
+        assert!(report.unwrap().sound);
+    });
+}
+
+#[test]
+fn a_report_does_not_chase_the_end_of_a_growing_table() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut connection) = start(&world, 20).await;
+        let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+        assert_eq!(beside_a_growing_table((&world, &cluster), report).await.results, [[[ROWS]]]);
+    });
+}
+
+#[test]
+fn the_last_row_of_a_growing_table_is_found() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut connection) = start(&world, 20).await;
+        let begin = ["SELECT 1", "BEGIN READ ONLY; SELECT count(*) FROM notes"];
+        let ask_last = async {
+            assert_eq!(ask(&mut connection, begin[world.seed() as usize % 2]).await.error, None);
+            ask(&mut connection, "SELECT max(id) FROM notes").await
+        };
+        let reply = beside_a_growing_table((&world, &cluster), ask_last).await;
+        assert_eq!(reply.error, None);
+        assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
+    });
+}
