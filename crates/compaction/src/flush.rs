@@ -43,7 +43,7 @@ enum Take {
     /// All, and the emptied leaves are merged at once, as they are too many to fill again.
     AllAndLeaves,
     /// All, as they lie beneath a patch.
-    ForDraft,
+    ForDraft(Purpose),
     Tombstones,
 }
 
@@ -51,7 +51,7 @@ impl Take {
     fn purpose(self) -> Purpose {
         match self {
             Self::All | Self::AllAndLeaves => Purpose::Tidying,
-            Self::ForDraft => Purpose::Growth,
+            Self::ForDraft(purpose) => purpose,
             Self::Tombstones => Purpose::FlushingDeletes,
         }
     }
@@ -234,23 +234,28 @@ impl Compactor {
 
     /// One request at a time, since two might be rivals.
     pub(crate) async fn serve_drafts(self, mut requests: mpsc::UnboundedReceiver<FlushRequest>) {
-        while let Some(FlushRequest { tree, range, mut done }) = requests.recv().await {
+        while let Some(FlushRequest { tree, range, purpose, mut done }) = requests.recv().await {
             tokio::select! {
                 biased;
                 () = done.closed() => {}
-                outcome = self.flush_thoroughly(tree, &range) => drop(done.send(outcome)),
+                outcome = self.flush_thoroughly(tree, &range, purpose) => drop(done.send(outcome)),
             }
         }
     }
 
     /// Unlike a flush that only makes room, this leaves out no slice and no leaf, however empty.
-    async fn flush_thoroughly(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
-        let (mut next, mut defeats) = (Some(range.low.to_vec()), 0);
+    async fn flush_thoroughly(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        purpose: Purpose,
+    ) -> Result<()> {
+        let (mut next, mut defeats, take) = (Some(range.low.to_vec()), 0, Take::ForDraft(purpose));
         while let Some(low) = next.clone().filter(|low| low[..] < range.high[..]) {
             let began = self.runtime().now();
             let flush = self.database().read_manifest(tree).await?.generation().next();
             let (slice, run) = match self
-                .copy((tree, flush), (low, &range.high), Take::ForDraft, Pace::new(DRAFT_PACE))
+                .copy((tree, flush), (low, &range.high), take, Pace::new(DRAFT_PACE))
                 .await?
             {
                 slice if slice.entries.is_empty() => (slice, None),
@@ -279,7 +284,7 @@ impl Compactor {
     ) -> Result<Slice> {
         let forest = self.database().forest();
         // A draft's flush cannot be put off, so where extents are scarce each slice fills one.
-        let is_thrifty = take == Take::ForDraft && self.may_be_crowded();
+        let is_thrifty = matches!(take, Take::ForDraft(_)) && self.may_be_crowded();
         let least = if is_thrifty { self.extent_size() as usize } else { 0 };
         let slice_bytes = self.settings.slice_bytes.max(least);
         let (mut entries, mut walk) = (Rows::default(), Walk::from(tree, &low, &pace));

@@ -333,11 +333,13 @@ impl Output {
 
     /// Returns when all is written, with the runs if there are any.
     pub async fn finish(self) -> Result<Patch> {
-        let runs = match self.sink {
-            Sink::Leaves(builder) => builder.finish().await.map(|_| Vec::new())?,
-            Sink::Runs(mut files) => files.end_run().await.map(|()| files.written)?,
+        let (runs, purpose) = match self.sink {
+            Sink::Leaves(builder) => builder.finish().await.map(|_| Default::default())?,
+            Sink::Runs(mut files) => {
+                files.end_run().await.map(|()| (files.written, files.purpose))?
+            }
         };
-        Ok(Patch::new(&self.database, runs))
+        Ok(Patch::new(&self.database, runs, purpose))
     }
 }
 

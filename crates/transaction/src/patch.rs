@@ -15,7 +15,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use conclave_runs::{Levels, Listed, NewRun, Rank, Scan};
+use conclave_runs::{Levels, Listed, NewRun, Purpose, Rank, Scan};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, codec, key_after};
@@ -47,6 +47,7 @@ pub struct Patch {
 struct Files {
     database: Database,
     runs: Vec<NewRun>,
+    purpose: Purpose,
     /// Only a sweep can then tell whether they are needed.
     may_be_listed: AtomicBool,
 }
@@ -102,6 +103,7 @@ pub struct PatchReader {
 pub struct FlushRequest {
     pub tree: TreeId,
     pub range: KeyRange,
+    pub purpose: Purpose,
     pub done: oneshot::Sender<Result<()>>,
 }
 
@@ -114,15 +116,24 @@ pub(crate) struct Patching {
 
 impl Patch {
     /// The runs ascend.
-    pub(crate) fn new(database: &Database, runs: Vec<NewRun>) -> Self {
+    pub(crate) fn new(database: &Database, runs: Vec<NewRun>, purpose: Purpose) -> Self {
         let listed = runs.iter().map(|run| Listed { rank: Rank::BOTTOM, meta: run.meta.clone() });
         let levels = database.runs().no_runs().replaced_by(listed);
-        let files = Files { database: database.clone(), runs, may_be_listed: false.into() };
+        let files =
+            Files { database: database.clone(), runs, purpose, may_be_listed: false.into() };
         Self { levels, files: files.into() }
     }
 
     pub(crate) fn runs(&self) -> &[NewRun] {
         &self.files.runs
+    }
+
+    /// A delete that has gone into the headroom for its patch needs that for the flush as well.
+    fn purpose_of_flush(&self) -> Purpose {
+        match self.files.purpose {
+            Purpose::FlushingDeletes => Purpose::FlushingDeletes,
+            _ => Purpose::Growth,
+        }
     }
 
     pub(crate) fn listed_at(&self, rank: Rank) -> impl Iterator<Item = Listed> {
@@ -220,7 +231,10 @@ impl Database {
         let range = KeyRange::new(&low, &key_after(last.as_ref().unwrap_or(&low).max(&low)));
         let (done, outcome) = oneshot::channel();
         let flusher = self.0.patching.flusher.lock().clone().expect("patches need a flusher");
-        flusher.send(FlushRequest { tree, range, done }).map_err(|_| Error::Unavailable)?;
+        let purpose = patch.purpose_of_flush();
+        flusher
+            .send(FlushRequest { tree, range, purpose, done })
+            .map_err(|_| Error::Unavailable)?;
         outcome.await.map_err(|_| Error::Unavailable)?
     }
 

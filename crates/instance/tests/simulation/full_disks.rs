@@ -131,6 +131,34 @@ fn truncate_and_a_delete_of_all_rows_give_runs_back() {
     });
 }
 
+/// The tombstones are too many for the cache, and some of the rows must be flushed from beneath them.
+#[test]
+fn a_large_delete_of_rows_in_runs_works_on_full_disks() {
+    simulate(0..2, |world| async move {
+        let mut settings = with_runs(&world);
+        settings.transaction.runs.block_bytes = conclave_runs::Settings::default().block_bytes;
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        settings.sql.load_threshold_bytes = 64 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        for statement in [
+            CREATE,
+            "CREATE TABLE old (id int PRIMARY KEY, filler text)",
+            "INSERT INTO old SELECT i, repeat('x', 30) FROM generate_series(1, 80000) i",
+        ] {
+            assert_eq!(ask(&mut connections[0], statement).await.error, None);
+        }
+        let update = "UPDATE old SET filler = repeat('y', 1500) WHERE id BETWEEN 1 AND 40";
+        assert_eq!(ask(&mut connections[0], update).await.error, None);
+        fill(&mut connections, 0).await;
+        let reply = ask(&mut connections[0], "DELETE FROM old WHERE id % 10 > 0").await;
+        assert_eq!(reply.error, None);
+        assert_eq!(ask(&mut connections[0], "SELECT count(*) FROM old").await.results, [[[8000]]]);
+    });
+}
+
 /// Each delete reaches over all of the table, so that no merge of all that it touches would fit.
 #[test]
 fn deletes_of_rows_in_runs_give_their_space_back() {
