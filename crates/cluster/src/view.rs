@@ -125,7 +125,9 @@ impl View {
 
     /// How many copies every log is sure to have on the disks that are `present`.
     pub(crate) fn log_copies_on(&self, present: impl Fn(DiskId) -> bool) -> usize {
-        let lacking = self.disks.iter().filter(|(id, _)| !present(**id));
+        // Once there are mirror sets, a disk in none of them holds no copy: it is new, or has been emptied.
+        let may_hold = |id| self.mirror_sets.is_empty() || self.is_mirrored(id);
+        let lacking = self.disks.iter().filter(|(id, _)| may_hold(**id) && !present(**id));
         let groups = BTreeSet::from_iter(lacking.map(|(_, disk)| disk.failure_group));
         usize::from(self.log_copies).saturating_sub(groups.len())
     }

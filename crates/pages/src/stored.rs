@@ -1,6 +1,7 @@
 //! What the disks hold of some pages, and how far the witness lets that be believed.
 
-use conclave_storage::{Copies, is_stray};
+use conclave_storage::{Copies, MISSED, is_stray};
+use conclave_types::BLOCK_SIZE;
 use smallvec::SmallVec;
 
 use crate::page::{self, Block, Body, PageId, Version};
@@ -8,6 +9,8 @@ use crate::witness::{Mark, Testimony};
 
 /// The floor of a page that cannot be judged until another disk is online.
 pub(crate) const UNKNOWN_FLOOR: Version = Version(u64::MAX);
+
+static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// Neighbouring pages. Their copies and their marks are read side by side, so a write that is under way
 /// can make a page look outdated, but never current.
@@ -19,12 +22,14 @@ pub(crate) struct Stored {
 
 impl Stored {
     pub fn page(&self, page: PageId) -> StoredPage<'_> {
+        let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
+        // Whether a disk has missed a write, the mark tells, if there is one.
+        let plain = |copy| if copy == MISSED && !mark.is_lost() { &ZEROS[..] } else { copy };
         let mut copies: SmallVec<[_; 3]> =
-            SmallVec::from_iter(self.copies.of_block((page.0 - self.first.0) as usize));
+            self.copies.of_block((page.0 - self.first.0) as usize).map(plain).collect();
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
         StoredPage { page, copies, blocks, is_complete, mark }
     }
 }

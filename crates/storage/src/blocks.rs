@@ -20,6 +20,10 @@ pub(crate) const LABEL_BYTES: usize = 24;
 /// Stands in for a block that a disk cannot read. It is sound in no format.
 pub(crate) static UNREADABLE: [u8; BLOCK_SIZE] = [0xdb; BLOCK_SIZE];
 
+/// Takes the place of zeros on a disk that may have missed a write there, where no copy can be read to tell.
+/// Zeros would testify that the place was never written. It is sound in no format.
+pub static MISSED: [u8; BLOCK_SIZE] = [0xd7; BLOCK_SIZE];
+
 /// By this a stray block's checksum is wrong.
 const STRAY: u32 = 0x5a5a_5a5a;
 
@@ -155,7 +159,7 @@ mod tests {
 
     #[test]
     fn neither_zeros_nor_the_stand_in_for_a_bad_sector_pass_for_sound() {
-        for block in [&[0; BLOCK_SIZE], &UNREADABLE] {
+        for block in [&[0; BLOCK_SIZE], &UNREADABLE, &MISSED] {
             assert!(![0, u32::MAX, STRAY].contains(&checksum_error(block)));
         }
     }

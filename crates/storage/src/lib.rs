@@ -37,7 +37,8 @@
 //!    from the best online copy, by the [`BlockFormat`] that the owner gave. It keeps a sound block in
 //!    the face of an unsound or older one, and sets it aside if it cannot be shown to be current
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
-//!    Only a sound block replaces a damaged one, which may be read aright another time.
+//!    Only a sound block replaces a damaged one, which may be read aright another time. Beside it, zeros that
+//!    may have missed a write become [`MISSED`].
 //!    A move waits for a leaving disk that has failed, unless it was offline at the operator's order and ever since.
 //! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
 //!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
@@ -72,7 +73,9 @@ mod settings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use blocks::{BlockFormat, invert_checksum, is_set_aside, is_stray, write_once_checksum};
+pub use blocks::{
+    BlockFormat, MISSED, invert_checksum, is_set_aside, is_stray, write_once_checksum,
+};
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::Priority;
 pub use error::Error;

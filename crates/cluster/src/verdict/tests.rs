@@ -100,6 +100,18 @@ fn a_cold_start_without_one_disk_does_not_wait_because_another_has_kept_running(
     assert_eq!(Vec::from_iter((1..=6).filter(|it| !next.view.is_online(DiskId(*it)))), [5]);
 }
 
+#[test]
+fn nor_does_it_wait_because_another_has_only_just_been_added() {
+    let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
+    base.view.log_copies = 3;
+    let add = crate::Change::AddDisk { disk: DiskId(7), address: String::new(), failure_group: 7 };
+    add.apply(&mut base, &Default::default()).unwrap();
+    let restarted = fixture::shown(1, stamp_of(base.epoch()));
+    let disks = fixture::disk_evidence((1..=7).map(|disk| (disk != 5).then_some(restarted)));
+    let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
+    assert!(!disks::review(&base, &disks, &[&judge], &Settings::default()).is_empty());
+}
+
 /// Nothing can resync that disk if the one copy of the storage metadata that is left is damaged.
 #[test]
 fn only_a_cold_start_keeps_a_restarted_disk_online_for_the_second_copy_of_a_log() {

@@ -193,12 +193,12 @@ impl Loader {
         })
     }
 
-    /// Whether a dead owner's first write of a page has been set aside, beside its mirror's zeros. The logs
-    /// then reach its version. If they do not, the zeros are damage, and the logs would give an old page.
+    /// Whether the witness or a copy says that the page was never written, and the logs reach the version of any
+    /// that is set aside. If they do not, that word is damage, and the logs would give an old page.
     fn is_all_in_logs(&self, page: PageId, redo: &LostRedo, stored: &StoredPage) -> bool {
         let mut rebuilt = PageCopy::new(page, Version(0), &BLANK);
         let blocks = || stored.blocks.iter().copied().zip(&stored.copies);
-        blocks().any(|(block, _)| block == Block::Zeros)
+        (stored.mark == Mark::default() || blocks().any(|(block, _)| block == Block::Zeros))
             && redo.replay(self.apply, &mut rebuilt)
             && blocks().all(|(block, copy)| {
                 block != Block::SetAside || page::label_of(copy).1 <= rebuilt.version

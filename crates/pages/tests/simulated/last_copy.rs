@@ -7,7 +7,7 @@ use conclave_pages::{DATA_FILE, Error, PageId, export};
 use conclave_simulator::simulate;
 use conclave_types::{BLOCK_SIZE, DiskId};
 
-use crate::damage::{Mirror, PAGE, checkpoint, prepare, restart_all};
+use crate::damage::{Mirror, PAGE, check, checkpoint, prepare, restart_all};
 use crate::rig::Rig;
 use crate::scenarios::change;
 use crate::witness::resealed;
@@ -299,5 +299,21 @@ fn what_an_earlier_database_left_there_does_not_spoil_a_blank_page() {
             assert_eq!(pages.borrow(page).await.unwrap().version().0, 0);
         })
         .await;
+    });
+}
+
+#[test]
+fn a_bad_sector_where_no_page_was_written_is_mended_after_a_full_resync() {
+    simulate(0..4, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, bad] = roles(&rig, &mirrors);
+        stop(&rig, away.disk).await;
+        bad.drive.spoil_sector(bad.offset + BLOCK_SIZE as u64);
+        if world.seed() / 2 % 2 == 1 {
+            away.drive.wipe();
+        }
+        resync_in_full(&rig, away.disk).await;
+        assert!(check(&rig, true).await.is_sound());
+        assert!(check(&rig, false).await.problems.is_empty());
     });
 }

@@ -218,6 +218,54 @@ fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
     });
 }
 
+/// Pages and sheets cannot be read for a while, even last copies, and machines restart all through that.
+async fn scenario_of_healing(world: World, disks: u16) {
+    let workload = Workload::new(300, 1, 5, 0);
+    let rig = Rig::start(&world, Shape::new(3, disks), Setup::varied(&world, 16), workload).await;
+    // Of two disks, the first has the only vote.
+    let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..disks.into()) as u16));
+    let view = cluster.whole().await;
+    let pair = view.mirror_sets.iter().find(|pair| pair.contains(&bad)).unwrap();
+    let mirror = *pair.iter().find(|disk| **disk != bad).unwrap();
+    rig.expect_lost_pages();
+    rig.run_clients();
+    world.sleep(*world.choose(&[SECOND / 100, SECOND])).await;
+    cluster.disk(mirror.0).kill();
+    world.sleep(world.random_duration(SECOND / 100..2 * SECOND)).await;
+    let (drive, mut spoilt) = (cluster.drive(bad.0), Vec::new());
+    for offset in drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES) {
+        let good = drive.peek(offset, BLOCK_SIZE);
+        if (is_page(&good) || good[4..8] == *b"wit1") && world.chance(0.3) {
+            drive.spoil_sector(offset);
+            spoilt.push((offset, drive.peek(offset, BLOCK_SIZE), good));
+        }
+    }
+    restart_at_random(&world, &cluster.nodes()).await;
+    cluster.disk(mirror.0).revive();
+    restart_at_random(&world, &[cluster.nodes(), cluster.disks()].concat()).await;
+    world.sleep(world.random_duration(SECOND / 100..8 * SECOND)).await;
+    for (offset, unreadable, good) in spoilt {
+        if drive.peek(offset, BLOCK_SIZE) == unreadable {
+            drive.poke(offset, &good);
+        }
+    }
+    restart_at_random(&world, &cluster.nodes()).await;
+    world.heal_and_demand(PATIENCE, rig.settled()).await;
+    let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
+    assert!(report.is_sound(), "{report:?}");
+    rig.heal_and_verify().await;
+}
+
+#[test]
+fn no_page_is_lost_on_sectors_that_heal() {
+    simulate(0..4, |world| scenario_of_healing(world, 4));
+}
+
+#[test]
+fn nor_is_any_with_two_failure_groups() {
+    simulate(0..4, |world| scenario_of_healing(world, 2));
+}
+
 /// Each cut finds writes that have reached some copies only, and the recovery from the one before.
 #[test]
 fn power_cuts_in_a_row_never_pass_for_damage() {

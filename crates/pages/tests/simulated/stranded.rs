@@ -88,3 +88,16 @@ fn a_page_that_is_lost_again_before_it_is_written_needs_both_kinds_of_redo() {
         rig.verify_on(1).await;
     });
 }
+
+#[test]
+fn a_page_that_was_never_written_needs_no_copy() {
+    simulate(0..2, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let ([away, bad], page) = (roles(&rig, &mirrors), PAGE.next());
+        change(&rig, 3, page).await.unwrap();
+        stop(&rig, away.disk).await;
+        bad.drive.spoil_sector(bad.offset + BLOCK_SIZE as u64);
+        rig.cluster.node(3).kill();
+        change(&rig, 1, page).await.unwrap();
+    });
+}

@@ -14,7 +14,7 @@ use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
 use crate::blocks::{
-    Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside, is_stray, to_stray,
+    MISSED, Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside, is_stray, to_stray,
 };
 use crate::metadata::sums::{self, Sums};
 use crate::{BlockFormat, Copies, Error, Location};
@@ -76,7 +76,10 @@ impl Verifier<'_> {
                 (true, Quality::Junk, format) if format.is_log() && is_same_write(best, found) => {
                     found.into()
                 }
-                _ if !offered.is_sound() && self.keeps_as_stray(found, held) => {
+                _ if !offered.is_sound()
+                    && self.is_witnessed()
+                    && (held >= Quality::SetAside || is_stray(found)) =>
+                {
                     to_stray(found).into()
                 }
                 _ => self.for_new_copy(sources, index).into(),
@@ -95,6 +98,14 @@ impl Verifier<'_> {
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
+            (false, _)
+                if (held, offered) == (Quality::Zeros, Quality::Junk)
+                    && is_suspect
+                    && self.is_witnessed() =>
+            {
+                self.report_if_lost(index, offered, best);
+                MISSED[..].into()
+            }
             // It may be the last write, and be read aright another time. The other may be older, or none.
             (false, false) if held == Quality::Junk => {
                 self.report_if_lost(index, offered, best);
@@ -107,12 +118,10 @@ impl Verifier<'_> {
         }
     }
 
-    /// Whether `found`, which may be an earlier file's, is worth keeping when no other copy is sound.
-    /// The checksums of plain files are not: deleted ones leave their like everywhere, and nothing could vouch for them.
-    fn keeps_as_stray(&self, found: &[u8], held: Quality) -> bool {
-        matches!(self.format, BlockFormat::Versioned { .. })
-            && self.format != sums::FORMAT
-            && (held >= Quality::SetAside || is_stray(found))
+    /// Whether the owner can use a stray block, and make sense of [`MISSED`]. That of the checksums of plain files cannot:
+    /// deleted ones leave their like everywhere, and nothing could vouch for them.
+    fn is_witnessed(&self) -> bool {
+        matches!(self.format, BlockFormat::Versioned { .. }) && self.format != sums::FORMAT
     }
 
     /// What becomes of `found`, which is the last sound copy and may be out of date.
@@ -147,8 +156,12 @@ impl Verifier<'_> {
             return stray;
         }
         self.report_if_lost(index, quality, best);
-        // Only the owner knows whether the place was ever written, and it tells that by the zeros.
-        if best == UNREADABLE && self.format != BlockFormat::Opaque { &ZEROS } else { best }
+        match best == UNREADABLE {
+            true if self.is_witnessed() => &MISSED,
+            // Only the owner knows whether the place was ever written, and it tells that by the zeros.
+            true if self.format != BlockFormat::Opaque => &ZEROS,
+            _ => best,
+        }
     }
 
     fn report_if_lost(&self, index: usize, quality: Quality, source: &[u8]) {

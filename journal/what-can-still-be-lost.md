@@ -1,0 +1,31 @@
+# What disks can still lose, and why
+
+Each way that [docs/guarantees.md](../docs/guarantees.md#what-is-not-promised) lists for the disks, with the reason that it stays.
+
+**Every copy is lost.** No fix is possible. That includes a write that only one online disk took, since refusing those would let one disk stop the cluster. An older copy is then no good copy,
+and where nothing shows that a copy is *not* older, to serve it might be a wrong answer. So it is an error, in these cases:
+
+- A page or a block of a plain file is in doubt, and its mark or checksum is destroyed on every disk that had it.
+- A log's only sound block is on a disk that missed the zeroing of its extent, where it may be an earlier database's.
+- A block can be read on no copy at the time when a move frees it. To wait would let one dead sector stop the replacement of a disk for ever.
+
+**Every disk that took a write silently drops it.** No fix is possible: the disks are then just as if the writer had died before it, and from that state the cluster must go on.
+Telling more disks only raises how many must lie. For a log or the metadata that is at least two, and promise 1 is about one. For a page it is at least two with three failure groups.
+
+**With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
+
+- *Tried:* to believe no sheet that has one copy online. With one of two disks down, 47 of 48 pages were refused, so the loss of one disk stopped the cluster. And it does not even help:
+  the mirror has missed both writes, so after its resync two copies agree on the old page and the old mark.
+- To keep the redo until the mirror returns has no bound, and the logs would stop the cluster instead.
+- Where the group that is left has a single disk, no fix is possible. Where it has more, the marks could go to a second one. That needs extents with four copies on two pairs, which neither the allocator
+  nor the balancer has, or a tree of editions whose root is noted on all disks, at three more rounds for each write of pages. Neither was built.
+
+It is in the README's known issues, with `known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
+
+**The operator gives up a disk or a log.** That is an order to go on without what it held. [No clock gives one up](bug-a-slow-disk-is-given-up.md).
+
+**All disks are put back.** No fix is possible: nothing that the cluster can read has seen the later history.
+
+**A process with the secret lies.** No fix is possible while instances write the disks themselves.
+
+An independent review also read e4ffe32, which makes a change of votes or mirrors wait until the last one is recorded. It only adds a wait before a draft is edited, and an eviction or any later epoch ends that. Nothing was found.
