@@ -26,7 +26,11 @@ it raises no stamps within an epoch.
 **The model check** had moved three votes to one other disk, with no restart. It now also replaces one voter of three and
 has the new set decide an epoch, while a disk is hidden, or while the leaving, a staying or the new voter comes back blank
 or old, alone or in a restart of all. No violation in 121 million states, in ten minutes on four threads.
-`make model` runs it. It does not cover five voters, or two moves in a row.
+`make model` runs it.
+
+Later, it was also exhausted for one vote that moves twice (0.2 million states), and for three voters that become five in a race with an eviction (3.8 million). Five voters at the start,
+or two moves of three, did not end in ten minutes on a full machine. For those it takes 170,000 random paths of two moves and an eviction, on five or seven disks, while disks are hidden and
+any one forgets. A quarter or more of them reach the end, and none breaks a property. That is no proof.
 
 **Who gets the vote.** An online disk in the failure group with fewest votes. If no choice lets a majority outlast every
 failure group, where one did before, five votes become three; failing that, the removal is refused. Adding disks never adds votes.

@@ -6,11 +6,14 @@
 //! order in which single requests can reach them. A node may stop for ever between any two, give
 //! up a ballot, or finish the other's fence. Disks restart, and one may come back blank or old.
 //!
+//! With five voters and two moves of the votes there are too many states, and paths are drawn at random.
+//!
 //! Not modelled: a request that arrives after its own ballot was given up, and the draining of
 //! writes inside a disk. The simulator covers both.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::iter::successors;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -36,8 +39,10 @@ struct Scenario {
     forgets: bool,
     /// Whether a judge may find one disk unreachable.
     hides: bool,
-    /// The disks to which a node may move the votes of disks 1, 2 and 3, if any.
-    new_votes: &'static [u16],
+    /// The first so many disks vote at the start.
+    voters: u16,
+    /// The disks to which a node may move the votes in epoch 2, and in each that follows at once.
+    moves: &'static [&'static [u16]],
     /// The disk that restarts alone, or forgets. Unless votes move, the vote disks are all alike.
     victim: DiskId,
     flaw: Option<Flaw>,
@@ -211,7 +216,9 @@ impl Scenario {
 
     fn initial_disk(&self) -> Disk {
         let all: Vec<u16> = (1..=self.disks).collect();
-        let record = Some(Shared::new(fixture::first_record(2, self.disks, &[&all])));
+        let mut record = fixture::first_record(2, self.disks, &[&all]);
+        record.view.disks.iter_mut().for_each(|(id, disk)| disk.vote = id.0 <= self.voters);
+        let record = Some(Shared::new(record));
         Disk { open: true, record, recorded: stamp_of(Epoch(1)), ..Disk::default() }
     }
 
@@ -246,9 +253,12 @@ impl Scenario {
 
     fn move_votes(&self, state: &mut State, node: usize) -> Option<()> {
         let (evidence, base) = (self.look(state, node, None)?, &state.nodes[node].known);
-        (base.epoch() == Epoch(1)).then_some(())?;
-        let mut draft = base.successor(&fixture::hindsight(stamp_of(Epoch(1))));
-        let votes = self.new_votes.iter().copied().map(DiskId).collect();
+        // Like the real service, a member changes only an epoch that it has seen settled.
+        let is_member = base.member_with(Token(node as u64 + 1)).is_some();
+        (is_member && state.published >= base.epoch()).then_some(())?;
+        let mut draft = base.successor(&fixture::hindsight(stamp_of(base.epoch())));
+        let votes =
+            self.moves.get(base.epoch().0 as usize - 1)?.iter().copied().map(DiskId).collect();
         Change::SetVoteDisks(votes).apply(&mut draft, &evidence).ok()?;
         self.propose(state, node, draft, evidence)
     }
@@ -398,7 +408,7 @@ impl Model for Scenario {
             if state.ballots_used < self.ballots && known.epoch().0 < self.last_epoch {
                 let hidden = self.disk_ids().filter(|_| self.hides).map(Some).chain([None]);
                 actions.extend(hidden.map(|hidden| Action::Judge { node, hidden }));
-                actions.extend(self.new_votes.first().map(|_| Action::MoveVotes { node }));
+                actions.extend(self.moves.first().map(|_| Action::MoveVotes { node }));
             }
         }
         if self.restart != Restart::Never && !state.has_restarted {
@@ -466,7 +476,8 @@ const BASIC: Scenario = Scenario {
     restart: Restart::Never,
     forgets: false,
     hides: false,
-    new_votes: &[],
+    voters: 3,
+    moves: &[],
     victim: DiskId(1),
     flaw: None,
 };
@@ -479,6 +490,8 @@ const SURVIVED: [Scenario; 4] = [
     Scenario { restart: Restart::EveryDisk, hides: true, ..BASIC },
 ];
 
+const WALKS: u64 = 5000;
+
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, |count| count.get().min(8))
 }
@@ -487,6 +500,49 @@ fn holds(scenario: Scenario) {
     let checker = scenario.checker().threads(threads()).spawn_dfs().join();
     checker.assert_properties();
     println!("{} distinct states", checker.unique_state_count());
+}
+
+/// Takes random paths through a scenario that is too large to exhaust. Returns a property that fails.
+fn walk(scenario: Scenario) -> Option<&'static str> {
+    let mut properties = scenario.properties();
+    properties.retain(|it| it.name != PROGRESS);
+    let last_votes = scenario.moves.last().expect("votes move").iter().copied().map(DiskId);
+    let mut arrivals = 0;
+    for seed in 0..WALKS {
+        let states = successors(scenario.init_states().pop(), |it| step(&scenario, it, seed));
+        let mut has_arrived = false;
+        for state in states {
+            if let Some(broken) = properties.iter().find(|it| !(it.condition)(&scenario, &state)) {
+                println!("{:?} fails on walk {seed}", broken.name);
+                return Some(broken.name);
+            }
+            has_arrived |= state.published.0 == scenario.last_epoch
+                && state.view().vote_disks().eq(last_votes.clone());
+        }
+        arrivals += u64::from(has_arrived);
+    }
+    println!("{arrivals} walks made every move and went on to the last epoch");
+    assert!(arrivals > 0);
+    None
+}
+
+/// Mostly a request, or else no ballot would ever end.
+fn step(scenario: &Scenario, state: &State, seed: u64) -> Option<State> {
+    let mut actions = Vec::new();
+    scenario.actions(state, &mut actions);
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let place = hasher.hash_one((state, seed));
+    let turn = |(index, action): &(usize, Action)| {
+        let rarity = match action {
+            Action::Request { .. } | Action::Read { .. } => 1,
+            Action::MoveVotes { .. } => 10,
+            Action::Judge { .. } | Action::Restart { .. } => 100,
+        };
+        (hasher.hash_one((place, index)) >> 8) * rarity
+    };
+    let mut actions = Vec::from_iter(actions.into_iter().enumerate());
+    actions.sort_by_cached_key(turn);
+    actions.into_iter().find_map(|(_, action)| scenario.next_state(state, action))
 }
 
 fn breaks(scenario: Scenario, property: &'static str) {
@@ -510,7 +566,7 @@ fn three_ballots_for_one_epoch() {
 #[ignore = "takes minutes"]
 fn two_epochs_in_a_row() {
     SURVIVED.into_iter().for_each(|scenario| holds(Scenario { last_epoch: 3, ..scenario }));
-    holds(Scenario { disks: 4, last_epoch: 3, new_votes: &[4], hides: true, ..BASIC });
+    holds(Scenario { disks: 4, last_epoch: 3, moves: &[&[4]], hides: true, ..BASIC });
 }
 
 /// Disk 4 takes the vote of disk 1, and the new voters decide an epoch. Meanwhile a disk cannot be
@@ -518,12 +574,46 @@ fn two_epochs_in_a_row() {
 #[test]
 #[ignore = "takes minutes"]
 fn a_vote_disk_is_replaced() {
-    let replacing = Scenario { disks: 4, last_epoch: 3, new_votes: &[2, 3, 4], ..BASIC };
+    let replacing = Scenario { disks: 4, last_epoch: 3, moves: &[&[2, 3, 4]], ..BASIC };
     holds(Scenario { hides: true, ..replacing });
     for victim in [1, 2, 4].map(DiskId) {
         for restart in [Restart::OneDisk, Restart::EveryDisk] {
             holds(Scenario { restart, forgets: true, victim, ..replacing });
         }
+    }
+}
+
+/// The three voters have nothing in common.
+#[test]
+fn a_single_vote_moves_twice_in_a_row() {
+    let twice = Scenario { voters: 1, moves: &[&[2], &[3]], last_epoch: 3, ballots: 3, ..BASIC };
+    holds(Scenario { hides: true, ..twice });
+    holds(Scenario { restart: Restart::EveryDisk, ..twice });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_move_to_five_voters_races_with_an_eviction() {
+    holds(Scenario { disks: 5, hides: true, moves: &[&[1, 2, 3, 4, 5]], ..BASIC });
+}
+
+/// Two moves and an eviction in a row, while disks are hidden and any one forgets.
+#[test]
+#[ignore = "takes minutes"]
+fn three_or_five_votes_move_twice_in_a_row() {
+    let twice = Scenario { last_epoch: 4, ballots: 8, hides: true, forgets: true, ..BASIC };
+    for twice in [
+        Scenario { disks: 5, moves: &[&[2, 3, 4], &[3, 4, 5]], ..twice },
+        Scenario { disks: 5, moves: &[&[1, 2, 3, 4, 5], &[3, 4, 5]], ..twice },
+        Scenario { disks: 7, voters: 5, moves: &[&[2, 3, 4, 5, 6], &[3, 4, 5, 6, 7]], ..twice },
+    ] {
+        for victim in twice.disk_ids() {
+            for restart in [Restart::OneDisk, Restart::EveryDisk] {
+                assert_eq!(walk(Scenario { restart, victim, ..twice }), None);
+            }
+        }
+        let flaw = Some(Flaw::OnlyVoteDisksAreFenced);
+        assert_eq!(walk(Scenario { flaw, ..twice }), Some(NO_WRITE));
     }
 }
 
