@@ -179,15 +179,8 @@ impl<'e, 'a> Responder<'e, 'a> {
         Ok(())
     }
 
-    /// Readies the frame of a query that other statements may overtake: see [`Self::drain_portals`].
-    fn enter_portal(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<()> {
-        self.executor.enter(&plan.uses, frame)?;
-        // Even one that will be drained before the next statement: another cursor's functions may write.
-        frame.as_of.get_or_insert_with(|| self.executor.work.transaction.savepoint());
-        Ok(())
-    }
-
     /// Runs a client's statement, answers with at most `limit` rows, and keeps the rest for later.
+    /// For no rows at all there is no answer.
     pub async fn open_portal(
         &mut self,
         id: u64,
@@ -198,7 +191,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     ) -> Flow<()> {
         let (mut frame, mut stored) = (Frame::new(arguments, plan.slot_count), None);
         if matches!(plan.body, Body::Query(_)) && plan.preludes.is_empty() {
-            self.enter_portal(plan, &mut frame)?;
+            self.executor.enter_cursor(&plan.uses, &mut frame)?;
         } else {
             let mut rows = RowStore::default();
             let outcome =
@@ -222,7 +215,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             failure: None,
             drained_in: None,
         });
-        self.resume_portal(id, limit).await
+        if limit == 0 { Ok(()) } else { self.resume_portal(id, limit).await }
     }
 
     /// Answers with up to `limit` more rows, or with all that are left if it is zero.
@@ -367,7 +360,7 @@ impl Responder<'_, '_> {
                 HeldCursor { plan, rows: Arc::new(rows), position: 0, declared_by },
             );
         } else {
-            self.enter_portal(&plan, &mut frame)?;
+            self.executor.enter_cursor(&plan.uses, &mut frame)?;
             if plan.uses.scans && self.executor.work.is_interactive {
                 self.executor.move_to_snapshot()?;
             }

@@ -109,6 +109,13 @@ impl Statement {
         })
     }
 
+    /// Whether it is a query without changes in `WITH`.
+    pub fn is_unchanging_query(&self) -> bool {
+        let Some(ast::Statement::Query(query)) = &self.tree else { return false };
+        let mut parts = query.with.iter().flat_map(|with| &with.tables);
+        parts.all(|part| matches!(part.statement, ast::Statement::Query(_)))
+    }
+
     /// Charges the role that `engine` serves for the tree and the plan, unless someone has paid.
     pub fn pay(&self, engine: &Engine, interrupts: Interrupts) -> Flow<()> {
         if self.is_paid() {

@@ -28,6 +28,44 @@ fn with_table() -> Comparison {
 }
 
 #[test]
+fn the_unnamed_statement_is_not_run_in_place_of_one_that_failed() {
+    let mut comparison = with_table();
+    let again = [bind("", "", &[], false), execute("", 0), sync()];
+    for next in [
+        vec![parse("", "selec", &[]), sync()],
+        vec![parse("", "table nothing", &[]), sync()],
+        vec![query("table nothing")],
+        vec![describe("Snone"), parse("", "select 1", &[]), sync()],
+    ] {
+        compare(&mut comparison, b'Z', &[run("update t set n = n + 1", &[]), sync()]);
+        compare(&mut comparison, b'Z', &next);
+        compare(&mut comparison, b'Z', &again);
+    }
+    comparison.statement("select sum(n) from t");
+}
+
+/// As asyncpg opens a cursor.
+#[test]
+fn a_query_reads_as_of_its_bind() {
+    let mut comparison = with_table();
+    let read = parse("s", "select k, n from t order by k", &[]);
+    let open = |portal| bind(portal, "s", &[], false);
+    for batch in [
+        vec![query("begin")],
+        vec![read, open("p"), open("q"), sync()],
+        vec![query("update t set n = 0; prepare kept as select 1")],
+        vec![open("r"), run("delete from t where k > 1", &[]), execute("r", 0), sync()],
+        vec![execute("p", 2), describe("Pq"), execute("q", 0), open("u"), sync()],
+        vec![query("savepoint s; delete from t; prepare too as select 2; table nothing")],
+        vec![query("rollback to s; delete from t; execute too")],
+        vec![execute("u", 0), execute("p", 0), open("v"), sync()],
+        vec![query("commit")],
+    ] {
+        compare(&mut comparison, b'Z', &batch);
+    }
+}
+
+#[test]
 #[expect(clippy::too_many_lines, reason = "it is one list of cases")]
 fn extended_queries() {
     let mut comparison = with_table();

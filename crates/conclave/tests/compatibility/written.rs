@@ -22,6 +22,11 @@ fn compare_in(mut comparison: Comparison, script: &str) {
             comparison.differences.extend(
                 (!answer.is_refusal()).then(|| format!("{refused}\n  was not refused: {answer}")),
             );
+        } else if let Some(limited) = sql.strip_prefix("limited: ") {
+            let answer = comparison.ours.query(limited);
+            comparison.differences.extend(
+                (!answer.is_error()).then(|| format!("{limited}\n  did not fail: {answer}")),
+            );
         } else {
             comparison.statement(&sql);
         }
@@ -93,6 +98,21 @@ fn interleaved() {
 #[test]
 fn cursors() {
     compare(include_str!("cases/cursors.sql"));
+}
+
+#[test]
+fn calls() {
+    compare(include_str!("cases/calls.sql"));
+}
+
+#[test]
+fn loops() {
+    compare(include_str!("cases/loops.sql"));
+}
+
+#[test]
+fn pending() {
+    compare(include_str!("cases/pending.sql"));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{Expr, ExprKind, FunctionCall, Privilege, unqualified};
+use conclave_syntax::ast::{Expr, ExprKind, FunctionCall, Privilege, schema_of, unqualified};
 use conclave_value::{
     Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
     is_aggregate, resolve_function,
@@ -83,11 +83,17 @@ impl Binder<'_> {
         }
         match self.plain_function(call)? {
             Called::Value(value) | Called::Named(_, value) => Ok(value),
+            Called::Rows(..) if self.scope().forbids_windows.is_some() => {
+                unsupported!("a set-returning function here")
+            }
+            Called::Rows(Node::Routine { call, .. }, _)
+                if let Some(routine) = self.catalog.routine(call.routine)
+                    && !routine.returns_set =>
+            {
+                self.row_of_outputs(routine, call)
+            }
             Called::Rows(node, mut columns) => {
                 let scope = self.scope();
-                if scope.forbids_windows.is_some() {
-                    unsupported!("a set-returning function here");
-                }
                 scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
                 if columns.len() == 1 {
                     return Ok(columns.remove(0).1);
@@ -100,6 +106,22 @@ impl Binder<'_> {
                 }
             }
         }
+    }
+
+    /// A call is part of its expression, and so is made only if that needs it. Its copies share one task.
+    fn row_of_outputs(&mut self, routine: &Routine, call: Call) -> Result<Expression> {
+        let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
+        let outputs = self.task(task, call.arguments, Type::Record);
+        let (mut names, mut values) = (Vec::new(), Vec::new());
+        for ((name, base), declared) in
+            routine.results().into_iter().zip(routine.result_declarations())
+        {
+            let operands = vec![self.copy(&outputs)?];
+            let value = Expression::new(Operation::Field(values.len()), operands, base);
+            values.push(self.convert(value, declared, Coercion::Assignment)?);
+            names.push(name.into());
+        }
+        Ok(parts::row(values, names))
     }
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
@@ -115,7 +137,7 @@ impl Binder<'_> {
                 _ => unsupported!("naming the arguments of {name}"),
             });
         if let Some(candidate) = self.choose_routine(call, &types)?
-            && (built_in.is_err() || candidate.types() == types)
+            && candidate.beats(built_in.as_ref().ok(), call, &types)?
         {
             return self.routine_function(candidate, arguments);
         }
@@ -304,14 +326,21 @@ impl Binder<'_> {
 
     fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
         // Stored text has the schema of each of the user's functions that it meant written in.
-        if self.is_in_view && conclave_syntax::ast::schema_of(&call.name).is_none() {
+        if self.is_in_view && schema_of(&call.name).is_none() {
             return Ok(None);
         }
         let named = self.catalog.visible_routines(&call.name).into_iter();
         let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
         let mut candidates: Vec<_> =
             named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
-        // Of two that take the same types, the one that needs no expanding is meant.
+        // Of two that take the same types, the one in the earlier schema is meant.
+        let homes = Vec::from_iter(candidates.iter().map(|it| (it.types(), it.routine.clone())));
+        candidates.retain(|it| {
+            let types = it.types();
+            let first = homes.iter().find(|(other, _)| *other == types);
+            first.is_some_and(|(_, first)| first.name == it.routine.name)
+        });
+        // Within one schema, it is the one that needs no expanding.
         let plain: Vec<_> =
             candidates.iter().filter(|it| it.spread.is_none()).map(Candidate::types).collect();
         candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.types()));
@@ -466,6 +495,27 @@ impl Candidate {
                 positions.contains(&position) || parameter.default.is_some()
             })
             .then(|| Self { routine: routine.clone(), positions: positions.clone(), spread })
+    }
+
+    /// Whether the call means this, and not the built-in function that it would mean otherwise.
+    fn beats(
+        &self,
+        built_in: Option<&Resolved<&'static Function>>,
+        call: &FunctionCall,
+        types: &[Type],
+    ) -> Result<bool> {
+        let Some(built_in) = built_in.filter(|_| schema_of(&call.name).is_none()) else {
+            return Ok(true);
+        };
+        let own = self.types();
+        // It would be hidden if it were declared just so, and came later in the search path.
+        if own == built_in.arguments {
+            return Ok(own == self.routine.input_types());
+        }
+        match choose_overload(&[&own, &built_in.arguments], types) {
+            Ok(chosen) => Ok(chosen == 0),
+            Err(why) => Err(no_routine("function", &call.name, types, why)),
+        }
     }
 
     fn types(&self) -> Vec<Type> {

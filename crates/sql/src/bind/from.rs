@@ -425,9 +425,12 @@ impl Binder<'_> {
         if let Some(fields) = declared.filter(|_| !with_ordinality) {
             relation.fields = fields.iter().map(|it| it.0.to_string()).collect();
         }
-        // The alias of a function of one column also stands for that column.
-        if let ([only], Some(alias)) = (&relation.columns[..], alias) {
-            relation.columns.push(Name { name: hidden(&alias.name), ..only.clone() });
+        // The alias of a function of one column also stands for that column, and so does its own name.
+        let own = (is_named && declared.is_none()).then(|| ast::unqualified(&call.name));
+        if let ([only], Some(name)) = (&relation.columns[..], alias.map(|it| &*it.name).or(own))
+            && (alias.is_some() || only.name != name)
+        {
+            relation.columns.push(Name { name: hidden(name), ..only.clone() });
         }
         Ok((node, relation))
     }

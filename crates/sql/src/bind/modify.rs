@@ -130,6 +130,11 @@ impl Binder<'_> {
             Some(query) => self.insert_source(insert, query, &table, &columns)?,
         };
         let mut modify = self.insertion(table.clone(), &columns, source)?;
+        if insert.source.as_ref().is_some_and(|query| bare_rows(query).is_none())
+            && (self.uses.minds_own_order() || self.uses.draws_twice())
+        {
+            self.select_before_defaults(&mut modify, &columns);
+        }
         let (alias, first_reference) =
             (target.alias.as_ref().unwrap_or(&target.name), self.references.len());
         if let (Some(clause), Action::Insert { on_conflict, .. }) =
@@ -144,6 +149,17 @@ impl Binder<'_> {
         let fields = self.returning(&insert.returning, names, &mut modify)?;
         self.note_reads(&table, first_reference, modify.new..modify.new + table.width());
         Ok((modify, fields))
+    }
+
+    /// A query's values are worked out in its own order, and the defaults of the other columns afterwards.
+    fn select_before_defaults(&mut self, modify: &mut Modify, columns: &[usize]) {
+        let Action::Insert { values, .. } = &mut modify.action else { return };
+        let mut assignments = Vec::new();
+        for &at in columns {
+            assignments.extend(self.take_outputs(&mut values[at..=at], Expression::has_task));
+        }
+        self.references.extend(assignments.iter().map(|(slot, _)| *slot));
+        modify.source = std::mem::take(&mut modify.source).projected(assignments, false);
     }
 
     pub(super) fn insertion(
@@ -194,20 +210,11 @@ impl Binder<'_> {
             let explicit = targets().zip(given).filter(|(it, given)| **given && !is_overridden(it));
             explicit.into_iter().try_for_each(|(column, _)| refuse_generated(column))
         };
-        let is_bare = query.with.is_none() && query.order_by.is_empty();
-        let rows = match &query.body {
-            QueryBody::Values(rows)
-                if is_bare && query.limit.is_none() && query.offset.is_none() =>
-            {
-                rows
-            }
-            _ => {
-                let (query, _) = self.query(query)?;
-                check(&vec![true; query.outputs.len()])?;
-                let values =
-                    query.outputs.into_iter().zip(targets()).map(|(v, c)| self.assigned(v, c));
-                return Ok((query.node, values.collect::<Result<_>>()?));
-            }
+        let Some(rows) = bare_rows(query) else {
+            let (query, _) = self.query(query)?;
+            check(&vec![true; query.outputs.len()])?;
+            let values = query.outputs.into_iter().zip(targets()).map(|(v, c)| self.assigned(v, c));
+            return Ok((query.node, values.collect::<Result<_>>()?));
         };
         let bind_row = |binder: &mut Self, row: &[ast::Expr]| -> Result<Vec<_>> {
             check(&row.iter().map(|expr| expr.kind != ExprKind::Default).collect::<Vec<_>>())?;
@@ -295,6 +302,8 @@ impl Binder<'_> {
             }
             bound.push((position, self.value_for(value, &table.columns[position])?));
         }
+        // They are worked out in the order of the columns, as in PostgreSQL.
+        bound.sort_by_key(|(position, _)| *position);
         // Whoever asks which columns may change must find these too.
         for (position, column) in table.live_columns() {
             let is_stale = |it: &Formula| bound.iter().any(|(other, _)| it.reads(*other));
@@ -394,6 +403,16 @@ struct Change<'s> {
     from: &'s [ast::FromItem],
     filter: Option<&'s ast::Expr>,
     returning: &'s [ast::SelectItem],
+}
+
+/// Those of a `VALUES` with no other clause, which may say `DEFAULT`.
+fn bare_rows(query: &ast::Query) -> Option<&[Vec<ast::Expr>]> {
+    let ast::Query { with: None, body: QueryBody::Values(rows), limit: None, offset: None, .. } =
+        query
+    else {
+        return None;
+    };
+    query.order_by.is_empty().then_some(rows)
 }
 
 fn listed_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {

@@ -95,11 +95,14 @@ impl Binder<'_> {
     }
 
     fn parameter(&self, position: usize) -> Result<Expression> {
-        let count = self.variables.map_or(self.parameters.len(), |v| v.parameter_count);
-        if position >= count || self.is_in_view {
+        let slot = match self.variables {
+            Some(variables) => variables.numbered.get(position).copied(),
+            None => (position < self.parameters.len()).then_some(position),
+        };
+        let Some(slot) = slot.filter(|_| !self.is_in_view) else {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
-        }
-        Ok(Expression::slot(position, self.parameters[position]))
+        };
+        Ok(Expression::slot(slot, self.parameters[slot]))
     }
 
     pub(super) fn condition(&mut self, expr: &Expr, construct: &str) -> Result<Expression> {

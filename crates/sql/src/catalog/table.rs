@@ -398,6 +398,21 @@ impl Table {
         proven
     }
 
+    /// The same, also without the checks that the rows of `old` met when they were written, unless their
+    /// columns are `filled` anew or retyped. One that reads the clock or the time zone need not hold now.
+    pub fn as_verified_after(&self, old: &Self, filled: &[usize]) -> Self {
+        let is_changed = |&(_, at): &(String, usize)| {
+            filled.contains(&at) || old.columns[at].declared != self.columns[at].declared
+        };
+        let is_known = |check: &Check| {
+            old.checks.iter().any(|it| it.oid == check.oid && !it.is_unproven)
+                && !check.condition.columns.iter().any(is_changed)
+        };
+        let mut verified = self.as_proven();
+        verified.checks.retain(|check| check.condition.bound.is_immutable() || !is_known(check));
+        verified
+    }
+
     pub fn unique_paths(&self) -> impl Iterator<Item = Path> {
         self.plain_paths().filter(|&path| self.is_unique(path))
     }

@@ -153,7 +153,10 @@ impl Changer<'_, '_> {
             && !frame.is_disturbed
             && !self.needs_each_row(modify)
             && self.executor.work.tape.failures.allows_bulk(self.executor.work.statement);
-        let may_load = is_alone && plan.preludes.is_empty() && self.is_loadable(modify);
+        let may_load = is_alone
+            && plan.preludes.is_empty()
+            && self.is_loadable(modify)
+            && !self.executor.in_use.is_looped_over(&modify.table);
         let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
         if !may_load && !may_patch {
@@ -365,7 +368,7 @@ impl Changer<'_, '_> {
     /// Puts a stricter definition in the catalog, if every row meets it.
     pub(crate) async fn put_verified(&mut self, old: &Arc<Table>, new: Table) -> Flow<()> {
         let (is_watched, new) = (self.prepare_to_watch(old).await?, Arc::new(new));
-        let proven = Arc::new(new.as_proven());
+        let proven = Arc::new(new.as_verified_after(old, &[]));
         let verify = async {
             let mut reader = TableReader::whole(&proven);
             while let Some(row) = reader.next(self.executor).await? {

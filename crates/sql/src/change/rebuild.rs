@@ -50,6 +50,11 @@ impl Rebuild {
             .all(|(name, tree)| catalog.sequence(name).is_ok_and(|it| it.tree == *tree))
     }
 
+    fn as_verified(&self, old: &Table) -> Table {
+        let filled = self.filler.iter().flat_map(|it| &it.values).map(|(column, _)| *column);
+        self.new.as_verified_after(old, &Vec::from_iter(filled))
+    }
+
     fn frame(&self) -> Frame {
         Frame::new(&[], self.filler.as_ref().map_or(0, |it| it.slot_count))
     }
@@ -111,7 +116,7 @@ impl Changer<'_, '_> {
             self.let_go().await?;
         }
         let (mut reader, mut frame) = (TableReader::whole(old), rebuild.frame());
-        let (mut row, proven) = (Vec::new(), rebuild.new.as_proven());
+        let (mut row, proven) = (Vec::new(), rebuild.as_verified(old));
         while let Some(before) = reader.next(self.executor).await? {
             row.clear();
             row.extend_from_slice(before);
@@ -204,7 +209,7 @@ impl Changer<'_, '_> {
         after: &Rows,
     ) -> Flow<Vec<Vec<Entry>>> {
         let (mut before, mut after) = (decode_all(old, before)?, decode_all(old, after)?);
-        let (mut frame, proven) = (rebuild.frame(), rebuild.new.as_proven());
+        let (mut frame, proven) = (rebuild.frame(), rebuild.as_verified(old));
         // A volatile value is in no key, and only the keys of the old entries matter.
         let repeats = rebuild.filler.as_ref().is_some_and(|it| !it.is_volatile());
         for row in &mut before {

@@ -12,11 +12,11 @@ use super::parents::Parents;
 use super::write::differ;
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
-use crate::execute::{Concern, Duty, Frame, TableReader};
+use crate::execute::{Concern, Deferred, Duty, Frame, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
 
-/// What follows a statement's changes, in their order: for each row its keys, and then its triggers.
+/// What follows a statement's changes, in their order: for each row its keys and its triggers.
 #[derive(Default)]
 pub(super) struct Pending {
     events: VecDeque<(Referrer, Event)>,
@@ -31,6 +31,25 @@ enum Event {
     Refers(Vec<Value>),
     /// A parent row no longer has the first values. It has the second, unless it was deleted.
     Leaves(Vec<Value>, Option<Vec<Value>>),
+}
+
+enum Next {
+    Duty(Duty),
+    Event(Referrer, Event),
+}
+
+impl Event {
+    /// What the commit is to check in its place, if it is put off.
+    fn deferred(&self, key: &ForeignKey, deferred: &Deferred) -> Option<Duty> {
+        let (values, action) = match self {
+            _ if !deferred.defers(key.oid, key.deferral) => return None,
+            Self::Refers(values) => (values, ReferentialAction::NoAction),
+            Self::Leaves(values, Some(_)) => (values, key.on_update),
+            Self::Leaves(values, None) => (values, key.on_delete),
+        };
+        (action == ReferentialAction::NoAction)
+            .then(|| Duty { oid: key.oid, values: values.clone() })
+    }
 }
 
 fn pick(columns: &[usize], row: &[Value]) -> Vec<Value> {
@@ -67,6 +86,15 @@ impl Pending {
     fn take_due(&mut self) -> Vec<Duty> {
         let count = self.duties.iter().take_while(|(at, _)| *at <= self.settled).count();
         self.duties.drain(..count).map(|(_, duty)| duty).collect()
+    }
+
+    fn next(&mut self) -> Option<Next> {
+        if let Some((_, duty)) = self.duties.pop_front_if(|(at, _)| *at <= self.settled) {
+            return Some(Next::Duty(duty));
+        }
+        let (referrer, event) = self.events.pop_front()?;
+        self.settled += 1;
+        Some(Next::Event(referrer, event))
     }
 
     pub fn note(
@@ -110,6 +138,9 @@ impl Changer<'_, '_> {
             Box::pin(self.check_patched()).await?;
             Box::pin(self.find_many_parents()).await?;
         }
+        if self.pending.duties.iter().any(|(_, duty)| self.defers_trigger(duty)) {
+            self.defer_first();
+        }
         let mut is_disturbed = false;
         while !self.pending.is_empty() {
             let due = self.pending.take_due();
@@ -126,6 +157,25 @@ impl Changer<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// What the statement defers comes before what is deferred by the triggers that it fires at once.
+    fn defer_first(&mut self) {
+        let mut all = std::mem::take(&mut self.pending);
+        while let Some(next) = all.next() {
+            match next {
+                Next::Duty(duty) if self.defers_trigger(&duty) => {
+                    self.executor.work.deferred.add(duty)
+                }
+                Next::Duty(duty) => self.pending.add(duty),
+                Next::Event(referrer, event) => {
+                    match event.deferred(referrer.key(), &self.executor.work.deferred) {
+                        Some(duty) => self.executor.work.deferred.add(duty),
+                        None => self.pending.events.push_back((referrer, event)),
+                    }
+                }
+            }
+        }
     }
 
     async fn fire_after(&mut self, due: Vec<Duty>) -> Flow<()> {
@@ -145,16 +195,7 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
         match event {
-            Event::Refers(values) if deferred.defers(key.oid, key.deferral) => {
-                deferred.add(Duty { oid: key.oid, values })
-            }
-            Event::Leaves(values, new)
-                if deferred.defers(key.oid, key.deferral)
-                    && if new.is_some() { key.on_update } else { key.on_delete }
-                        == ReferentialAction::NoAction =>
-            {
-                deferred.add(Duty { oid: key.oid, values })
-            }
+            _ if let Some(duty) = event.deferred(key, deferred) => deferred.add(duty),
             // A trigger or a cascade may have taken the row away again.
             Event::Refers(values) if is_disturbed => {
                 Box::pin(self.verify_key(&referrer.child, key, &values)).await?

@@ -1,8 +1,10 @@
 //! Fires triggers, and discharges what a transaction has deferred.
 //!
 //! A trigger's function is compiled for its table as a routine of `NEW`, `OLD` and `TG_OP`. Those
-//! that fire before a change are called at once, and the others at the end of the statement, each
-//! after its row's foreign keys. The `WHEN` of either kind is tested as the row changes.
+//! that fire before a change are called at once, and the others at the end of the statement, in turn
+//! with their rows' foreign keys. The `WHEN` of either kind is tested as the row changes.
+
+use std::sync::Arc;
 
 use conclave_runtime::Bug;
 use conclave_transaction::Savepoint;
@@ -12,10 +14,12 @@ use super::Changer;
 use crate::catalog::{Object, Oid, RoutineId, Table, Trigger};
 use crate::execute::{Duty, Frame, RowStore};
 use crate::plan::{Action, Expression, Modify, OnConflict};
-use crate::stop::{Flow, error};
+use crate::stop::{Flow, error, fail};
 
 /// What a change of rows adds to the depth of calls, in the units of a plan's nesting.
 const NESTING: usize = 32;
+/// PostgreSQL's foreign keys are triggers, and take their turn among the others by names that begin so.
+const KEYS_NAME: &str = "RI_ConstraintTrigger_";
 
 /// What one statement knows of its triggers.
 #[derive(Default)]
@@ -211,13 +215,27 @@ impl Changer<'_, '_> {
         self.fire_before(&modify.table, old.as_deref(), new).await
     }
 
+    /// Notes what is left to do about the row's triggers and foreign keys.
     pub(super) async fn note_after_row(
         &mut self,
-        table: &Table,
+        table: &Arc<Table>,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
-        for trigger in self.fired(table, event_of(old, new), false, true) {
+        let fired = self.fired(table, event_of(old, new), false, true);
+        let (early, late) = fired.split_at(fired.partition_point(|it| *it.name < *KEYS_NAME));
+        self.note_triggers(table, early, (old, new)).await?;
+        self.pending.note(&self.executor.work.catalog, table, old, new);
+        self.note_triggers(table, late, (old, new)).await
+    }
+
+    async fn note_triggers(
+        &mut self,
+        table: &Table,
+        triggers: &[&Trigger],
+        (old, new): (Option<&[Value]>, Option<&[Value]>),
+    ) -> Flow<()> {
+        for trigger in triggers {
             let values = arguments(table, old, new)?;
             if self.is_wanted(trigger, &values).await? {
                 self.pending.add(Duty { oid: trigger.oid, values });
@@ -240,6 +258,14 @@ impl Changer<'_, '_> {
         }
         self.executor.in_use.end_firing(mark);
         outcome
+    }
+
+    pub(super) fn defers_trigger(&self, duty: &Duty) -> bool {
+        let Some(Object::Table(table)) = self.executor.catalog().owner_of(duty.oid) else {
+            return false;
+        };
+        let trigger = table.triggers.iter().find(|it| it.oid == duty.oid);
+        trigger.is_some_and(|it| self.executor.work.deferred.defers(it.oid, it.deferral))
     }
 
     /// Does it now, unless it is to be deferred and this is not the transaction's end.
@@ -291,15 +317,28 @@ impl Changer<'_, '_> {
 
     /// Rows that are waiting for a trigger must keep their shape.
     pub(crate) fn refuse_if_pending(&mut self, table: &Table) -> Flow<()> {
-        let mut duties = self.executor.work.deferred.clone().take().into_iter();
-        match self.executor.in_use.is_firing(table)
-            || duties.any(|duty| table.triggers.iter().any(|trigger| trigger.oid == duty.oid))
-        {
-            true => {
-                Err(error!(OBJECT_IN_USE, "table \"{}\" has pending trigger events", table.name)
-                    .into())
-            }
-            false => Ok(()),
-        }
+        self.refuse_if_firing(table)?;
+        self.refuse_if_deferred(table, |part| table.triggers.iter().any(|it| it.oid == part))
     }
+
+    pub(crate) fn refuse_if_firing(&self, table: &Table) -> Flow<()> {
+        refuse_pending(table, self.executor.in_use.is_firing(table))
+    }
+
+    /// Fails if the commit owes something to one of these triggers or foreign keys.
+    pub(crate) fn refuse_if_deferred(
+        &self,
+        table: &Table,
+        is_meant: impl Fn(Oid) -> bool,
+    ) -> Flow<()> {
+        let duties = self.executor.work.deferred.clone().take();
+        refuse_pending(table, duties.iter().any(|duty| is_meant(duty.oid)))
+    }
+}
+
+fn refuse_pending(table: &Table, is_pending: bool) -> Flow<()> {
+    if is_pending {
+        fail!(OBJECT_IN_USE, "table \"{}\" has pending trigger events", table.name);
+    }
+    Ok(())
 }

@@ -174,10 +174,10 @@ impl Changer<'_, '_> {
             }
         }
         self.executor.work.key = key;
-        self.pending.note(&self.executor.work.catalog, table, old, new);
         if !table.triggers.is_empty() {
-            Box::pin(self.note_after_row(table, old, new)).await?;
+            return Box::pin(self.note_after_row(table, old, new)).await;
         }
+        self.pending.note(&self.executor.work.catalog, table, old, new);
         Ok(())
     }
 

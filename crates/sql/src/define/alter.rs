@@ -148,7 +148,11 @@ impl Definer<'_, '_> {
             AlterAction::AddConstraint(constraint) => self.add_constraint(old, constraint).await,
             AlterAction::DropConstraint { name, if_exists, cascade } => {
                 match old.find_constraint(name) {
-                    Some(part) => self.drop_named_part(old, part, *cascade).await,
+                    Some(part) => {
+                        // A key that is added again `NOT VALID` would not check those rows.
+                        self.changer().refuse_if_deferred(old, |it| it == part)?;
+                        self.drop_named_part(old, part, *cascade).await
+                    }
                     None => self.excuse(no_constraint(old, name), *if_exists),
                 }
             }
@@ -379,6 +383,10 @@ impl Definer<'_, '_> {
         self.drop_parts_reading(old, position, cascade).await?;
         for sequence in self.sequences_of(&old.name, |column| column == position) {
             self.remove(&Object::Sequence(sequence)).await?;
+        }
+        let comment = self.catalog().object(&ObjectKey::Comment(old.oid, position + 1)).cloned();
+        if let Some(comment) = comment {
+            self.executor.work.remove_object(&comment).await?;
         }
         let mut new = Table::clone(self.catalog().table(&old.name)?);
         let column = &mut new.columns[position];

@@ -36,13 +36,20 @@ impl Definer<'_, '_> {
             Ok(_) => fail!(WRONG_OBJECT_TYPE, "{name} is not a domain"),
             Err(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
         };
+        let old = domain.clone();
         self.apply_to_domain(&mut domain, action)?;
         if let DomainAction::SetNotNull(true)
         | DomainAction::AddCheck { is_unproven: false, .. }
         | DomainAction::Validate(_) = action
         {
+            // One that reads the clock need not hold any more.
+            let is_known = |check: &Check| {
+                old.checks.iter().any(|it| it.name == check.name && !it.is_unproven)
+            };
+            let mut added = domain.clone();
+            added.checks.retain(|check| !is_known(check));
             for table in Vec::from_iter(self.catalog().tables().cloned()) {
-                self.verify_columns(&table, &domain).await?;
+                self.verify_columns(&table, &added).await?;
             }
         }
         self.executor.work.put_object(Object::Domain(Arc::new(domain))).await

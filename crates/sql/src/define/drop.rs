@@ -1,11 +1,13 @@
 //! `DROP`, and what depends on what.
 
+use std::sync::Arc;
+
 use conclave_syntax::ast::{self, ObjectKind, ObjectName};
-use conclave_value::{Result, SqlError};
+use conclave_value::{DeclaredType, Result, SqlError};
 
 use super::Definer;
 use super::meanings::Fate;
-use crate::catalog::{Catalog, Object, PUBLIC, Table};
+use crate::catalog::{Catalog, Object, PUBLIC, Routine, Table};
 use crate::stop::{Flow, error, fail};
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
@@ -20,6 +22,24 @@ pub(super) fn refuse_to_drop(what: &str, dependent: &str, cascade: bool) -> SqlE
         true => SqlError::unsupported(format!("dropping {dependent} along with {what}")),
         false => depended_on(what, dependent),
     }
+}
+
+/// Those that have the arguments of `wanted`, if it lists any.
+pub(super) fn routines_meant<'r>(
+    catalog: &Catalog,
+    routines: impl IntoIterator<Item = &'r Arc<Routine>>,
+    wanted: &ObjectName,
+) -> Result<Vec<&'r Arc<Routine>>> {
+    let mut routines = Vec::from_iter(routines);
+    if let Some(names) = &wanted.arguments {
+        let types: Vec<_> = names.iter().map(|it| catalog.declared(it)).collect::<Result<_>>()?;
+        let identity = |it: DeclaredType| (it.base, it.domain());
+        routines.retain(|routine| {
+            let inputs = routine.declared_parameters().filter(|(it, _)| it.is_input);
+            inputs.map(|(_, it)| identity(it)).eq(types.iter().copied().map(identity))
+        });
+    }
+    Ok(routines)
 }
 
 /// Finds an object of this kind. An index is given as its table.
@@ -54,13 +74,7 @@ pub(super) fn find_object(
             catalog.index(name).cloned().map(Object::Table)
         }
         ObjectKind::Function | ObjectKind::Procedure | ObjectKind::Routine => {
-            let types =
-                |names: &Vec<_>| names.iter().map(|it| Ok(catalog.declared(it)?.base)).collect();
-            let types: Option<Result<Vec<_>>> = wanted.arguments.as_ref().map(types);
-            let types = types.transpose()?;
-            let mut found = catalog.overloads(name).iter().filter(|routine| {
-                types.as_ref().is_none_or(|types| *types == routine.input_types())
-            });
+            let mut found = routines_meant(catalog, catalog.overloads(name), wanted)?.into_iter();
             match (found.next(), found.next()) {
                 (None, _) => fail!(UNDEFINED_FUNCTION, "{noun} {name} does not exist"),
                 (Some(_), Some(_)) => {

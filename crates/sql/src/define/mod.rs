@@ -255,13 +255,18 @@ fn tags(kind: ObjectKind) -> [&'static str; 2] {
 /// Makes up a name as PostgreSQL does: the parts, a suffix, and a number if need be.
 fn invent_name(parts: &[&str], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
     const NAME_LENGTH_MAX: usize = 63;
-    let stem = parts.join("_");
+    let (first, rest) = (parts[0], &*parts[1..].join("_"));
     let mut names = (0..).map(|number| {
         let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
-        format!(
-            "{}_{suffix}",
-            &stem[..stem.floor_char_boundary(NAME_LENGTH_MAX - 1 - suffix.len())]
-        )
+        let room = NAME_LENGTH_MAX - suffix.len() - 1 - usize::from(!rest.is_empty());
+        // The longer of the two is cut first.
+        let rest_length = rest.len().min((room / 2).max(room.saturating_sub(first.len())));
+        let kept = [(first, room - rest_length), (rest, rest_length)]
+            .map(|(part, length)| &part[..part.floor_char_boundary(length)]);
+        match kept {
+            [first, ""] => format!("{first}_{suffix}"),
+            [first, rest] => format!("{first}_{rest}_{suffix}"),
+        }
     });
     names.find(|name| !is_taken(name)).expect("numbers do not run out")
 }

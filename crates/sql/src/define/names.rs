@@ -10,9 +10,10 @@ use conclave_syntax::Referent;
 use conclave_syntax::ast::*;
 use conclave_value::Result;
 
+use super::drop::routines_meant;
 use super::literals::mark_references;
 use crate::bind::{Trace, Use, trace_condition, trace_query};
-use crate::catalog::{Catalog, Routine, beside, is_temporary, schema_name, spell_fully};
+use crate::catalog::{Catalog, Routine, beside, spell_fully};
 use crate::stop::fail;
 
 struct Resolver<'c>(&'c Catalog);
@@ -119,7 +120,8 @@ impl Resolver<'_> {
     fn is_unclear(&self, name: &str) -> bool {
         let forms = self.0.visible_routines(name);
         let home = |it: &Routine| (!self.0.is_hidden(it, name)).then(|| it.name.clone());
-        forms.iter().any(|it| home(it) != home(forms[0]))
+        let may_be_built_in = !forms.is_empty() && conclave_value::is_built_in(name);
+        may_be_built_in || forms.iter().any(|it| home(it) != home(forms[0]))
     }
 
     fn statement(&self, statement: &mut Statement) -> Result<()> {
@@ -157,7 +159,8 @@ impl Resolver<'_> {
             }
             CreateTrigger(create) => {
                 self.old(&mut create.table);
-                create.function = self.0.resolve_routine(&create.function).into_owned();
+                let (name, arguments) = (create.function.clone(), Some(Vec::new()));
+                create.function = self.routine(&ObjectName { name, arguments, table: None })?;
                 let trace =
                     |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
                 create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))?;
@@ -176,14 +179,14 @@ impl Resolver<'_> {
             }
             AddLabel(self::AddLabel { name, .. }) | Rename { from: name, .. } => self.old(name),
             Comment { kind, object, .. } | SetOwner { kind, object, .. } => {
-                self.object(*kind, object)
+                self.object(*kind, object)?
             }
-            Drop(drop) => drop.objects.iter_mut().for_each(|object| self.object(drop.kind, object)),
+            Drop(drop) => drop.objects.iter_mut().try_for_each(|it| self.object(drop.kind, it))?,
             Grant(grant) | Revoke(grant) => grant
                 .objects
                 .iter_mut()
                 .flatten()
-                .for_each(|object| self.object(grant.kind, object)),
+                .try_for_each(|object| self.object(grant.kind, object))?,
             Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock(tables, _) => {
                 tables.iter_mut().for_each(|table| self.old(table))
             }
@@ -192,15 +195,26 @@ impl Resolver<'_> {
         Ok(())
     }
 
-    fn object(&self, kind: ObjectKind, object: &mut ObjectName) {
+    fn object(&self, kind: ObjectKind, object: &mut ObjectName) -> Result<()> {
         use ObjectKind::*;
         match (kind, &mut object.table) {
             (_, Some(table)) => self.old(table),
             (Role | Schema, _) => {}
-            (Function | Procedure | Routine, _) => {
-                object.name = self.0.resolve_routine(&object.name).into_owned()
-            }
+            (Function | Procedure | Routine, _) => object.name = self.routine(object)?,
             _ => self.old(&mut object.name),
+        }
+        Ok(())
+    }
+
+    /// The first schema that has the name need not have it with these arguments.
+    fn routine(&self, wanted: &ObjectName) -> Result<String> {
+        let name = &wanted.name;
+        // What is wrong with its types is found later, when `IF EXISTS` can excuse it.
+        let meant = routines_meant(self.0, self.0.visible_routines(name), wanted);
+        match &meant.unwrap_or_default()[..] {
+            [] => Ok(self.0.resolve_routine(name).into_owned()),
+            [only] => Ok(only.name.clone()),
+            _ => fail!(AMBIGUOUS_FUNCTION, "routine name \"{name}\" is not unique"),
         }
     }
 
@@ -229,17 +243,19 @@ impl Resolver<'_> {
     fn constraint(&self, constraint: &mut Constraint, table: &str) -> Result<()> {
         match &mut constraint.kind {
             ConstraintKind::Check(condition) => self.formula(condition)?,
-            // A table that is being created may refer to itself.
-            ConstraintKind::ForeignKey(key)
-                if self.0.place(&key.parent).is_ok_and(|it| it == table)
-                    || (is_temporary(schema_name(table)) && key.parent == unqualified(table)) =>
-            {
+            ConstraintKind::ForeignKey(key) if self.will_mean(&key.parent, table) => {
                 table.clone_into(&mut key.parent)
             }
             ConstraintKind::ForeignKey(key) => self.old(&mut key.parent),
             ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => {}
         }
         Ok(())
+    }
+
+    /// Whether the name means `table`, once that exists.
+    fn will_mean(&self, name: &str, table: &str) -> bool {
+        let mut keys = self.0.candidates(name);
+        keys.find(|it| it == table || self.0.is_name_taken(it)).is_some_and(|it| it == table)
     }
 
     fn action(&self, action: &mut AlterAction, table: &str) -> Result<()> {

@@ -154,7 +154,7 @@ impl Definer<'_, '_> {
             (0..old.foreign_keys.len()).map(|position| Referrer { child: old.clone(), position });
         let others = self.catalog().referrers(old).iter().filter(|it| it.child.oid != old.oid);
         let mut concerned = Vec::new();
-        for referrer in own.chain(others.cloned()) {
+        for referrer in Vec::from_iter(own.chain(others.cloned())) {
             let key = referrer.key();
             let own = key.columns.iter().filter(|_| referrer.child.oid == old.oid);
             let sides = Vec::from_iter(
@@ -167,9 +167,7 @@ impl Definer<'_, '_> {
                 continue;
             }
             // What waits to be checked has the old values.
-            if self.executor.work.deferred.clone().take().iter().any(|duty| duty.oid == key.oid) {
-                fail!(OBJECT_IN_USE, "table \"{}\" has pending trigger events", old.name);
-            }
+            self.changer().refuse_if_deferred(old, |part| part == key.oid)?;
             concerned.push(referrer);
         }
         Ok(concerned)

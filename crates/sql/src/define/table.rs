@@ -427,7 +427,13 @@ pub(super) fn formula(
     context: &Context,
 ) -> Result<Formula> {
     let mut columns: Vec<_> = table.live_columns().map(|(at, it)| (it.name.clone(), at)).collect();
-    let (bound, read) = bind_formula(&table.columns, text, &columns, is_condition, context)?;
+    let own = format!("\"{}\"", ast::unqualified(&table.name));
+    let (bound, read) = match bind_formula(&table.columns, text, &columns, is_condition, context) {
+        Err(error) if error.state == SqlState::UNDEFINED_TABLE && error.message.ends_with(&own) => {
+            unsupported!("naming the table in one of its constraints or indexes")
+        }
+        bound => bound?,
+    };
     columns.retain(|(_, position)| read.contains(position));
     Ok(Formula { text: text.to_owned(), columns, bound })
 }

@@ -116,10 +116,19 @@ impl Definer<'_, '_> {
                     table.name
                 )
             }
-            Some(_) => table.triggers.retain(|trigger| trigger.name != name),
+            Some(_) if find_trigger(&table, &name).is_ok_and(|it| it.is_constraint) => {
+                fail!(DUPLICATE_OBJECT, "trigger \"{name}\" is a constraint trigger")
+            }
+            Some(_) => {}
+        }
+        let replaced = find_trigger(&table, &name).map(|it| it.oid).ok();
+        if replaced.is_some() {
+            // The rows that wait for the old one may not suit the new.
+            self.changer().refuse_if_firing(&table)?;
+            table.triggers.retain(|trigger| trigger.name != name);
         }
         table.triggers.push(Trigger {
-            oid: NEW_OID,
+            oid: replaced.unwrap_or(NEW_OID),
             events: create.events.iter().map(|&event| event.to_owned()).collect(),
             columns: table.distinct_columns(&create.columns)?,
             condition: condition_of(self.catalog(), &table, create, &self.executor.work.context)?,

@@ -28,7 +28,11 @@ impl Executor<'_> {
             Task::Routine { id, .. } => {
                 let mut rows = RowStore::default();
                 (self.caller)(self, *id, operands, frame, &mut rows).await?;
-                Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
+                Ok(match rows.get(0) {
+                    None => Value::Null,
+                    Some([only]) => only.clone(),
+                    Some(outputs) => Value::record(Default::default(), outputs.to_vec())?,
+                })
             }
             Task::Identity => {
                 let name = self.value(&operands[0], frame).await?;

@@ -1,5 +1,7 @@
 //! The tables that statements around a running routine are in the middle of, so that it may not alter them.
 
+use std::sync::{Arc, Weak};
+
 use smallvec::SmallVec;
 
 use super::{Duty, Executor};
@@ -12,9 +14,23 @@ pub(crate) struct TablesInUse {
     firing: SmallVec<[Oid; 4]>,
     /// This one is being written anew from what it had, so whatever is written to it would be lost.
     pub rewritten: Option<Oid>,
+    /// Loops have yet to read the rest of these, which must therefore keep their trees.
+    looped: Vec<Weak<[Oid]>>,
 }
 
 impl TablesInUse {
+    /// It holds until the result is dropped.
+    pub fn begin_loop(&mut self, tables: &[Arc<Table>]) -> Arc<[Oid]> {
+        let tables = Arc::from_iter(tables.iter().map(|table| table.oid));
+        self.looped.retain(|it| it.strong_count() > 0);
+        self.looped.push(Arc::downgrade(&tables));
+        tables
+    }
+
+    pub fn is_looped_over(&self, table: &Table) -> bool {
+        self.looped.iter().filter_map(Weak::upgrade).any(|it| it.contains(&table.oid))
+    }
+
     pub fn is_firing(&self, table: &Table) -> bool {
         self.firing.contains(&table.oid)
     }

@@ -120,6 +120,9 @@ pub(crate) struct Executor<'a> {
     pub trigger_depth: usize,
     /// Whether the client will see what is read for update, and go on from there.
     pub queues: bool,
+    /// The statement is in no transaction block, and only plain procedures and `DO` have led here.
+    /// PostgreSQL's loops then read no row ahead.
+    pub runs_alone: bool,
     /// Within a stable function, the point as of which its caller reads.
     pub as_of: Option<Savepoint>,
     /// Present in a query that changes nothing: the sequences that it has drawn from.
@@ -251,6 +254,7 @@ impl<'a> Executor<'a> {
             in_use: Default::default(),
             trigger_depth: 0,
             queues: false,
+            runs_alone: false,
             as_of: None,
             shown_draws: None,
             is_loading: false,
@@ -362,6 +366,14 @@ impl<'a> Executor<'a> {
         frame.as_of =
             self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));
         (frame.verifies, frame.locks_rows) = (false, uses.locks_rows);
+        Ok(())
+    }
+
+    /// The same for a query that other statements may overtake.
+    pub fn enter_cursor(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
+        self.enter(uses, frame)?;
+        // Even one that will be drained before the next statement: another cursor's functions may write.
+        frame.as_of.get_or_insert_with(|| self.work.transaction.savepoint());
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Executor;
 use crate::catalog::{Catalog, RoutineId, Table};
-use crate::plan::{Body, Plan};
+use crate::plan::{Body, Node, Plan};
 use crate::routine::Program;
 
 impl Executor<'_> {
@@ -34,6 +34,23 @@ impl Executor<'_> {
         matches!(&plan.body, Body::Query(query) if query.is_steady())
             && !plan.uses.reads_session
             && !self.may_reach(self.catalog(), &plan.uses.routines, &|it, _| it.involves_session)
+    }
+
+    /// Whether a routine's loop could tell that its query has been run to its end before the first turn.
+    pub fn loop_could_tell(&self, plan: &Plan) -> bool {
+        let (Body::Query(query), [], uses) = (&plan.body, &plan.preludes[..], &plan.uses) else {
+            return false;
+        };
+        let is_sensitive = |it: &Program, _: &Catalog| {
+            it.writes || it.is_dynamic || it.involves_session || !it.tables.is_empty()
+        };
+        let calls_volatile =
+            || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.is_volatile());
+        (uses.minds_order()
+            || (calls_volatile() && self.may_reach(self.catalog(), &uses.routines, &is_sensitive)))
+            // Neither of these could be read as of the loop's start.
+            && (uses.skips_changed || !uses.locks_rows)
+            && !query.node.any(&Node::reads_catalog)
     }
 
     /// Whether one of the routines may use a table that was not the same in an `earlier` catalog.

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
 use crate::catalog::Catalog;
-use crate::plan::Plan;
+use crate::plan::{Plan, Uses};
 use crate::stop::{Flow, Stop, error, unsupported};
 use crate::{Client, Disconnected, Formats};
 
@@ -37,25 +37,35 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
-    /// Must precede reading on. Its tables may be gone otherwise, and its stable functions may be
-    /// planned for trees that were not there at its start, as of which they read.
+    /// Must precede reading on.
     pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
-        let (uses, catalog) = (&self.plan.uses, executor.catalog());
         let now = &executor.work.context;
         if let Some(then) = &self.drained_in
             && (then.zone != now.zone || then.interval_style != now.interval_style)
         {
             unsupported!("reading on in this cursor under another TimeZone or IntervalStyle");
         }
-        if self.stored.is_some() || self.catalog.version == catalog.version {
+        match self.stored {
+            Some(_) => Ok(()),
+            None => executor.require_schema_of_cursor(&self.plan.uses, &self.catalog),
+        }
+    }
+}
+
+impl Executor<'_> {
+    /// For a cursor that began in an `earlier` catalog. Its tables may be gone, and its stable functions
+    /// may be planned for trees that were not there at its start, as of which they read.
+    pub fn require_schema_of_cursor(&self, uses: &Uses, earlier: &Catalog) -> Flow<()> {
+        let catalog = self.catalog();
+        if earlier.version == catalog.version {
             return Ok(());
         }
         let mut stable = uses.routines.clone();
-        stable.retain(|&id| !executor.program_in(catalog, id).is_ok_and(|it| it.is_volatile()));
+        stable.retain(|&id| !self.program_in(catalog, id).is_ok_and(|it| it.is_volatile()));
         if !uses.tables.iter().all(|table| catalog.has_table(table))
-            || executor.may_use_changes(&stable, &self.catalog)
+            || self.may_use_changes(&stable, earlier)
         {
-            executor.check_interrupts()?;
+            self.check_interrupts()?;
             unsupported!(
                 "reading on in a cursor that cannot read ahead, after this change of schema,"
             );

@@ -43,15 +43,17 @@ pub(super) fn compile(
 ) -> (Program, Result<()>) {
     let routine = &*source.routine;
     let mut variables = Variables::default();
-    (variables.parameter_count, variables.yield_to_columns) =
-        (routine.parameters.len(), routine.is_sql);
+    variables.yield_to_columns = routine.is_sql;
     let mut outputs = Vec::new();
     for (parameter, declared) in routine.declared_parameters() {
         let scalar = variables.allocate(declared);
         outputs.extend(parameter.is_output.then_some(scalar));
-        if let Some(name) =
-            parameter.name.as_ref().filter(|_| parameter.is_input || !routine.is_sql)
-        {
+        // In SQL, one that is only an output has neither a name nor a number.
+        if routine.is_sql && !parameter.is_input {
+            continue;
+        }
+        variables.numbered.push(scalar.slot);
+        if let Some(name) = &parameter.name {
             variables.declare(name, Some(ast::unqualified(&routine.name)), Kind::Scalar(scalar));
         }
     }
@@ -344,11 +346,11 @@ impl Compiler<'_> {
         Instruction::Execute(Box::new(Dynamic { text, using, into, mode }))
     }
 
-    pub fn plan(&self, statement: &Statement) -> Result<Box<Plan>> {
+    pub fn plan(&self, statement: &Statement) -> Result<Arc<Plan>> {
         self.plan_for(statement, false)
     }
 
-    pub fn plan_for(&self, statement: &Statement, is_loop: bool) -> Result<Box<Plan>> {
+    pub fn plan_for(&self, statement: &Statement, is_loop: bool) -> Result<Arc<Plan>> {
         if let Statement::Transaction(_) = statement {
             unsupported!("transaction control in a routine");
         }
@@ -358,7 +360,7 @@ impl Compiler<'_> {
         if plan.writes() && !self.routine.volatile {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
         }
-        Ok(Box::new(plan))
+        Ok(Arc::new(plan))
     }
 
     pub fn statement(
@@ -403,7 +405,12 @@ impl Compiler<'_> {
 
     /// Variables for one row of the routine's result.
     pub fn result_row(&mut self) -> Vec<Scalar> {
-        self.routine.results().into_iter().map(|(_, base)| self.variables.allocate(base)).collect()
+        let Routine { is_procedure, .. } = self.routine;
+        // A function's caller sees to the domains of its results.
+        let allocate = |it: DeclaredType| {
+            self.variables.allocate(if *is_procedure { it } else { it.base.into() })
+        };
+        self.routine.result_declarations().into_iter().map(allocate).collect()
     }
 
     /// For a statement whose rows are the routine's.

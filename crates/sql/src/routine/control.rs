@@ -31,6 +31,7 @@ pub(super) struct Enclosure {
     is_loop: bool,
     /// It is a loop that sets `FOUND` when it is left, by whatever way.
     sets_found: bool,
+    has_handlers: bool,
     exits: Vec<usize>,
     continues: Vec<usize>,
 }
@@ -77,7 +78,8 @@ impl Compiler<'_> {
 
     fn block(&mut self, block: &ast::Block) {
         let level = self.variables.level();
-        self.enclosures.push(Enclosure { label: block.label.clone(), ..Enclosure::default() });
+        let (label, has_handlers) = (block.label.clone(), !block.handlers.is_empty());
+        self.enclosures.push(Enclosure { label, has_handlers, ..Enclosure::default() });
         for declaration in fuel::paced(&block.declarations, BINDING_FUEL) {
             self.declare(declaration, block.label.as_deref());
         }
@@ -419,7 +421,10 @@ impl Compiler<'_> {
         let needs_value = self.returns_values() && is_next == self.routine.returns_set;
         match (value, self.routine.returns) {
             (Some(value), Some(base)) if needs_value => {
-                let value = self.value(value, base);
+                let value = match !is_next && self.enclosures.iter().any(|it| it.has_handlers) {
+                    true => self.result_beyond_handlers(value, base),
+                    false => self.value(value, base),
+                };
                 self.push(Instruction::Emit(vec![value]));
             }
             (Some(_), _) if self.routine.is_procedure => {
@@ -435,6 +440,17 @@ impl Compiler<'_> {
             (None, _) if is_next => self.emit_implicit_result(),
             (None, _) => {}
         }
+    }
+
+    /// A result is worked out within its blocks, but converted once they have been left.
+    fn result_beyond_handlers(&mut self, expr: &Expr, base: Type) -> Expression {
+        let is_literal = matches!(expr.kind, ast::ExprKind::Literal(_, Type::Unknown));
+        let target = (is_literal || base.element().unwrap_or(base).is_row()).then(|| base.into());
+        let value = self.bind(|binder| binder.value(expr, target));
+        let held = self.variables.allocate(value.declared);
+        self.push(Instruction::Assign(held.slot, value));
+        self.push(Instruction::Unprotect);
+        self.bind(|binder| binder.convert(held.value(), base, Coercion::Procedural))
     }
 
     fn raise(&mut self, raise: &ast::Raise) {

@@ -8,6 +8,7 @@
 mod compile;
 mod control;
 mod dispatch;
+mod loops;
 mod path;
 mod reshape;
 mod run;
@@ -117,13 +118,13 @@ pub(crate) enum Instruction {
     JumpUnless(Expression, usize),
     /// Runs a statement. `strict` demands exactly one row.
     Run {
-        plan: Box<Plan>,
+        plan: Arc<Plan>,
         into: Option<Targets>,
         strict: bool,
     },
     /// Runs a statement, and keeps its rows for a loop, which the slot of its own flag names.
     Open {
-        plan: Box<Plan>,
+        plan: Arc<Plan>,
         name: Slot,
         /// For `RETURN QUERY`, how a row becomes one of the result.
         returned: Option<Targets>,
@@ -145,6 +146,8 @@ pub(crate) enum Instruction {
     /// Stores a field of that same error, as a row of one text.
     Diagnose(Slot, ast::ErrorField, Targets),
     Protect(Box<Protection>),
+    /// No handler of this routine gets the errors of what follows.
+    Unprotect,
     Fail(SqlError),
 }
 

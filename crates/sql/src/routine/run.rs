@@ -4,17 +4,17 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
-use conclave_transaction::{Intent, Savepoint};
 use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 use futures::future::BoxFuture;
 
+use super::loops::Loop;
 use super::path::CallersPath;
 use super::reshape::Reshaping;
 use super::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
     compile, dispatch,
 };
-use crate::catalog::{RoutineId, Table};
+use crate::catalog::RoutineId;
 use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
 use crate::plan::effort::PART_FUEL;
 use crate::plan::{Body, Expression, Plan, Slot};
@@ -56,6 +56,13 @@ impl Activation {
     }
 }
 
+/// Whether it is a refusal, or comes of one of our limits. PostgreSQL would most likely have done what
+/// was asked, so a handler that went on would give another answer, or commit other rows.
+fn is_our_own(error: &SqlError) -> bool {
+    let is_limit = ["53", "54"].iter().any(|class| error.state.as_str().starts_with(class));
+    !error.is_raised && (is_limit || error.state == SqlState::FEATURE_NOT_SUPPORTED)
+}
+
 fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
     match field {
         ErrorField::State => Some(error.state.as_str()),
@@ -65,45 +72,6 @@ fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
         ErrorField::Table => error.table.as_deref(),
         ErrorField::Column => error.column.as_deref(),
         ErrorField::Constraint => error.constraint.as_deref(),
-    }
-}
-
-struct Loop {
-    name: Slot,
-    shape: Vec<Field>,
-    rows: RowStore,
-    next: usize,
-    /// See [`Plan::locked`]; and the point at which the rows were read.
-    locked: Option<(Vec<Arc<Table>>, Savepoint)>,
-}
-
-impl Loop {
-    /// PostgreSQL skips a locked row that the loop has changed, or does not, as it has read ahead.
-    async fn require_unchanged(&self, executor: &mut Executor<'_>) -> Flow<()> {
-        let (Some((tables, opened)), Some(row)) = (&self.locked, self.rows.get(self.next - 1))
-        else {
-            return Ok(());
-        };
-        let (mut rest, mut key) = (&row[self.shape.len()..], Vec::new());
-        for table in tables {
-            let values = rest.split_off(..table.width()).expect("the plan gives them");
-            // An outer join found no row.
-            if values[*table.key.first().unwrap_or(&table.columns.len())].is_null() {
-                continue;
-            }
-            table.encode_key(values, &mut key);
-            let is_there =
-                executor.catalog().table(&table.name).is_ok_and(|it| it.tree == table.tree);
-            let mut read = async |as_of| -> Flow<_> {
-                Ok(executor.get(table, table.tree, &key, Intent::Read, as_of).await?.map(Vec::from))
-            };
-            if !is_there || read(None).await? != read(Some(*opened)).await? {
-                unsupported!(
-                    "changing a row that a loop with FOR UPDATE or FOR SHARE has yet to reach"
-                );
-            }
-        }
-        Ok(())
     }
 }
 
@@ -138,8 +106,19 @@ pub(crate) fn call<'s>(
             }?);
         }
         let path = CallersPath::replace(executor, &program.source)?;
-        let before = (executor.open_statements, executor.queues, executor.as_of);
+        let before =
+            (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone);
+        executor.runs_alone &= routine.is_procedure
+            && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
         executor.as_of = caller.as_of.filter(|_| !routine.volatile);
+        // It must not see what a volatile function that it calls has changed.
+        if !routine.volatile
+            && executor.as_of.is_none()
+            && !program.callees.is_empty()
+            && executor.may_write(&[id])
+        {
+            executor.as_of = Some(executor.work.transaction.savepoint());
+        }
         let owner = routine.security_definer.then(|| program.source.owner.as_deref());
         let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
         let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
@@ -160,7 +139,7 @@ pub(crate) fn call<'s>(
             Err(stop) => Err(stop),
         };
         path.inspect(|path| path.restore(executor.work));
-        (executor.open_statements, executor.queues, executor.as_of) = before;
+        (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
         if let Some(outer) = outer {
             executor.authority.principal = outer;
         }
@@ -293,6 +272,11 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 let enough = if into.is_some() { 1 + usize::from(*strict) } else { usize::MAX };
                 let outcome =
                     dispatch::run(self.executor, plan, frame, &mut result, enough).await?;
+                if let (Some(count), true) =
+                    (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
+                {
+                    frame.slots[program.found] = Value::Bool(count > 0);
+                }
                 if let Some(targets) = into {
                     let is_change = matches!(plan.body, Body::Modify(_));
                     if result.len() > 1 && (*strict || is_change && !program.source.routine.is_sql)
@@ -300,11 +284,6 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                         fail!(TOO_MANY_ROWS, "query returned more than one row");
                     }
                     self.take_result(plan, &result, targets, *strict, frame)?;
-                }
-                if let (Some(count), true) =
-                    (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
-                {
-                    frame.slots[program.found] = Value::Bool(count > 0);
                 }
                 if !matches!(plan.body, Body::Call(_)) {
                     frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
@@ -335,6 +314,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 store(self.executor, targets, &[Value::text(text)], frame)?;
             }
             Instruction::Protect(protection) => self.protect(protection, position)?,
+            Instruction::Unprotect => self.activation.guards.clear(),
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
         Ok(())
@@ -415,17 +395,21 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         }
     }
 
-    /// Returns how many rows the loop has.
+    /// Returns how many of the loop's rows have been worked out.
     async fn open_loop(
         &mut self,
-        plan: &Plan,
+        plan: &Arc<Plan>,
         name: Slot,
         returned: Option<&Targets>,
         frame: &mut Frame,
         result: &mut RowStore,
     ) -> Flow<usize> {
         self.activation.loops.retain(|state| state.name < name);
-        let (mut rows, shape) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
+        if returned.is_none() && self.executor.loop_could_tell(plan) {
+            self.activation.loops.push(Loop::over_cursor(self.executor, name, plan, frame)?);
+            return Ok(0);
+        }
+        let mut rows = RowStore::default();
         let outcome = dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await;
         if let (Err(Stop::Error(_)), Some(targets)) = (&outcome, returned) {
             // If the error is caught, the rows before it are part of the result.
@@ -436,10 +420,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             }
         }
         outcome?;
-        let locked = (!plan.locked.is_empty())
-            .then(|| (plan.locked.clone(), self.executor.work.transaction.savepoint()));
         let count = rows.len();
-        self.activation.loops.push(Loop { name, shape, rows, next: 0, locked });
+        self.activation.loops.push(Loop::over_rows(self.executor, name, plan, rows));
         Ok(count)
     }
 
@@ -460,13 +442,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         if state.shape != shape {
             unsupported!("changing the columns of a query within a loop over it");
         }
-        state.next += 1;
-        if state.locked.is_some() {
-            Box::pin(state.require_unchanged(self.executor)).await?;
-        }
-        let Some(row) = state.rows.get(state.next - 1) else {
-            state.rows = RowStore::default();
-            if clears && state.next == 1 {
+        let Some(row) = state.next_row(self.executor).await? else {
+            if clears && !state.has_turned {
                 store(self.executor, into, &vec![Value::Null; shape.len()], frame)?;
             }
             return Ok(false);
@@ -503,13 +480,10 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         frame: &mut Frame,
     ) -> Flow<()> {
         let wants = |condition: &Condition| match condition {
-            // What we refuse PostgreSQL would have done, so to go on would give a wrong answer.
-            Condition::Others => ![
-                SqlState::ASSERT_FAILURE,
-                SqlState::QUERY_CANCELED,
-                SqlState::FEATURE_NOT_SUPPORTED,
-            ]
-            .contains(&error.state),
+            Condition::Others => {
+                ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state)
+                    && !is_our_own(&error)
+            }
             Condition::State(state) => state.covers(error.state),
         };
         while let Some((guard, mark)) = self.activation.guards.pop() {

@@ -66,6 +66,8 @@ fn surrounded(table: &Table, trigger: &Trigger, body: &str) -> Result<ast::Block
         initial: Some(expr(ExprKind::Literal(value, base))),
     };
     let arguments = trigger.arguments.iter().map(|it| Value::text(it.as_str()));
+    let arguments =
+        if trigger.arguments.is_empty() { Value::Null } else { Value::list_from_zero(arguments) };
     let declarations = [
         ("tg_name", Value::text(&*trigger.name), Type::Name),
         ("tg_when", Value::text(if trigger.is_before { "BEFORE" } else { "AFTER" }), Type::Text),
@@ -79,7 +81,7 @@ fn surrounded(table: &Table, trigger: &Trigger, body: &str) -> Result<ast::Block
         ("tg_table_name", Value::text(unqualified(&table.name)), Type::Name),
         ("tg_table_schema", Value::text(schema_name(&table.name)), Type::Name),
         ("tg_nargs", Value::Int(trigger.arguments.len() as i64), Type::Int4),
-        ("tg_argv", Value::list_from_zero(arguments), Type::Array(&Type::Text)),
+        ("tg_argv", arguments, Type::Array(&Type::Text)),
     ];
     // A body that mentions none of them need not pay for setting them.
     let lower = body.to_lowercase();

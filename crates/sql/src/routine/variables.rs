@@ -17,7 +17,8 @@ pub(crate) struct Variables {
     entries: Vec<Entry>,
     /// One for each slot in use.
     types: Vec<Type>,
-    pub parameter_count: usize,
+    /// Where `$1`, `$2` and so on are.
+    pub numbered: Vec<Slot>,
     /// A name that is also a column's means the column, as in a routine written in SQL.
     pub yield_to_columns: bool,
     /// The records that the next instruction has been found to get with other fields than the text gives.

@@ -114,6 +114,7 @@ impl Block {
         match step {
             Step::Run(run) => {
                 executor.work.statement += 1;
+                executor.runs_alone = !self.is_explicit && run.sent != Sent::InBlock;
                 match run.prepared.statement.planned() {
                     Some(ast::Statement::Vacuum(_)) if self.is_explicit => {
                         fail!(

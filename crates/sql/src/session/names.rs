@@ -46,6 +46,18 @@ struct Portal {
     arguments: Option<Arguments>,
 }
 
+impl Portal {
+    fn first_run(&mut self) -> Option<Run> {
+        let run = Run::simple(self.prepared.clone(), self.arguments.take()?);
+        Some(Run {
+            formats: self.formats.clone(),
+            sent: Sent::AsPortal,
+            portal: Some(self.id),
+            ..run
+        })
+    }
+}
+
 fn shown(name: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(name)
 }
@@ -92,13 +104,37 @@ impl Names {
     pub fn resolve(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
         let position = steps.len();
         self.add_steps(request, reader, steps);
+        if steps.get(position).is_some_and(|it| !it.is_framing() && !it.is_way_out()) {
+            self.open_bound_queries(steps, position);
+        }
         if steps[position..].iter().any(Step::ends_transaction) {
             self.portals.clear();
         }
     }
 
+    /// A query reads as of its `Bind`, and so begins before any other statement that comes after that.
+    fn open_bound_queries(&mut self, steps: &mut Vec<Step>, position: usize) {
+        let mut openings = Vec::new();
+        for (_, portal) in self.portals.iter_mut().filter(|(name, _)| !name.is_empty()) {
+            if portal.arguments.is_some() && portal.prepared.statement.is_unchanging_query() {
+                let limit = Some((portal.id, 0));
+                openings.extend(portal.first_run().map(|run| Step::Run(Run { limit, ..run })));
+            }
+        }
+        let later = self.undo.iter_mut().rev().take_while(|(at, ..)| *at >= position);
+        later.for_each(|(at, ..)| *at += openings.len());
+        if !openings.is_empty() {
+            steps.splice(position..position, openings);
+        }
+    }
+
     fn add_steps(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
         let position = steps.len();
+        match &request {
+            Request::Query(_) => self.drop_unnamed(position),
+            Request::Parse { name, .. } if name.is_empty() => self.drop_unnamed(position),
+            _ => {}
+        }
         let step = match request {
             Request::Sync => return,
             Request::Query(text) => match self.query(&text, reader, steps) {
@@ -134,6 +170,15 @@ impl Names {
             Request::Invalid(error) => Err(error),
         };
         steps.push(step.unwrap_or_else(Step::Fail));
+    }
+
+    /// It goes once the step at `position` is reached, even if that fails. A `Bind` must not run it again.
+    fn drop_unnamed(&mut self, position: usize) {
+        if let (Some((name, before)), Some(previous)) =
+            (self.statements.remove_entry(&[][..]), position.checked_sub(1))
+        {
+            self.undo.push((previous, name, Some(before)));
+        }
     }
 
     /// Ends a batch: takes back what the steps from the one that `failed` did to the statements.
@@ -269,16 +314,10 @@ impl Names {
 
     fn execute(&mut self, name: &[u8], limit: u32, position: usize) -> Result<Step> {
         let portal = self.portal(name)?;
-        let Some(arguments) = portal.arguments.take() else {
+        let Some(mut run) = portal.first_run() else {
             return Ok(Step::Resume { portal: portal.id, limit });
         };
-        let run = Run {
-            formats: portal.formats.clone(),
-            sent: Sent::AsPortal,
-            limit: (limit > 0).then_some((portal.id, limit)),
-            portal: Some(portal.id),
-            ..Run::simple(portal.prepared.clone(), arguments)
-        };
+        run.limit = (limit > 0).then_some((portal.id, limit));
         self.name_statements(run, position).map(Step::Run)
     }
 

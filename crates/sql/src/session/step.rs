@@ -56,7 +56,7 @@ pub(super) struct Run {
     pub arguments: Arguments,
     pub formats: Formats,
     pub sent: Sent,
-    /// The portal that keeps the rest, if only so many rows are wanted now.
+    /// The portal that keeps the rest, if only so many rows are wanted now. That may be none.
     pub limit: Option<(u64, u32)>,
     /// The portal that it is executed through.
     pub portal: Option<u64>,

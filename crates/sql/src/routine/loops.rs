@@ -1,0 +1,130 @@
+//! The rows of a routine's loop over a statement. They are all worked out before its first turn, unless
+//! that could be told. Then they are read as a cursor's are, and as far ahead as in PostgreSQL.
+
+use std::sync::Arc;
+
+use conclave_transaction::{Intent, Savepoint};
+use conclave_value::Value;
+
+use crate::catalog::{Catalog, Oid, Table};
+use crate::execute::{Cursor, Executor, Frame, RowStore};
+use crate::plan::{Body, Plan, Slot};
+use crate::stop::{Flow, unsupported};
+use crate::{Charge, Field};
+
+const FIRST_BATCH: usize = 10;
+const LATER_BATCH: usize = 50;
+
+pub(super) struct Loop {
+    pub name: Slot,
+    pub shape: Vec<Field>,
+    pub has_turned: bool,
+    rows: RowStore,
+    next: usize,
+    /// See [`Plan::locked`]; and the point at which the rows were read.
+    locked: Option<(Vec<Arc<Table>>, Savepoint)>,
+    rest: Option<Box<Unread>>,
+}
+
+/// A query that has yet to reach its end.
+struct Unread {
+    plan: Arc<Plan>,
+    /// With the variables as they were when the loop began.
+    frame: Frame,
+    cursor: Cursor,
+    /// The schema that it began in.
+    catalog: Arc<Catalog>,
+    _tables: Arc<[Oid]>,
+    _charge: Charge,
+}
+
+impl Loop {
+    pub fn over_rows(executor: &mut Executor, name: Slot, plan: &Plan, rows: RowStore) -> Self {
+        let locked = (!plan.locked.is_empty())
+            .then(|| (plan.locked.clone(), executor.work.transaction.savepoint()));
+        let shape = plan.fields.clone().unwrap_or_default();
+        Self { name, shape, has_turned: false, rows, next: 0, locked, rest: None }
+    }
+
+    pub fn over_cursor(
+        executor: &mut Executor,
+        name: Slot,
+        plan: &Arc<Plan>,
+        variables: &Frame,
+    ) -> Flow<Self> {
+        let (mut charge, bytes) = (Charge::default(), plan.slot_count * size_of::<Value>());
+        charge.resize_for_role(bytes, executor.engine)?;
+        executor.note_copied(bytes);
+        let mut frame = Frame::new(&variables.slots[..plan.parameters.len()], plan.slot_count);
+        executor.enter_cursor(&plan.uses, &mut frame)?;
+        let (plan, catalog) = (plan.clone(), executor.work.catalog.clone());
+        let empty = Self::over_rows(executor, name, &plan, RowStore::default());
+        let _tables = executor.in_use.begin_loop(&plan.uses.tables);
+        let rest = Unread { plan, frame, cursor: Cursor::Fresh, catalog, _tables, _charge: charge };
+        Ok(Self { rest: Some(Box::new(rest)), ..empty })
+    }
+
+    pub async fn next_row(&mut self, executor: &mut Executor<'_>) -> Flow<Option<&[Value]>> {
+        if self.next == self.rows.len() {
+            (self.rows, self.next) = (RowStore::default(), 0);
+            if let Some(rest) = self.rest.take() {
+                Box::pin(self.read_on(executor, rest)).await?;
+            }
+            if self.rows.len() == 0 {
+                return Ok(None);
+            }
+        }
+        (self.next, self.has_turned) = (self.next + 1, true);
+        if self.locked.is_some() {
+            Box::pin(self.require_unchanged(executor)).await?;
+        }
+        Ok(self.rows.get(self.next - 1))
+    }
+
+    async fn read_on(&mut self, executor: &mut Executor<'_>, mut rest: Box<Unread>) -> Flow<()> {
+        let Unread { plan, frame, cursor, catalog, .. } = &mut *rest;
+        let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
+        executor.require_schema_of_cursor(&plan.uses, catalog)?;
+        let count = match (executor.runs_alone, self.has_turned) {
+            (true, _) => 1,
+            (false, false) => FIRST_BATCH,
+            (false, true) => LATER_BATCH,
+        };
+        while self.rows.len() < count && cursor.next(&query.node, executor, frame).await? {
+            executor.add_row(&query.outputs, frame, &mut self.rows).await?;
+        }
+        if let Some((_, read_at)) = &mut self.locked {
+            *read_at = executor.work.transaction.savepoint();
+        }
+        self.rest = Some(rest).filter(|_| self.rows.len() == count);
+        Ok(())
+    }
+
+    /// PostgreSQL skips a locked row that the loop has changed, or does not, as it has read ahead.
+    async fn require_unchanged(&self, executor: &mut Executor<'_>) -> Flow<()> {
+        let (Some((tables, opened)), Some(row)) = (&self.locked, self.rows.get(self.next - 1))
+        else {
+            return Ok(());
+        };
+        let (mut rest, mut key) = (&row[self.shape.len()..], Vec::new());
+        for table in tables {
+            let values = rest.split_off(..table.width()).expect("the plan gives them");
+            // An outer join found no row.
+            if values[*table.key.first().unwrap_or(&table.columns.len())].is_null() {
+                continue;
+            }
+            table.encode_key(values, &mut key);
+            let is_there =
+                executor.catalog().table(&table.name).is_ok_and(|it| it.tree == table.tree);
+            let mut read = async |as_of| -> Flow<_> {
+                Ok(executor.get(table, table.tree, &key, Intent::Read, as_of).await?.map(Vec::from))
+            };
+            if !is_there || read(None).await? != read(Some(*opened)).await? {
+                unsupported!(
+                    "changing a row that a loop with FOR UPDATE or FOR SHARE has yet to reach"
+                );
+            }
+        }
+        Ok(())
+    }
+}
