@@ -1,0 +1,30 @@
+# An independent attack on migrations, routines and portals
+
+It read `define`, `change`, `routine` and `session`, and compared about 280 written scripts with PostgreSQL 15, some on two instances. Where a script
+left a schema, that was dumped from both, restored into PostgreSQL, and compared again.
+
+| ground | found |
+|---|---|
+| each form of `ALTER TABLE`, with indexes, keys, domains, enums, generated and identity columns, views, triggers, schemas and temporary tables; dumps afterwards | [small things](bug-triggers-and-keys-took-wrong-turns.md), and no lost row |
+| prepared statements, routines and grants across migrations on another instance | nothing |
+| cascades, deferred constraints, `ON CONFLICT` and `COPY` with triggers | [two orders of firing](bug-triggers-and-keys-took-wrong-turns.md) |
+| PL/pgSQL and SQL routines | [loops](bug-a-loop-read-stale-balances.md), [handlers](bug-a-handler-hid-one-of-our-limits.md), [calls](bug-routines-were-called-wrongly.md) |
+| 42 conversations in the extended protocol | [`Bind`](bug-a-bound-query-saw-later-changes.md), [the unnamed statement](bug-an-earlier-statement-ran-in-place-of-one-that-failed.md) |
+
+Migrations of tables with runs, whose instances are killed or paused, have `no_row_is_lost_when_a_migration_of_runs_is_struck` and the audit's migrations.
+Grants across renames and drops have `written::grants`.
+
+Random checks ran for 15 minutes each on 49c9f45, with nothing avoided. Sessions and interleavings showed no difference. Of 6,294 committed migrations,
+15 differed from the one serial order that is tried:
+
+- eight by PostgreSQL's own errors (42804 from a trigger's old plan, and XX000);
+- four that wrote nothing, and so came before the other client;
+- three that copied a table in large work, and lacked a later commit. That was a known issue.
+
+What still differs, beside what docs/sql.md lists:
+
+- We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type, a composite column selected into a row variable
+  (which PostgreSQL takes for its first field), `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
+- After `varchar` becomes `char`, a check compares its listed texts without their trailing spaces.
+- A custom setting that was rolled back is null, not empty. `RETURN NEXT NULL` of a row gives a null, not a row of nulls.
+- Messages name a table outside `public` with its schema.
