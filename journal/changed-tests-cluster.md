@@ -18,3 +18,10 @@ Of the fixes for impasses, slow links and lost lanes, another review found:
 | `one_end_of_a_slow_link_goes` moved to `links`. | **Stricter.** Its seed 0 is the old case. It demands which end goes, within 3.5 s rather than 20, and that it stays out. |
 | `churn::a_member_whose_tasks_wait_for_each_other_is_evicted` | **Stricter.** The same deadlock, within 3.5 s rather than 20; the others must stay, and it must work again. |
 | `fixture` has new fields, and `drains::Clients::finish` is public. | No assertion changed. |
+
+Changed with [the later fixes](bug-a-sick-instance-stayed-too-long.md):
+
+| change | why |
+|---|---|
+| `stalls::known_issue_an_instance_is_back_ten_seconds_after_its_crash_loop` became `an_instance_rests_for_longer_after_each_crash_and_for_half_a_minute_at_most`. | **The test was wrong.** P31's 10 s are for the side that has lost a cut, once that is repaired. Nothing repairs a crash loop in the cluster's sight, and the customer wants such an instance to rest for longer each time. The new test demands each rest to within a second, from both sides. |
+| Four `known_issue_` tests became plain, in the cluster's `links`, the storage's `lanes`, the pages' `churn` and the instance's `lanes`. | Each has its old case as a seed, and the same limit or a shorter one. Three new ones show what is left. |

@@ -22,6 +22,7 @@ pub const PROMPT: Contact = Contact {
     delay: Duration::ZERO,
     least_delay_millis: 0,
     lossy: false,
+    queued: false,
     lane: Lane::Clear,
     flow: Flow::Untried,
 };

@@ -56,8 +56,8 @@
 //!   are tried before a node is admitted, and by all as soon as one member's work stalls
 //!   (`knowledge::trials`). A disk goes only if most members lack it; otherwise the member does.
 //! - *A slow node or link goes only beside a quick one* (`verdict::slow`, `verdict::links`). A link is
-//!   judged by its quickest answers, and the mesh early only while every member's tasks run at once.
-//!   So a machine that is merely full costs nobody a seat.
+//!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
+//!   its mesh to some other is quick. So a machine that is merely full costs nobody a seat.
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]).
 //! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
 //!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).

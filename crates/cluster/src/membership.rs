@@ -129,6 +129,16 @@ impl Membership {
         self.agent().has_answers.load(Ordering::Relaxed) && !self.is_evicted()
     }
 
+    /// Whether a member, or a disk that is online, has fallen silent and is still waited for.
+    pub fn misses_a_peer_or_a_disk(&self) -> bool {
+        self.agent().know(|knowledge| knowledge.misses_a_peer_or_a_disk())
+    }
+
+    /// Whether this member's blocks keep taking long to a disk, and those of `other` do not.
+    pub fn is_outpaced_by(&self, other: Member) -> bool {
+        self.agent().quicker_members.read(|members| members.contains(&other))
+    }
+
     /// Succeeds only if no view without this member had been published anywhere at the time of the
     /// call, which is when the question is queued. It waits while no vote-disk majority answers.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {

@@ -81,6 +81,8 @@ pub(crate) struct Contact {
     pub least_delay_millis: u16,
     /// It has lately lost several packets.
     pub lossy: bool,
+    /// A disk's answers have lately been late, or the next one is, and blocks may wait in the same queue.
+    pub queued: bool,
     /// The way that work takes: the mesh to a peer, and the data lane to a disk.
     pub lane: Lane,
     pub flow: Flow,

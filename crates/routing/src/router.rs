@@ -90,6 +90,12 @@ impl Router {
         self.placement.hub().filter(|&hub| hub != self.database.me())
     }
 
+    /// Whether `member` is about to leave, so that work which it began had better go on elsewhere.
+    pub fn is_draining(&self, member: Member) -> bool {
+        let view = self.database.forest().pages().membership().view();
+        view.draining.contains(&member) && !view.is_closing()
+    }
+
     /// Returns the instance that had better run this whole transaction, or else prefetches for it.
     pub async fn route_or_prefetch(
         &self,

@@ -61,6 +61,8 @@ bugs! {
     WriterSleeps,
 
     // Pages.
+    /// A member's part of a checkpoint waits for ever, as for another task.
+    CheckpointSleeps,
     /// A page is sent to another instance before its redo is durable.
     ShipBeforeRedo,
     /// A page is written to disk before its redo is durable.

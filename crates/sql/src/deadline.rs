@@ -2,7 +2,8 @@
 //!
 //! Every wait of the layers below has a limit, but a request may meet several in a row. So it also
 //! has a deadline, from its arrival. That is lifted once the request shows that it takes long by
-//! nature, since nothing then tells slow from blocked; the limits of its waits still hold.
+//! nature. Slow is then told from blocked by what the instance sees: time in which the request stands
+//! still beside a failure is added up, and has the same limit however many waits or failures share it.
 //!
 //! A timer for each request would cost more than looking at all of them a few times a second. The
 //! same look counts those that are blocked, for the operator.
@@ -22,10 +23,23 @@ const PULSES_OF_BLOCKED_REQUEST: u64 = 10;
 /// How long an instance has been without the vote disks by the time that it says so, and a margin.
 const CONTACT_LAG: Duration = Duration::from_millis(3500);
 
+/// A request that gets on says so more often than this.
+const STANDSTILL: Duration = Duration::from_millis(500);
+
+/// A failure is seen this long after it began, at most.
+const FAILURE_LAG: Duration = Duration::from_millis(1200);
+
+/// What a request's last duties get even if it is overdue. There can be two.
+pub(crate) const LAST_DUTY: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub(crate) struct Deadline {
     /// Since when a session's request has been under way, unless it may take as long as it likes.
     began: AtomicU64,
+    /// For how many nanoseconds failures have blocked it, less those for which it has run since.
+    blocked: AtomicU64,
+    /// Since the last pulse.
+    has_got_on: AtomicBool,
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
     long_calls: OnceLock<Arc<AtomicUsize>>,
@@ -56,14 +70,25 @@ impl Pace {
 }
 
 impl Deadline {
+    /// For each request, which may hold several transactions.
+    pub fn forget_failures(&self) {
+        self.blocked.store(0, Ordering::Relaxed);
+    }
+
+    /// For each of those.
     pub fn start(&self, now: Instant) {
         self.began.store(now.as_nanos(), Ordering::Relaxed);
+        self.note_progress();
+    }
+
+    pub fn note_progress(&self) {
+        self.has_got_on.store(true, Ordering::Relaxed);
     }
 
     /// Starts it anew, unless it has been lifted.
     pub fn renew(&self, now: Instant) {
         if self.began.load(Ordering::Relaxed) != u64::MAX {
-            self.start(now);
+            self.began.store(now.as_nanos(), Ordering::Relaxed);
         }
     }
 
@@ -110,6 +135,33 @@ impl Deadline {
     }
 }
 
+/// The time since a request last got on.
+#[derive(Default)]
+struct Standstill {
+    length: Duration,
+    /// The end of it, which a failure that is yet to be seen may have caused.
+    unexplained: Duration,
+}
+
+impl Standstill {
+    /// Returns for how long failures have now blocked the request.
+    fn follow(&mut self, beat: &Beat, deadline: &Deadline) -> Duration {
+        let mut blocked = Duration::from_nanos(deadline.blocked.load(Ordering::Relaxed));
+        (self.length, self.unexplained) =
+            (self.length + beat.period, self.unexplained + beat.period);
+        if deadline.has_got_on.swap(false, Ordering::Relaxed) {
+            *self = Self::default();
+            blocked = blocked.saturating_sub(beat.period);
+        } else if beat.sees_a_failure && self.length >= STANDSTILL {
+            blocked += std::mem::take(&mut self.unexplained);
+        } else if let Some(innocent) = self.unexplained.checked_sub(FAILURE_LAG) {
+            (self.unexplained, blocked) = (FAILURE_LAG, blocked.saturating_sub(innocent));
+        }
+        deadline.blocked.store(blocked.as_nanos() as u64, Ordering::Relaxed);
+        blocked
+    }
+}
+
 /// What the requests of one incarnation watch.
 #[derive(Clone, Default)]
 pub(crate) struct Pulse(Watched<Beat>);
@@ -121,6 +173,11 @@ struct Beat {
     /// No answer can be confirmed, and none could be for about as long as a request may be blocked.
     is_cut_off: bool,
     is_evicted: bool,
+    sees_a_failure: bool,
+    /// For how long failures may block a request.
+    limit: Duration,
+    /// Since the last beat.
+    period: Duration,
     number: u64,
     /// The blocked requests that have seen this beat so far.
     blocked: AtomicU64,
@@ -147,15 +204,20 @@ impl Pulse {
     }
 
     pub async fn verdict(&self, deadline: Option<&Deadline>) -> Verdict {
-        let mut waiting_since = None;
+        let (mut waiting_since, mut first_beat, mut standstill) =
+            (None, None, Standstill::default());
         let judge = |beat: &Beat| {
+            let is_new = *first_beat.get_or_insert(beat.number) < beat.number;
+            let blocked = deadline.filter(|_| is_new).map(|it| standstill.follow(beat, it));
             waiting_since = waiting_since.or(Some(beat.number));
             waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
             if waiting_since.is_some_and(|since| beat.number - since > PULSES_OF_BLOCKED_REQUEST) {
                 beat.blocked.fetch_add(1, Ordering::Relaxed);
             }
             let began = deadline.map_or(u64::MAX, |it| it.began.load(Ordering::Relaxed));
-            let is_overdue = beat.is_cut_off || began < beat.overdue_before.as_nanos();
+            let is_overdue = beat.is_cut_off
+                || began < beat.overdue_before.as_nanos()
+                || blocked.is_some_and(|blocked| blocked >= beat.limit);
             beat.is_evicted.then_some(Verdict::Evicted).or(is_overdue.then_some(Verdict::Overdue))
         };
         self.0.wait_for(judge).await
@@ -167,15 +229,19 @@ struct Beating(Pulse);
 
 impl Beating {
     async fn run(self, runtime: Runtime, database: Database, limit: Duration) {
-        let mut contact_at = runtime.now();
+        let (mut contact_at, mut beat_at) = (runtime.now(), runtime.now());
         while runtime.timeout(PULSE_PERIOD, database.evicted()).await.is_err() {
             let now = runtime.now();
             if database.is_in_contact() {
                 contact_at = now;
             }
             let began = now.as_nanos().saturating_sub(limit.as_nanos() as u64);
+            let sees_a_failure = database.forest().pages().sees_a_failure();
+            // A longer one is a pause of this process, which has blocked nobody for want of an answer.
+            let period = (now - std::mem::replace(&mut beat_at, now)).min(STANDSTILL);
             self.0.0.update(|beat| {
                 beat.number += 1;
+                (beat.sees_a_failure, beat.limit, beat.period) = (sees_a_failure, limit, period);
                 beat.last_blocked = std::mem::take(beat.blocked.get_mut());
                 beat.overdue_before = Instant::from_nanos(began);
                 beat.is_cut_off = now > contact_at && now - contact_at + CONTACT_LAG >= limit;

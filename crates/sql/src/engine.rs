@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::activity::Sessions;
 use crate::catalog::{Catalog, Loader, Oid, read_version};
-use crate::deadline::{Deadline, Pulse, Verdict};
+use crate::deadline::{Deadline, LAST_DUTY, Pulse, Verdict};
 use crate::execute::{LastingBars, Rests, Stocks, Tenancies};
 use crate::memory::{Budget, MemoryAlarm};
 use crate::plan::Samples;
@@ -347,6 +347,16 @@ impl Engine {
             result = work => Some(result),
             () = end => None,
         }
+    }
+
+    /// Waits for what a request has left to another task, but not much past its deadline.
+    pub(crate) async fn see_out(&self, deadline: &Deadline, duty: impl Future) {
+        let end = async {
+            self.0.pulse.verdict(Some(deadline)).await;
+            self.runtime().sleep(LAST_DUTY).await;
+            self.runtime().probe("sql: answered a request before its last duties were done");
+        };
+        tokio::select! { biased; _ = duty => {}, () = end => {} }
     }
 
     async fn serving<T>(&self, work: impl Future<Output = Flow<T>>) -> Result<T, SqlError> {

@@ -40,7 +40,8 @@
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
 //!    every loop yields its thread and notices cancellation; what cannot pause, from parsing on, burns fuel
 //!    under a watch (`execute::interrupts`), and is kept by no cache if it is stopped. No request outlives its incarnation: it
-//!    ends with 57P03, or with 08007 if it may have committed.
+//!    ends with 57P03, or with 08007 if it may have committed. So does one that failures have blocked for
+//!    `request_limit` in all, and nothing that follows its run waits beyond that (`deadline`).
 //! 9. **Code has no rights until it is given a principal** (`execute::authority`), and a session knows
 //!    its role by an identifier that no later role has. Nothing is predicted, forwarded or queued for
 //!    before the rights to it have been checked.

@@ -94,6 +94,12 @@ impl DiskGroup {
         self.node.disks.any_client(|client| !client.silent_for().is_zero())
     }
 
+    /// Whether they have waited for one that gives no sign of life, as a busy disk would.
+    pub fn has_a_silent_disk(&self) -> bool {
+        let suspicion = self.node.membership.settings().suspicion;
+        self.node.disks.any_client(|client| client.silent_for() >= suspicion)
+    }
+
     #[cfg(test)]
     pub(crate) fn node(&self) -> &Arc<Node> {
         &self.node

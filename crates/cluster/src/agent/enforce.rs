@@ -1,6 +1,7 @@
 //! Fencing the disks with each decided record, and settling it.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use conclave_disk::{Error, Header, Pending, Stamp};
@@ -83,13 +84,15 @@ impl Agent {
         request: &impl Fn(Target) -> Pending<Header>,
     ) -> DiskId {
         loop {
-            // One that has set out behind late heartbeats is overtaken as soon as there is a way.
+            // One that has set out behind late heartbeats is overtaken as soon as there is a way, and so
+            // is one whose detour has stopped.
             let took_detour = self.takes_detour(target.disk);
-            let has_detour = |detours: &BTreeSet<_>| !took_detour && detours.contains(&target.disk);
+            let has_changed = |detours: &BTreeSet<_>| took_detour != detours.contains(&target.disk);
             let answer = tokio::select! {
                 biased;
                 answer = request(target) => answer,
-                _ = self.detours.wait_until(has_detour) => continue,
+                _ = self.detours.wait_until(has_changed) => continue,
+                never = self.keep_doubting_data_lanes() => match never {},
             };
             match answer {
                 Ok(header) if header.boot == target.boot => {
@@ -102,6 +105,14 @@ impl Agent {
                 }
                 _ => self.runtime.sleep(self.settings().beat_period).await,
             }
+        }
+    }
+
+    /// Others wait for a stamp as they do for blocks, and a member that has lost its detours may have none of those.
+    async fn keep_doubting_data_lanes(&self) -> Infallible {
+        loop {
+            self.runtime.sleep(self.settings().suspicion / 2).await;
+            self.know(|knowledge| knowledge.doubt_data_lanes());
         }
     }
 

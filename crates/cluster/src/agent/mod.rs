@@ -52,6 +52,8 @@ pub(crate) struct Agent {
     pub strangers: Mutex<Strangers>,
     /// A copy of [`Knowledge::detours`], at most a beat old.
     detours: Watched<BTreeSet<DiskId>>,
+    /// And of [`Knowledge::quicker_members`].
+    pub quicker_members: Watched<Vec<Member>>,
     /// The highest round used or seen. Held for a whole ballot, so that a node never outbids itself.
     round: tokio::sync::Mutex<u64>,
     /// The last epoch that a ballot of this node decided, and when that ballot began.
@@ -111,6 +113,7 @@ impl Agent {
             disks: Mutex::default(),
             strangers: Mutex::default(),
             detours: Watched::default(),
+            quicker_members: Watched::default(),
             round: tokio::sync::Mutex::default(),
             decided_here: Mutex::default(),
             progress_at: Mutex::new(now),

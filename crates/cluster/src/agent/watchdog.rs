@@ -32,6 +32,7 @@ impl EndOnDrop {
                 knowledge.detours()
             });
             agent.detours.set(detours);
+            agent.quicker_members.set(agent.know(|knowledge| knowledge.quicker_members()));
             let progress = *agent.progress_at.lock();
             let is_idle = progress == std::mem::replace(&mut last_progress, progress);
             idle_for = if is_idle { idle_for + settings.beat_period } else { Duration::ZERO };

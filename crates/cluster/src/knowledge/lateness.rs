@@ -119,6 +119,16 @@ impl Knowledge {
         watch.trial.as_ref().is_some_and(is_quick) && !self.lag(watch).is_zero()
     }
 
+    /// Whether two disks show that blocks do not wait in the heartbeats' queue. Late heartbeats are then no
+    /// reason to expect late blocks.
+    pub(super) fn blocks_pass_the_queue(&self) -> bool {
+        let shows_it = |watch: &&DiskWatch| {
+            watch.link.latency().is_some_and(|latency| latency >= LAGGING)
+                && watch.trial.as_ref().is_some_and(|trial| trial.clear_for(self.now) >= CALM)
+        };
+        self.disks.values().filter(shows_it).nth(1).is_some()
+    }
+
     pub fn vote_allowance(&self) -> Duration {
         self.by_vote_majority(|watch| watch.link.allowance)
     }

@@ -93,6 +93,7 @@ impl Link {
             delay: delay.min(SILENCE_MAX),
             least_delay_millis: self.delays.least().as_millis().try_into().unwrap_or(u16::MAX),
             lossy: self.delays.is_lossy(now),
+            queued: false,
             lane: Lane::Untried,
             flow: Flow::Untried,
             closed: self.closed,

@@ -213,14 +213,15 @@ impl Knowledge {
         }
     }
 
-    /// The settled record, if `node` is a member that should have learnt it from the disks by now. All
-    /// the others wait for it to reconfigure.
+    /// The settled record, if `node` is a member that should have learnt it from the disks by now, or whose
+    /// heartbeats are late. All the others wait for it to reconfigure.
     pub fn settled_record_for(&self, node: NodeId) -> Option<Arc<Record>> {
         let is_old = self.now - self.settled_at >= self.settings.suspicion / 2;
-        let settled = self.settled.as_ref().filter(|_| is_old)?;
+        let settled = self.settled.as_ref()?;
         let seat = settled.seated().find(|seat| seat.member.node == node)?;
         let report = self.lives.get(&seat.token)?.report.as_ref()?;
-        (report.published < settled.epoch()).then(|| settled.clone())
+        let is_due = is_old || !report.vote_allowance.is_zero();
+        (is_due && report.published < settled.epoch()).then(|| settled.clone())
     }
 
     /// Whether this boot of the disk has answered before.

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use conclave_disk::Stamp;
-use conclave_types::{DiskId, NodeId};
+use conclave_types::{DiskId, Member, NodeId};
 
 use super::pace::count_losses;
 use super::{DiskWatch, Knowledge, Life};
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
 use crate::record::{FORMATTER, Hindsight, Record, Seat, Token};
-use crate::report::{Contact, DISKS_MAX, Lane, NODES_MAX, Report};
+use crate::report::{Contact, DISKS_MAX, Flow, Lane, NODES_MAX, Report};
 use crate::{EpochSummary, Settings};
 
 impl Knowledge {
@@ -129,6 +129,29 @@ impl Knowledge {
         contacts.iter().filter(is_lost).any(|contact| !contact.closed || !hears_some)
     }
 
+    pub fn misses_a_peer_or_a_disk(&self) -> bool {
+        let Some(record) = &self.record else { return false };
+        let others = record.seated().filter(|seat| seat.token != self.token);
+        let peers = others.map(|it| self.peer_contact(record, it.token, &self.lives[&it.token]));
+        let online = self.disks.iter().filter(|(id, _)| record.view.is_online(**id));
+        let disks = online.map(|(_, watch)| self.disk_contact(watch));
+        peers.chain(disks).any(|contact| contact.is_lost(&self.settings))
+    }
+
+    /// If this member's way to some disks is clogged, the members that have no trouble with any disk.
+    pub fn quicker_members(&self) -> Vec<Member> {
+        let Some(record) = &self.record else { return Vec::new() };
+        let online = || self.disks.iter().filter(|(id, _)| record.view.is_online(**id));
+        if !online().any(|(_, watch)| self.data_flow(watch) == Flow::Clogged) {
+            return Vec::new();
+        }
+        let is_quick = |it: &Report| online().all(|(&id, _)| it.disk(id).flow < Flow::Strained);
+        let others = record.seated().filter(|seat| seat.token != self.token);
+        let quick =
+            others.filter(|it| self.lives[&it.token].report.as_deref().is_some_and(is_quick));
+        quick.map(|seat| seat.member).collect()
+    }
+
     /// Whether the vote disks are late, or silent, for every member. No other would then do better, and
     /// none can be evicting this one.
     pub fn shares_its_vote_silence(&self) -> bool {
@@ -188,7 +211,9 @@ impl Knowledge {
 
     fn disk_contact(&self, watch: &DiskWatch) -> Contact {
         let contact = watch.link.contact(self.now, self.awake_since, &self.settings);
-        Contact { lane: self.data_lane(watch), flow: self.data_flow(watch), ..contact }
+        let is_late = !watch.link.allowance.is_zero() || !self.lag(watch).is_zero();
+        let queued = is_late && !self.blocks_pass_the_queue();
+        Contact { lane: self.data_lane(watch), flow: self.data_flow(watch), queued, ..contact }
     }
 
     fn peer_contact(&self, record: &Record, token: Token, life: &Life) -> Contact {

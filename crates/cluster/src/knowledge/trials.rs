@@ -90,6 +90,13 @@ impl Trial {
         since.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Whether it has had answers, and has not lately had to wait long for one.
+    fn is_unstrained(&self, now: Instant) -> bool {
+        self.last_answer.is_some()
+            && self.asked.is_none_or(|asked| now - asked < STRAIN)
+            && self.strained.last_ended.is_none_or(|at| now - at >= DOUBT)
+    }
+
     fn answered(&mut self, now: Instant, awake_since: Instant, settings: &Settings) {
         let asked = self.asked.take().unwrap_or(now).max(awake_since);
         self.quick_since = (now - asked < QUICK).then(|| self.quick_since.unwrap_or(asked));
@@ -219,7 +226,9 @@ impl Knowledge {
     }
 
     pub(super) fn data_lane(&self, watch: &DiskWatch) -> Lane {
-        self.lane(watch.trial.as_ref(), &watch.link, ROUND_TRIPS * self.expected_allowance(watch))
+        let allowance = Some(ROUND_TRIPS * self.expected_allowance(watch))
+            .filter(|it| !it.is_zero() && !self.blocks_pass_the_queue());
+        self.lane(watch.trial.as_ref(), &watch.link, allowance.unwrap_or_default())
     }
 
     pub(super) fn mesh_lane(&self, life: &Life) -> Lane {
@@ -246,7 +255,9 @@ impl Knowledge {
     /// that too: the peer's own trial, or a link with work to carry.
     pub(super) fn mesh_flow(&self, life: &Life, heartbeats: Contact) -> Flow {
         let (slow_for, limit) = (self.mesh_slow_for(life), self.settings.node_timeout);
-        if slow_for.is_zero() || heartbeats.delay >= SWIFT {
+        if life.trial.as_ref().is_some_and(|trial| trial.is_unstrained(self.now)) {
+            return Flow::Quick;
+        } else if slow_for.is_zero() || heartbeats.delay >= SWIFT {
             return Flow::Untried;
         }
         let has_stalled =

@@ -8,7 +8,7 @@ use conclave_types::{DiskId, Member};
 use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, Limp, NodeEvidence};
 use crate::record::{FORMATTER, Record};
-use crate::report::{Flow, Lane};
+use crate::report::{Contact, Flow, Lane};
 use crate::view::majority;
 use crate::{Reason, Settings, View};
 
@@ -42,6 +42,7 @@ pub(super) fn call_roll<'a>(
     court.settle_split(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
     court.evict_the_clogged(&mut roll);
+    court.evict_those_that_miss_a_disk(&mut roll);
     court.evict_those_without_blocks(&mut roll);
     court.evict_the_slow(&mut roll);
     roll.admitted = court.admit(&roll.staying, newcomers);
@@ -96,6 +97,13 @@ fn is_brisk(node: &NodeEvidence) -> bool {
     node.report.as_ref().is_some_and(|report| report.brisk)
 }
 
+/// Whether its tasks are not what holds its mesh up: they run at once, or its mesh to some member is quick.
+fn keeps_up(node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
+    let is_quick =
+        |it: &&NodeEvidence| [node.peer(it).flow, it.peer(node).flow] == [Flow::Quick; 2];
+    is_brisk(node) || members.iter().any(is_quick)
+}
+
 fn mesh_between(a: &NodeEvidence, b: &NodeEvidence) -> Flow {
     a.peer(b).flow.max(b.peer(a).flow)
 }
@@ -134,10 +142,10 @@ impl Court<'_> {
     }
 
     /// The longer of the silences that the two ends of a link report, or what its mesh counts for.
-    fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence, all_are_brisk: bool) -> Duration {
+    fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence, all_keep_up: bool) -> Duration {
         let of_mesh = match mesh_between(a, b) {
-            Flow::Clogged if all_are_brisk => self.settings.node_timeout,
-            Flow::Strained if all_are_brisk => self.settings.suspicion,
+            Flow::Clogged if all_keep_up => self.settings.node_timeout,
+            Flow::Strained if all_keep_up => self.settings.suspicion,
             _ => Duration::ZERO,
         };
         self.believed(a.peer(b).silence.max(b.peer(a).silence).max(of_mesh))
@@ -184,8 +192,8 @@ impl Court<'_> {
         let members =
             Vec::from_iter(roll.staying.iter().copied().filter(|it| !self.has_a_hiccup(it)));
         // One that lags has a slow mesh to all, and would tip the balance against its own side.
-        let all_are_brisk = roll.staying.iter().all(|node| is_brisk(node));
-        let silence_between = |a: &_, b: &_| self.silence_between(a, b, all_are_brisk);
+        let all_keep_up = roll.staying.iter().all(|node| keeps_up(node, &roll.staying));
+        let silence_between = |a: &_, b: &_| self.silence_between(a, b, all_keep_up);
         let worst_link = |node: &NodeEvidence| {
             let silences = members.iter().map(|other| silence_between(node, other));
             silences.max().unwrap_or_default()
@@ -257,6 +265,30 @@ impl Court<'_> {
                 && self.believed(waited) == waited
                 && members.iter().any(is_witness))
             .then_some((Reason::CutFromDisk(disk), waited))
+        });
+    }
+
+    /// A member that has no way to a disk, while most members have had a quick one to every disk all along.
+    /// Had that disk been at fault, they would have noticed by now. Late heartbeats are an excuse.
+    fn evict_those_that_miss_a_disk(&self, roll: &mut Roll<'_>) {
+        let (members, view, waited) =
+            (roll.staying.clone(), &self.base.view, self.settings.node_timeout);
+        let online = || view.group().map(|(id, _)| id).filter(|&id| view.is_online(id));
+        let is_witness =
+            |it: &&NodeEvidence| online().all(|disk| it.disk(disk).flow < Flow::Strained);
+        let witnesses = Vec::from_iter(members.iter().copied().filter(is_witness));
+        roll.evict_where(|node| {
+            let is_missed = |&disk: &DiskId| {
+                let Contact { flow, lane, queued, .. } = node.disk(disk);
+                let quick = witnesses.iter().filter(|it| it.disk(disk).flow == Flow::Quick);
+                flow == Flow::Clogged
+                    && lane.is_troubled()
+                    && !(queued && view.disks[&disk].vote)
+                    && 2 * quick.count() >= members.len()
+            };
+            let disk = online().find(is_missed)?;
+            (waits_for_blocks(node) && self.believed(waited) == waited)
+                .then_some((Reason::CutFromDisk(disk), waited))
         });
     }
 

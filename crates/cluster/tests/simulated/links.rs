@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use conclave_cluster::testing::Shape;
-use conclave_simulator::{Lane, LinkQuality, Process, simulate};
+use conclave_simulator::{Lane, LinkQuality, Process, World, simulate};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -133,19 +133,34 @@ fn a_mesh_that_is_slow_because_its_nodes_are_busy_costs_nobody_a_seat() {
     });
 }
 
+/// One node's tasks wait for `lag`, and another loses its mesh. The seed says which they are.
+async fn lose_a_mesh_beside_an_overloaded_node(world: &World, lag: Duration) {
+    let cluster = start(world, Shape::new(3, 4)).await;
+    let epoch = settle_in(&cluster).await;
+    let [busy, sound, victim] =
+        [[1, 2, 3], [1, 3, 2], [3, 2, 1], [2, 3, 1]][world.seed() as usize % 4];
+    cluster.node(busy).overload(lag);
+    for other in [busy, sound] {
+        world.cut_lane(&cluster.node(victim), &cluster.node(other), Lane::Mesh);
+    }
+    let (caller, callee) = (membership(&cluster, sound), membership(&cluster, victim).me());
+    let _ = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
+    assert!(!caller.view().contains(callee), "the others still wait for it");
+    assert_eq!(caller.view().members.len(), 2, "{:?}", events_after(&cluster, epoch));
+}
+
+#[test]
+fn beside_an_overloaded_node_one_without_a_mesh_is_out_within_four_seconds() {
+    simulate(0..8, |world| async move {
+        lose_a_mesh_beside_an_overloaded_node(&world, millis(50)).await;
+    });
+}
+
 /// Until the slower trial ends, a mesh that is cut looks like one that waits for a processor.
 #[test]
 #[should_panic(expected = "the others still wait for it")]
-fn known_issue_beside_an_overloaded_node_one_without_a_mesh_is_out_within_four_seconds() {
+fn known_issue_beside_a_node_that_hardly_runs_one_without_a_mesh_is_out_within_four_seconds() {
     simulate(0..1, |world| async move {
-        let cluster = start(&world, Shape::new(3, 4)).await;
-        let epoch = settle_in(&cluster).await;
-        cluster.node(1).overload(millis(50));
-        for other in [1, 2] {
-            world.cut_lane(&cluster.node(3), &cluster.node(other), Lane::Mesh);
-        }
-        let (caller, callee) = (membership(&cluster, 2), membership(&cluster, 3).me());
-        let _ = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
-        assert!(!evictions_after(&cluster, epoch).is_empty(), "the others still wait for it");
+        lose_a_mesh_beside_an_overloaded_node(&world, millis(500)).await;
     });
 }

@@ -64,6 +64,94 @@ fn blocked_requests_are_answered_in_time_though_queued_or_pipelined() {
     });
 }
 
+/// Their servers go on answering heartbeats, so every member stays in contact.
+fn freeze_disks(cluster: &SimulatedCluster) {
+    (1..=4).for_each(|id| cluster.drive(id).fail(DeviceFailure::Frozen));
+}
+
+/// Releasing an advisory lock takes a commit of its own, which the same failure blocks.
+#[test]
+fn a_blocked_request_is_answered_in_time_though_it_has_locks_to_release() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut client = connect(&cluster, 2).await.unwrap();
+        let (nap, change) = ("SELECT 1 FROM pg_sleep(0.2)", increment(1));
+        let request = match world.seed() {
+            0 => format!("SELECT 1 FROM pg_advisory_xact_lock(1); {nap}; {change}"),
+            1 => format!("SELECT 1 FROM pg_advisory_lock(1); {nap}; {change}"),
+            2 => format!(
+                "SELECT 1 FROM pg_advisory_lock(1); {nap}; SELECT pg_advisory_unlock(1); {change}"
+            ),
+            _ => {
+                format!("BEGIN; SELECT 1 FROM pg_advisory_xact_lock(1); {nap}; ROLLBACK; {change}")
+            }
+        };
+        assert_eq!(code(&ask(&mut client, &change).await), None);
+        let fail = async {
+            world.sleep(150 * MILLISECOND).await;
+            freeze_disks(&cluster);
+        };
+        let answer = world.within(10 * SECOND, ask(&mut client, &request));
+        let (reply, ()) = tokio::join!(biased; answer, fail);
+        assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
+        (1..=4).for_each(|id| cluster.drive(id).repair());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        drop(client);
+        let mut other = connect(&cluster, 1).await.unwrap();
+        let lock = ask(&mut other, "SELECT 1 FROM pg_advisory_lock(1)");
+        assert_eq!(code(&world.within(PATIENCE, lock).await), None);
+    });
+}
+
+/// Each of the two is over before any single wait's limit.
+#[test]
+fn a_long_request_is_not_blocked_for_longer_by_two_failures_than_by_one() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut client = connect(&cluster, 2).await.unwrap();
+        let (lock, change) = ("SELECT 1 FROM pg_advisory_lock(1)", increment(1));
+        let request = match world.seed() {
+            0 => format!(
+                "SELECT 1 FROM pg_sleep(0.2); {lock}; SELECT 1 FROM pg_sleep(0.5); {change}"
+            ),
+            _ => format!(
+                "SELECT 1 FROM pg_sleep(0.2); {change}; COMMIT; SELECT 1 FROM pg_sleep(0.5); {change}"
+            ),
+        };
+        assert_eq!(code(&ask(&mut client, &change).await), None);
+        let fail = async {
+            world.sleep(150 * MILLISECOND).await;
+            freeze_disks(&cluster);
+            world.sleep(6 * SECOND).await;
+            (1..=4).for_each(|id| cluster.drive(id).repair());
+            world.sleep(400 * MILLISECOND).await;
+            freeze_disks(&cluster);
+        };
+        // The sleeps are its own time.
+        let answer = world.within(10_700 * MILLISECOND, ask(&mut client, &request));
+        let (reply, ()) = tokio::join!(biased; answer, fail);
+        assert!(matches!(code(&reply), Some("57P03" | "08007")), "{reply:?}");
+    });
+}
+
+#[test]
+fn a_long_request_outlasts_a_failure_that_does_not_block_it() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut client = connect(&cluster, 2).await.unwrap();
+        let _clients = Clients::start(&cluster);
+        let fail = async {
+            world.sleep(SECOND).await;
+            freeze_disks(&cluster);
+            world.sleep(15 * SECOND).await;
+            (1..=4).for_each(|id| cluster.drive(id).repair());
+        };
+        let (reply, ()) =
+            tokio::join!(biased; ask(&mut client, "SELECT 1 FROM pg_sleep(25)"), fail);
+        assert_eq!(code(&reply), None);
+    });
+}
+
 #[test]
 fn requests_that_are_long_by_nature_have_no_deadline() {
     simulate(0..2, |world| async move {
@@ -106,6 +194,55 @@ fn a_change_of_schema_that_waits_for_a_silent_instance_holds_nobody_up() {
         };
         let (changed, ()) = tokio::join!(biased; ask(changer, "COMMIT"), reads);
         assert_eq!(code(&changed), None);
+    });
+}
+
+/// How long a query of another table takes once an instance has paused just after a change of schema.
+async fn wait_behind_a_silent_change_of_schema(world: &World) -> Duration {
+    world.configure(|settings| settings.buggify = false);
+    let cluster = start(world, 3).await;
+    let [mut reader, mut changer] =
+        [connect(&cluster, 1).await.unwrap(), connect(&cluster, 3).await.unwrap()];
+    let query = "SELECT n FROM counts WHERE id = 1";
+    ask(&mut reader, query).await;
+    assert_eq!(code(&ask(&mut changer, "CREATE TEMP TABLE scratch (id int)").await), None);
+    cluster.node(3).pause();
+    let sent = world.elapsed();
+    assert_eq!(code(&ask(&mut reader, query).await), None);
+    world.elapsed() - sent
+}
+
+/// P30.
+#[test]
+fn an_instance_that_falls_silent_with_the_schema_holds_the_others_up_only_until_its_eviction() {
+    simulate(0..3, |world| async move {
+        assert!(wait_behind_a_silent_change_of_schema(&world).await < 4 * SECOND);
+    });
+}
+
+/// P29. Every transaction reads the schema's version, and only the silent instance has it.
+#[test]
+#[should_panic(expected = "it waited for the eviction")]
+fn known_issue_other_tables_are_served_while_an_instance_is_silent_with_the_schema() {
+    simulate(0..1, |world| async move {
+        let wait = wait_behind_a_silent_change_of_schema(&world).await;
+        assert!(wait < SECOND, "it waited for the eviction");
+    });
+}
+
+/// P30 and P32.
+#[test]
+fn a_row_is_locked_in_time_although_the_hub_that_keeps_its_queue_is_paused() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 3).await;
+        world.sleep(2 * SECOND).await;
+        let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+        let mut client = connect(&cluster, hub % 3 + 1).await.unwrap();
+        ask(&mut client, &increment(1)).await;
+        cluster.node(hub).pause();
+        let lock = ask(&mut client, "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE");
+        assert_eq!(code(&world.within(4 * SECOND, lock).await), None);
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_simulator::{Lane, Process, World, simulate};
 use futures::future::join_all;
@@ -48,6 +49,17 @@ impl Stage {
                 None => world.cut_lane(&victim, far_end, lane),
             }
         }
+    }
+
+    /// Makes every heartbeat to a disk late, and waits until all have got used to that.
+    async fn delay_all_heartbeats(&self, delay: Duration) {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        for node in cluster.nodes() {
+            for disk in cluster.disks() {
+                world.delay_lane(&node, &disk, Lane::DiskControl, delay..delay * 21 / 20);
+            }
+        }
+        world.sleep(12 * SECOND).await;
     }
 
     /// No payment through `instances` takes longer than `bound`, with all its retries, and none is lost.
@@ -125,6 +137,50 @@ fn payments_go_on_while_the_heartbeats_of_one_to_the_disks_are_late_or_cut() {
     });
 }
 
+/// Late heartbeats are no excuse, since its blocks pass them on the way to the other disks.
+#[test]
+fn payments_go_on_while_all_heartbeats_are_late_and_the_blocks_of_one_miss_a_disk() {
+    simulate(0..4, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.delay_all_heartbeats(4700 * MILLISECOND).await;
+        let disk = stage.cluster.disk([1, 4][world.seed() as usize / 2 % 2]);
+        stage.harm(&[disk], Lane::DiskData, None);
+        let others = stage.others();
+        stage.demand_payments(&others, 4 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_drain_keeps_its_bound_while_all_heartbeats_are_late() {
+    simulate(0..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.delay_all_heartbeats(4700 * MILLISECOND).await;
+        let payments = async {
+            loop {
+                world.within(SECOND / 4, pay(&stage.cluster, stage.others()[0])).await;
+            }
+        };
+        let drain = async {
+            world.within(PATIENCE, stage.cluster.stop(stage.victim, Stop::Drain)).await;
+            world.sleep(SECOND).await;
+        };
+        tokio::select! { biased; () = drain => {}, () = payments => {} }
+    });
+}
+
+/// P31. Its silence is taken for more of the same lateness, until its blocks have been missed for long.
+#[test]
+#[should_panic(expected = "payments still wait for it")]
+fn known_issue_a_disk_that_pauses_behind_late_heartbeats_is_out_within_three_seconds() {
+    simulate(0..1, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.delay_all_heartbeats(4700 * MILLISECOND).await;
+        stage.cluster.disk(1).pause();
+        let payment = world.runtime().timeout(3 * SECOND, pay(&stage.cluster, stage.victim)).await;
+        assert!(payment.is_ok(), "payments still wait for it");
+    });
+}
+
 /// Either end may go, so it is the third instance that pays.
 #[test]
 fn payments_go_on_while_one_link_between_two_is_slow() {
@@ -138,27 +194,69 @@ fn payments_go_on_while_one_link_between_two_is_slow() {
     });
 }
 
-/// Late heartbeats must cost nobody a seat, and its blocks wait in the same queue.
+/// Has an instance other than the hub run `change` while it is late to the vote disks alone, and another
+/// read the same table. Late heartbeats must cost nobody a seat, and its blocks wait in the same queue.
+async fn read_behind_a_late_instance(world: &World, change: &str) {
+    let stage = Stage::set(world).await;
+    let mut writer = connect(&stage.cluster, stage.victim).await.unwrap();
+    let mut reader = connect(&stage.cluster, stage.others()[0]).await.unwrap();
+    ask(&mut writer, "CREATE TABLE notes (id int PRIMARY KEY)").await;
+    ask(&mut writer, "INSERT INTO notes VALUES (0)").await;
+    for lane in [Lane::DiskData, Lane::DiskControl] {
+        stage.harm(&stage.cluster.disks()[..3], lane, Some(4700 * MILLISECOND));
+    }
+    world.sleep(15 * SECOND).await;
+    let read = async {
+        world.sleep(100 * MILLISECOND).await;
+        let reading = ask(&mut reader, "SELECT count(*) FROM notes");
+        let reply = world.runtime().timeout(4 * SECOND, reading).await;
+        assert!(reply.is_ok(), "the reader still waits");
+    };
+    let change = [change.to_owned().into()];
+    _ = tokio::join!(biased; writer.query(&change), read);
+}
+
+#[test]
+fn an_instance_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
+    simulate(1..2, |world| async move {
+        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
+    });
+}
+
 #[test]
 #[should_panic(expected = "the reader still waits")]
-fn known_issue_an_instance_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
+fn known_issue_a_late_instance_holds_nobody_up_with_work_that_no_hub_takes() {
     simulate(1..2, |world| async move {
+        read_behind_a_late_instance(&world, "DO $$ BEGIN INSERT INTO notes VALUES (1); END $$")
+            .await;
+    });
+}
+
+/// P18. Each link has a queue of its own, which comes and goes. By the seed it holds the heartbeats of one
+/// instance, those of all, or the heartbeats and blocks of one that is not the hub.
+#[test]
+fn queues_before_the_vote_disks_cost_no_seat_and_no_disk() {
+    simulate(0..4, |world| async move {
         let stage = Stage::set(&world).await;
-        let mut writer = connect(&stage.cluster, stage.victim).await.unwrap();
-        let mut reader = connect(&stage.cluster, stage.others()[0]).await.unwrap();
-        ask(&mut writer, "CREATE TABLE notes (id int PRIMARY KEY)").await;
-        ask(&mut writer, "INSERT INTO notes VALUES (0)").await;
-        for lane in [Lane::DiskData, Lane::DiskControl] {
-            stage.harm(&stage.cluster.disks()[..3], lane, Some(4700 * MILLISECOND));
-        }
-        world.sleep(15 * SECOND).await;
-        let read = async {
-            world.sleep(100 * MILLISECOND).await;
-            let reading = ask(&mut reader, "SELECT count(*) FROM notes");
-            let reply = world.runtime().timeout(4 * SECOND, reading).await;
-            assert!(reply.is_ok(), "the reader still waits");
+        let (cluster, both) = (&stage.cluster, [Lane::DiskControl, Lane::DiskData]);
+        let (nodes, lanes) = match world.seed() % 4 {
+            0 => (vec![cluster.node(stage.victim)], &both[..1]),
+            2 => (cluster.nodes(), &both[..1]),
+            _ => (vec![cluster.node(stage.victim)], &both[..]),
         };
-        let insert = ["INSERT INTO notes VALUES (1)".to_owned().into()];
-        _ = tokio::join!(biased; writer.query(&insert), read);
+        let membership = cluster.stack(stage.others()[0]).unwrap().membership.clone();
+        let epoch = membership.view().epoch;
+        for _ in 0..15 {
+            for (node, disk) in nodes.iter().flat_map(|it| (1..=3).map(move |disk| (it, disk))) {
+                let longest = *world.choose(&[2, 1000, 4700]) * MILLISECOND;
+                let delay = world.random_duration(MILLISECOND..longest);
+                for &lane in lanes {
+                    world.delay_lane(node, &cluster.disk(disk), lane, delay..delay * 21 / 20);
+                }
+            }
+            world.sleep(world.random_duration(SECOND / 10..4 * SECOND)).await;
+        }
+        assert!(!membership.is_evicted());
+        assert_eq!(membership.view().epoch, epoch, "{:?}", membership.history().last());
     });
 }

@@ -93,6 +93,123 @@ fn a_drain_stalls_nobody_for_a_quarter_of_a_second() {
     });
 }
 
+/// The longest that a client of `instances` takes over a transfer of several round trips, with its retries.
+/// The leaver's own clients do the same until they are sent away.
+async fn longest_transfer(
+    cluster: &SimulatedCluster,
+    instances: &[u16],
+    event: impl Future<Output = ()>,
+) -> Duration {
+    let (world, is_over) = (&cluster.world, Watched::new(false));
+    let transfer = async |connection: &mut Connection| {
+        let rows = [1 + world.random_in(0..10), 11 + world.random_in(0..290)];
+        let [first, second] =
+            rows.map(|it| format!("SELECT n FROM counts WHERE id = {it} FOR UPDATE"));
+        for sql in
+            ["BEGIN".into(), first, second, increment(rows[0]), increment(rows[1]), "COMMIT".into()]
+        {
+            if connection.query(&[sql.into()]).await?.error.is_some() {
+                return connection.query(&["ROLLBACK".to_owned().into()]).await.map(|_| false);
+            }
+        }
+        std::io::Result::Ok(true)
+    };
+    let client = async |&instance: &u16| {
+        let mut connection = connect(cluster, instance).await.unwrap();
+        let (mut since, mut longest) = (world.elapsed(), Duration::ZERO);
+        while let Ok(has_committed) = transfer(&mut connection).await {
+            longest = longest.max(world.elapsed() - since);
+            if is_over.get() {
+                break;
+            } else if has_committed {
+                world.sleep(10 * MILLISECOND).await;
+                since = world.elapsed();
+            }
+        }
+        if instances.contains(&instance) { longest } else { Duration::ZERO }
+    };
+    let event = async {
+        event.await;
+        is_over.set(true);
+    };
+    let clients = ALL.repeat(3);
+    let (waits, ()) = tokio::join!(biased; join_all(clients.iter().map(client)), event);
+    waits.into_iter().max().unwrap()
+}
+
+/// P31. Their rows' queues, and the transactions themselves, are on the hub.
+#[test]
+fn a_drain_stalls_no_interactive_transfer_for_a_quarter_of_a_second() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world).await;
+        longest_transfer(&cluster, ALL, world.sleep(SECOND)).await;
+        let leaver = 1 + world.seed() as u16 % 3;
+        let drain = async {
+            world.sleep(SECOND / 2).await;
+            world.within(PATIENCE, cluster.stop(leaver, Stop::Drain)).await;
+            world.sleep(SECOND).await;
+        };
+        let others = Vec::from_iter(ALL.iter().copied().filter(|&it| it != leaver));
+        let stall = longest_transfer(&cluster, &others, drain).await;
+        assert!(stall <= DRAIN_BOUND, "the drain stalled a transfer for {stall:?}");
+    });
+}
+
+/// P31. Left on the old hub, it would fight the new one for its page, and at last be stopped with its row.
+#[test]
+fn a_long_transaction_follows_a_draining_hubs_role() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        warm_up(&cluster).await;
+        let hub = hub_of(&cluster);
+        let others = Vec::from_iter(ALL.iter().copied().filter(|&it| it != hub));
+        let mut client = connect(&cluster, others[world.seed() as usize % 2]).await.unwrap();
+        ask(&mut client, "INSERT INTO counts VALUES (0, 0, '')").await;
+        let work = async {
+            ask(&mut client, "BEGIN").await;
+            for _ in 0..400 {
+                let locking = ask(&mut client, "SELECT n FROM counts WHERE id = 0 FOR UPDATE");
+                assert_eq!(world.within(DRAIN_BOUND / 5, locking).await.error, None);
+                world.sleep(10 * MILLISECOND).await;
+            }
+            ask(&mut client, &increment(0)).await;
+            assert_eq!(ask(&mut client, "COMMIT").await.error, None);
+        };
+        let drain = async {
+            world.sleep(SECOND / 2).await;
+            world.within(SECOND, cluster.stop(hub, Stop::Drain)).await;
+        };
+        longest_wait(&cluster, &others, async { _ = tokio::join!(biased; work, drain) }).await;
+    })
+    .assert_reached(&["sql: an interactive transaction moved to the hub"]);
+}
+
+/// P31. Its queue has gone with the hub, and nobody is left to tell it.
+#[test]
+fn a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world).await;
+        let hub = hub_of(&cluster);
+        let other = hub % 3 + 1;
+        let [mut holder, mut waiter] =
+            [connect(&cluster, other).await.unwrap(), connect(&cluster, other).await.unwrap()];
+        // With an advisory lock a transaction stays at its origin.
+        ask(&mut waiter, "SELECT 1 FROM pg_advisory_lock(1)").await;
+        let lock = "BEGIN; SELECT n FROM counts WHERE id = 1 FOR UPDATE";
+        ask(&mut holder, lock).await;
+        let drain = async {
+            world.sleep(world.random_duration(SECOND / 10..SECOND / 2)).await;
+            world.within(PATIENCE, cluster.stop(hub, Stop::Drain)).await;
+            world.sleep(2 * OWN_WORK).await;
+        };
+        tokio::select! {
+            biased;
+            reply = ask(&mut waiter, lock) => assert_eq!(reply.error, None),
+            () = drain => panic!("it still waits for the hub"),
+        }
+    });
+}
+
 /// P31. A request that meets the change of hub makes some more trips between instances than others.
 #[test]
 #[should_panic(expected = "the drain stalled a client")]
@@ -109,19 +226,22 @@ fn known_issue_a_drain_keeps_its_bound_on_saturated_machines() {
     });
 }
 
-/// P31.
+/// P20 and P22. Nothing tells an instance that has been mended from one that is about to crash again, so it
+/// serves its rest out. P31's 10 s are for the side that has lost a cut.
 #[test]
-#[should_panic(expected = "it is still kept out")]
-fn known_issue_an_instance_is_back_ten_seconds_after_its_crash_loop() {
+fn an_instance_rests_for_longer_after_each_crash_and_for_half_a_minute_at_most() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
-        for _ in 0..6 {
-            world.within(PATIENCE, cluster.whole()).await;
+        for rest in [0, 0, 4, 8, 16, 32, 32] {
+            let crashed_at = world.elapsed();
             cluster.node(3).restart();
             world.sleep(100 * MILLISECOND).await;
+            world.within((rest + 1) * SECOND, cluster.whole()).await;
+            assert!(
+                world.elapsed() - crashed_at >= rest * SECOND,
+                "it has not rested for {rest} s"
+            );
         }
-        let back = world.runtime().timeout(10 * SECOND, cluster.whole()).await;
-        assert!(back.is_ok(), "it is still kept out");
     });
 }
 

@@ -10,6 +10,7 @@ use crate::cache::BufferCache;
 #[derive(Default)]
 pub(crate) struct Holds {
     count: AtomicUsize,
+    taken: AtomicUsize,
     released: Notify,
 }
 
@@ -32,7 +33,13 @@ impl Holds {
 pub struct Hold(Arc<Holds>);
 
 impl BufferCache {
+    /// While the log is held, a number that only the next hold changes.
+    pub(crate) fn last_hold(&self) -> Option<usize> {
+        self.holds.any().then(|| self.holds.taken.load(Ordering::SeqCst))
+    }
+
     pub fn hold_log(&self) -> Hold {
+        self.holds.taken.fetch_add(1, Ordering::SeqCst);
         self.holds.count.fetch_add(1, Ordering::SeqCst);
         Hold(self.holds.clone())
     }

@@ -203,6 +203,9 @@ impl Checkpointer {
         loop {
             round = round.next();
             self.await_inbox(|inbox| inbox.pace.0 == round).await;
+            if self.context.runtime.planted(Bug::CheckpointSleeps) {
+                return std::future::pending().await;
+            }
             let horizon = self.inbox.read(|inbox| inbox.horizon);
             let covered = self.begin_round(round, horizon, dead);
             if !self.context.runtime.planted(Bug::CutLogEarly) {

@@ -1,7 +1,7 @@
 //! Noticing that this member's tasks wait for each other, although no thread is blocked.
 //!
-//! Claims and holds run out by themselves. Room in the log does not, and nor does the wait for its
-//! writer, and every commit and every recall of a dirty page needs both. So it is the log that is watched.
+//! Claims run out by themselves. Room in the log does not, nor a hold on it, nor the wait for its writer,
+//! and every commit and every recall of a dirty page needs those. So it is the log that is watched.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +17,10 @@ impl Instance {
         let (mut length, mut last) = (Duration::ZERO, None);
         while !self.context.membership.is_evicted() {
             self.context.runtime.sleep(STEP).await;
-            let positions = (self.redo.end(), self.redo.durable_position());
+            let hold = self.cache.last_hold();
+            let positions = (self.redo.end(), self.redo.durable_position(), hold);
             let stands_still = last.replace(positions) == Some(positions);
-            if !stands_still || !self.redo.waits_for_a_task() {
+            if !stands_still || hold.is_none() && !self.redo.waits_for_a_task() {
                 length = Duration::ZERO;
             } else if !self.waits_for_others() {
                 length += STEP;

@@ -273,6 +273,13 @@ impl Pages {
         self.0.cache.record(reservation)
     }
 
+    /// Whether there is a failure that this member's work may be waiting for.
+    pub fn sees_a_failure(&self) -> bool {
+        self.0.locks.is_recovering()
+            || self.group().has_a_silent_disk()
+            || self.membership().misses_a_peer_or_a_disk()
+    }
+
     /// Makes every commit here wait, so the hold must be short.
     pub fn hold_log(&self) -> Hold {
         self.0.cache.hold_log()

@@ -127,11 +127,10 @@ fn a_member_that_waits_with_all_the_room_for_a_slow_disk_stays() {
     });
 }
 
-/// No thread is blocked, and the log has room and nothing to write. No task of the database does this.
+/// No thread is blocked, and the log has room and nothing to write.
 #[test]
-#[should_panic(expected = "it is still a member")]
-fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
-    simulate(0..1, |world| async move {
+fn a_member_whose_log_is_held_for_good_is_evicted() {
+    simulate(0..2, |world| async move {
         let rig = quiet(&world, Setup::small(1000)).await;
         let Life { layers: pages, membership, runtime, .. } = rig.life(1);
         runtime.spawn(async move {
@@ -140,6 +139,35 @@ fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
                 pages.runtime().sleep(SECOND).await;
             }
         });
+        world.sleep(4 * SECOND).await;
+        assert!(membership.is_evicted(), "it is still a member");
+    });
+}
+
+#[test]
+fn a_member_whose_log_is_held_again_and_again_stays() {
+    simulate(0..1, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let Life { layers: pages, membership, .. } = rig.life(1);
+        let mut hold = pages.hold_log();
+        for _ in 0..30 {
+            world.sleep(SECOND / 2).await;
+            drop(std::mem::replace(&mut hold, pages.hold_log()));
+        }
+        assert!(!membership.is_evicted());
+    });
+}
+
+/// Every member's checkpoint waits for it, and each might as well be waiting for any other.
+#[test]
+#[should_panic(expected = "it is still a member")]
+fn known_issue_a_member_is_evicted_whatever_its_tasks_wait_for() {
+    simulate(0..1, |world| async move {
+        let rig = quiet(&world, Setup::small(1000)).await;
+        let Life { layers: pages, membership, runtime, .. } = rig.life(1);
+        change(&rig, 1, rig.workload.page(0)).await.unwrap();
+        world.plant(Bug::CheckpointSleeps);
+        runtime.spawn(async move { drop(pages.checkpoint().await) });
         world.sleep(20 * SECOND).await;
         assert!(membership.is_evicted(), "it is still a member");
     });

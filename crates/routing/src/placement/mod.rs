@@ -6,6 +6,9 @@
 //! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
 //! the hub has said that nobody else uses it.
 //!
+//! An instance whose blocks are far slower than the hub's sends it all its work. Whoever needed its
+//! rows would otherwise wait for its log.
+//!
 //! Trees that outgrow the hub's cache are no exception: the layer above moves their rows into runs.
 //! The hub counts nothing for the transactions that it is sent.
 //!
@@ -189,6 +192,10 @@ impl Placement {
 
     /// The rule. It names no hub on the hub itself.
     fn hub_for(&self, access_set: &AccessSet, missed: &[TreeId]) -> Option<Member> {
+        if let Some(hub) = self.quicker_hub() {
+            self.runtime.probe("placement: a late instance sent its work to the hub");
+            return Some(hub);
+        }
         if self.leaves.as_ref().is_some_and(|leaves| !self.has_hot_leaf(leaves, access_set)) {
             return None;
         }
@@ -206,6 +213,12 @@ impl Placement {
         let view = self.membership.view();
         let hub = hub.filter(|hub| view.contains(hub.member));
         Some(hub.unwrap_or_else(|| successor(&view, *standbys)).member).filter(|&hub| hub != me)
+    }
+
+    fn quicker_hub(&self) -> Option<Member> {
+        let hub = self.routes.read().hub?.member;
+        (self.membership.is_outpaced_by(hub) && self.membership.view().is_on_duty(hub))
+            .then_some(hub)
     }
 
     fn has_hot_leaf(&self, heat: &LeafHeat, access_set: &AccessSet) -> bool {

@@ -95,6 +95,7 @@ impl Interrupts<'_> {
                 let (runtime, alarm) = (engine.runtime(), engine.settings().memory_alarm.clone());
                 // It computes for long, and must not be taken for one that a failure has blocked.
                 identity.deadline.lift();
+                identity.deadline.note_progress();
                 let _long = identity.deadline.begin_long_call();
                 let (canceller, clock) = (identity.canceller.clone(), runtime.clone());
                 let goes_on = move || {

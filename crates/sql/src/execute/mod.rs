@@ -599,6 +599,12 @@ impl<'a> Executor<'a> {
     }
 
     pub async fn pause(&mut self) -> Flow<()> {
+        self.origin.iter().for_each(|origin| origin.identity.deadline.note_progress());
+        self.look_around().await
+    }
+
+    /// The same, for one that only waits.
+    async fn look_around(&mut self) -> Flow<()> {
         self.effort_since_pause = 0;
         if self.is_worker() {
             self.engine.runtime().yield_now().await;
@@ -658,9 +664,10 @@ impl<'a> Executor<'a> {
             identity.deadline.lift();
             match interruptible(self.engine, identity, Some(self.next_look()), &mut future).await {
                 Some(output) => break output,
-                None => self.pause().await?,
+                None => self.look_around().await?,
             }
         };
+        self.origin.iter().for_each(|origin| origin.identity.deadline.note_progress());
         if self.work.transaction.is_on_snapshot() {
             self.work.transaction.adopt_reads();
         }

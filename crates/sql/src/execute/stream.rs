@@ -189,6 +189,7 @@ impl Executor<'_> {
         let (engine, started) = (self.engine, self.engine.runtime().now());
         // From now on it goes at the client's pace.
         self.identity()?.deadline.lift();
+        self.identity()?.deadline.note_progress();
         let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
         let _shown = self.identity()?.activity.wait(crate::Blockage::Client);
         loop {

@@ -236,6 +236,7 @@ impl Session {
         client: &mut dyn Client,
     ) -> Result<(), Disconnected> {
         self.identity.canceller.reset();
+        self.identity.deadline.forget_failures();
         self.was_blocked = false;
         if matches!(&self.state, State::Open(own, _) if engine.is_none_or(|engine| !engine.is(own)))
         {
@@ -428,7 +429,7 @@ impl Session {
             Ok(ended) => {
                 script.work.drop_promises();
                 if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
-                    released.await;
+                    Box::pin(engine.see_out(&self.identity.deadline, released)).await;
                 }
                 ended
             }
@@ -443,7 +444,8 @@ impl Session {
                 }
                 // Otherwise they are kept a little later, when the script is dropped.
                 if !is_refusal {
-                    Box::pin(script.work.keep_promises(engine)).await;
+                    let kept = script.work.keep_promises(engine);
+                    Box::pin(engine.see_out(&self.identity.deadline, kept)).await;
                 }
                 client.send(Response::Error(error));
                 (script.ending_when_lost(), Some(script.unanswered()))
@@ -456,13 +458,19 @@ impl Session {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
         } else {
-            self.end_transaction(&mut script.work, ending, client).await;
+            self.end_transaction(engine, &mut script.work, ending, client).await;
         }
         Ok(Progress { failed, has_copied, is_refusal })
     }
 
     /// Delivers the last answers, and leaves the session what outlives its transaction.
-    async fn end_transaction(&mut self, work: &mut Work, ending: Ending, client: &mut dyn Client) {
+    async fn end_transaction(
+        &mut self,
+        engine: &Engine,
+        work: &mut Work,
+        ending: Ending,
+        client: &mut dyn Client,
+    ) {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
         if has_committed && work.catalog.is_private {
@@ -475,8 +483,10 @@ impl Session {
         self.identity.keep_cursors(work, has_committed);
         // Its holds may linger, but nobody waits for this session then.
         self.identity.activity.note_hold(None);
-        if let Some(released) = self.identity.locks.end_transaction() {
-            released.await;
+        if let Some(released) = self.identity.locks.end_transaction()
+            && !self.was_blocked
+        {
+            Box::pin(engine.see_out(&self.identity.deadline, released)).await;
         }
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,

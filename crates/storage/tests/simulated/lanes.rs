@@ -212,14 +212,41 @@ fn a_pivotal_member_whose_blocks_are_late_to_the_vote_disks_alone_goes() {
     });
 }
 
-/// It takes that long to see whether the other members lose the disk too.
 #[test]
-#[should_panic(expected = "its writes still wait")]
-fn known_issue_a_member_whose_blocks_miss_one_disk_is_out_within_four_seconds() {
-    simulate(0..1, |world| async move {
+fn a_member_whose_blocks_miss_one_disk_is_out_within_four_seconds() {
+    simulate(0..8, |world| async move {
         let (cluster, epoch, _writers) = start_writers(&world).await;
-        world.cut_lane(&cluster.node(1), &cluster.disk(4), Lane::DiskData);
+        let (victim, disk) = (cluster.node(1), cluster.disk([4, 1][world.seed() as usize % 2]));
+        match world.seed() / 2 % 2 {
+            0 => world.cut_lane(&victim, &disk, Lane::DiskData),
+            _ => world.delay_lane(&victim, &disk, Lane::DiskData, 2 * SECOND..3 * SECOND),
+        }
         world.sleep(4 * SECOND).await;
         assert!(!events_after(&cluster, 2, epoch).is_empty(), "its writes still wait");
+        world.sleep(10 * SECOND).await;
+        assert!(matches!(events_after(&cluster, 2, epoch)[..], [Event::Evicted { .. }]));
+    });
+}
+
+/// Heartbeats and blocks wait in the same queue, which is short at one moment and long at the next.
+#[test]
+fn a_member_that_is_unevenly_late_to_a_vote_disk_stays() {
+    simulate(0..6, |world| async move {
+        let (cluster, epoch, _writers) = start_writers(&world).await;
+        for _ in 0..8 {
+            for delay in [world.random_duration(SECOND..5 * SECOND), Duration::from_millis(1)] {
+                for lane in [Lane::DiskData, Lane::DiskControl] {
+                    world.delay_lane(
+                        &cluster.node(1),
+                        &cluster.disk(1),
+                        lane,
+                        delay..delay * 21 / 20,
+                    );
+                }
+                world.sleep(world.random_duration(SECOND..5 * SECOND)).await;
+            }
+        }
+        let events = events_after(&cluster, 2, epoch);
+        assert!(!events.iter().any(|it| matches!(it, Event::Evicted { .. })), "{events:?}");
     });
 }

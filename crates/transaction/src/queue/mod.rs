@@ -206,10 +206,12 @@ impl Queues {
     /// Moves on the queues that are held up by the dead or the idle.
     async fn tend(self: Arc<Self>, interval: Duration, idle_limit: Duration) {
         scopeguard::defer!(self.waiting.lock().clear());
+        let mut view = self.membership.view();
         while !self.membership.is_evicted() {
-            self.runtime.sleep(interval).await;
-            let (view, now, mut verdicts) =
-                (self.membership.view(), self.runtime.now(), Verdicts::new());
+            // Those who wait for a master that has left must not also wait for the next look.
+            _ = self.runtime.timeout(interval, self.membership.view_after(view.epoch)).await;
+            view = self.membership.view();
+            let (now, mut verdicts) = (self.runtime.now(), Verdicts::new());
             self.waiting.lock().retain(|_, (master, _)| !view.has_evicted(*master));
             let ago = |span: Duration| {
                 Instant::from_nanos(now.as_nanos().saturating_sub(span.as_nanos() as u64))

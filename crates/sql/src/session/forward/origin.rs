@@ -47,6 +47,16 @@ impl Identity {
     }
 }
 
+/// Work that stayed on a draining hub would take the hot pages back from its heir, and in the end wait until
+/// that hub has gone. There is no other to send it to if this instance is the heir.
+fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
+    if !engine.router().is_draining(hub) {
+        return Some(hub);
+    }
+    engine.runtime().probe("sql: a transaction left a draining hub");
+    engine.router().other_hub().filter(|&heir| heir != hub)
+}
+
 impl Script {
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
     /// been predicted to be forwardable, like those before them.
@@ -68,6 +78,8 @@ impl Script {
             self.phase = Phase::InDoubt;
         }
         loop {
+            let Some(on_duty) = hub_or_heir(engine, hub) else { return Ok(None) };
+            hub = on_duty;
             let stay = self.stay(engine, hub, deadlines);
             let request = self.request(stay, identity.time_left_for_hub(engine)?, with_texts);
             if request.len() > REQUEST_BYTES_MAX {

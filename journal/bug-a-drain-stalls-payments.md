@@ -1,0 +1,19 @@
+# A drain stalled payments for more than its quarter of a second
+
+**How it showed.** In every audit beside the trades or large work: 0.27 to 1.0 s.
+
+**Most of it is not the drain.** Two audits of nothing but drains, on a machine at a load of over 100, were broken down by the second. Beside the trades the
+longest payment during a drain took 0.30 to 0.64 s, and in the seconds with no drain or join up to 0.9 s. In the simulator, where
+processors are free, the longest of nine clients' interactive transfers takes 12 to 19 ms, and 11 to 30 ms through a drain (24 seeds).
+
+**Three stalls were its own.**
+
+| cause | fix | test, which failed before |
+|---|---|---|
+| An interactive transaction stayed on a hub that was draining. It took hot pages back from the heir for 2 s, and was then stopped, with its rows, until that hub had gone. | Its next statement goes to the heir, which runs it again, as after a death. | `stalls::a_long_transaction_follows_a_draining_hubs_role` |
+| Whoever waited in a queue of the old hub noticed its departure only at the next look, up to 0.2 s later. So did the queues that a dead instance held up. | A new view brings the look forward. | `stalls::a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left` |
+| A member whose heartbeats are late learns of an epoch from its peers. They told it only after 0.5 s, and all waited for it. | They tell it at once, if it says that its heartbeats are late. | `lanes::a_drain_keeps_its_bound_while_all_heartbeats_are_late` |
+
+**Left.** On saturated machines the bound is still missed, since a request that meets the change of hub makes some more trips than others. That is in the README.
+
+**Cost.** A transaction that moves is run again, and loses its places in the old hub's queues a moment before they would have gone anyway.
