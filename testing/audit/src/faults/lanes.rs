@@ -29,11 +29,15 @@ fn delay_heartbeats(stage: &Stage, instances: &[Process], lateness: Duration) {
     );
 }
 
-/// Nothing has failed, so nobody may be refused or evicted.
 pub fn late_heartbeats(stage: &mut Stage) {
+    with_late_heartbeats(stage, |_| sleep(4 * LATENESS));
+}
+
+/// Nothing has failed, so nobody may be refused or evicted.
+pub fn with_late_heartbeats(stage: &mut Stage, meanwhile: impl FnOnce(&mut Stage)) {
     stage.plan(&[]);
     delay_heartbeats(stage, &stage.cluster.instances(), LATENESS);
-    sleep(4 * LATENESS);
+    meanwhile(stage);
     stage.repair();
     stage.cluster.heal();
 }

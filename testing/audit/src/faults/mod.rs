@@ -26,6 +26,7 @@ use conclave_testbed::Lane;
 
 pub use self::backups::Taken;
 use self::disks::Return;
+pub use self::lanes::with_late_heartbeats;
 pub use self::lone_copy::CHECKPOINT_SECONDS;
 use self::lone_copy::Damage;
 pub use self::migrations::MIGRATING;

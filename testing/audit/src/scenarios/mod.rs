@@ -42,6 +42,10 @@ pub struct Scenario {
     /// that needs nothing of a paused one
     #[arg(long)]
     steady_schema: bool,
+    /// In scenario 1, also hold every heartbeat to the vote disks up for 5 s, and kill the hub behind
+    /// them. All traffic then passes through relays, which takes more processors
+    #[arg(long, conflicts_with = "dir")]
+    late_heartbeats: bool,
     /// On separate machines: this one's copy of the cluster's directory
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -110,7 +114,7 @@ impl Scenario {
             ..Options::default()
         };
         match self.number {
-            1 => cluster,
+            1 => Options { cuttable: self.late_heartbeats, ..cluster },
             2 => quarantine::cluster(cluster),
             _ => long_pause::cluster(cluster),
         }

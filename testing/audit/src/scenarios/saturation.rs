@@ -15,6 +15,7 @@ use futures::future::join_all;
 
 use super::apart::{self, Timetable, hub_of};
 use super::{INSTANCES, Scenario};
+use crate::faults::with_late_heartbeats;
 use crate::stage::Stage;
 use crate::{Claim, Fault, MIB, alongside};
 
@@ -24,10 +25,6 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 
 /// Each has one request in flight at all times, so the disks are given all that they will take.
 const SESSIONS_PER_INSTANCE: usize = 96;
-
-/// The others only read. Writes of a plain file take turns at the control node, so sessions that did
-/// both would all end up in that queue, and leave the disks idle.
-const SESSIONS_PER_WRITER: usize = 20;
 
 const OPERATIONS_PER_SECOND_MIN: f64 = 40_000.0;
 const SAMPLE_PERIOD: Duration = Duration::from_secs(10);
@@ -50,6 +47,9 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
         let saturate = |stop: &_| timetable.map_or_else(|| saturate(cluster, 1, stop), drop);
         alongside(saturate, || {
             sleep(Duration::from_secs(2));
+            if scenario.late_heartbeats {
+                return behind_late_heartbeats(stage, scenario.duration);
+            }
             watch(stage, scenario.duration);
             for (fault, after) in [(Fault::KillOne, KILL), (Fault::PauseHub, PAUSE)] {
                 stage.episode(&fault.name(), |stage| match timetable {
@@ -61,6 +61,15 @@ pub fn play(stage: &mut Stage, scenario: &Scenario) {
     });
 }
 
+/// Heartbeats have a lane of their own, so no load makes them as late as the customer's were.
+fn behind_late_heartbeats(stage: &mut Stage, duration: Duration) {
+    stage.episode(&Fault::LateHeartbeats.name(), |stage| {
+        with_late_heartbeats(stage, |stage| watch(stage, duration));
+    });
+    let fault = Fault::KillBehindLateHeartbeats;
+    stage.episode(&fault.name(), |stage| fault.inflict(stage));
+}
+
 pub fn load_length(duration: Duration) -> Duration {
     duration + Duration::from_secs(90)
 }
@@ -70,10 +79,7 @@ pub fn saturate(cluster: &Testbed, machines: usize, stop: &AtomicBool) {
     std::thread::scope(|scope| {
         for instance in 1..=INSTANCES {
             let sessions = async move |runtime: Runtime| {
-                let session = |number| {
-                    let writes = number % SESSIONS_PER_WRITER == 0;
-                    keep_busy(&runtime, cluster.deployment(), (instance, writes), stop)
-                };
+                let session = |_| keep_busy(&runtime, cluster.deployment(), instance, stop);
                 join_all((0..SESSIONS_PER_INSTANCE.div_ceil(machines)).map(session)).await;
             };
             scope.spawn(move || Runtime::run(1, sessions).expect("an executor"));
@@ -151,18 +157,13 @@ fn witness(stage: &mut Stage, fault: Fault, timetable: Timetable, time: Duration
     apart::witness(stage, hub, |_| ());
 }
 
-async fn keep_busy(
-    runtime: &Runtime,
-    deployment: &Deployment,
-    (instance, writes): (u16, bool),
-    stop: &AtomicBool,
-) {
+async fn keep_busy(runtime: &Runtime, deployment: &Deployment, instance: u16, stop: &AtomicBool) {
     let one_session = async || -> Result<(), Error> {
         let mut session = Session::attach(runtime, deployment, Some(NodeId(instance))).await?;
         session.open(FILE.into()).await?;
         while !stop.load(Ordering::Relaxed) {
             let offset = runtime.random_in(0..FILE_BYTES / BLOCK) * BLOCK;
-            if writes {
+            if runtime.random_in(0..20) == 0 {
                 session.write(offset, Bytes::from_static(&[2; BLOCK_SIZE])).await?;
             } else {
                 session.read(offset, BLOCK_SIZE).await?;
