@@ -157,7 +157,10 @@ impl Round {
         let mut options = self.usual_cluster();
         if self.faults.iter().all(|fault| Fault::STORMS.contains(fault)) {
             draws::begin(self.seed, self.faults.len());
-            (options.disks, options.failure_groups) = any(&[(6, u16::MAX), (6, 4), (4, 3)]);
+            let mut shapes = vec![(6, u16::MAX), (6, 4), (4, 3)];
+            // With two groups, most changes of disks are refused for the sake of the votes.
+            shapes.extend((!self.has_any(&[Fault::StormInMove])).then_some((4, 2)));
+            (options.disks, options.failure_groups) = any(&shapes);
             options.redo = any(&[16, 64]) * MIB;
             options.tuning.checkpoint_interval_seconds = any(&[None, Some(CHECKPOINT_SECONDS)]);
             let Options { disks, failure_groups, redo, ref tuning, .. } = options;

@@ -168,18 +168,22 @@ pub fn in_scrub(stage: &mut Stage, disk: u16) {
     damage::mend(stage, false);
 }
 
+/// One disk, or its whole failure group unless that has most of the votes.
+fn draw_disks(stage: &Stage) -> Vec<u16> {
+    let (mut group, one) = (stage.cluster.config().disks, stage.any_disk(chance(0.8)));
+    let number = group.iter().find(|it| it.id.0 == one).map(|it| it.failure_group);
+    group.retain(|it| Some(it.failure_group) == number);
+    let votes = group.iter().filter(|it| it.vote).count();
+    match 2 * votes < stage.cluster.vote_disks().len() && chance(0.7) {
+        true => group.iter().map(|it| it.id.0).collect(),
+        false => vec![one],
+    }
+}
+
 impl<'a, 's> Storm<'a, 's> {
     fn gather(stage: &'s mut Stage<'a>, loses_a_disk: bool) -> Self {
-        let lot = || {
-            let (disks, one) = (stage.cluster.config().disks, stage.any_disk(chance(0.8)));
-            let group = disks.iter().find(|it| it.id.0 == one).map(|it| it.failure_group);
-            let group = disks.iter().filter(|it| Some(it.failure_group) == group).map(|it| it.id.0);
-            (
-                if chance(0.7) { group.collect() } else { vec![one] },
-                any(&[Return::Blank, Return::Old]),
-            )
-        };
-        let doomed: Option<(Vec<u16>, _)> = loses_a_disk.then(lot);
+        let lot = || (draw_disks(stage), any(&[Return::Blank, Return::Old]));
+        let doomed = loses_a_disk.then(lot);
         if let Some((disks, Return::Old)) = &doomed {
             disks.iter().for_each(|&disk| take_image(stage, disk));
             stage.await_whole();
