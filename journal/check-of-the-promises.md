@@ -97,9 +97,36 @@ at c334969 a slow link stalled payments for 1.7 s, a lost mesh for 2.5 s, and a 
 | P31 | After seven kills in a row a victim took 13.9 s to return, against 10. The returns before it took 2 and 6 s, which fits the doubling rest of a crash loop. |
 | P27 | Once, after full disks and at a load of 130, `TRUNCATE` gave no space back for 12.5 s. Sweeps are 10 s apart unless a drop wakes them; the cause was not traced. |
 
-Two rounds failed for the audit's own reasons, and `make audit` can fail so again:
+Two rounds failed for the audit's own reasons, which have since been mended:
 
 - One of `old-vote-majority` never reached a compaction, which Exercised demands. Its instances took 4.6 s to return at 8714d5c, and 1 s or less at c334969.
 - **`back-up-and-fall-silent` does not measure what it means to,** and once gave up waiting for space. It expects its table in runs, and watches the size of all runs.
   But beside the clients' changes of schema the load now ends as a draft, whose rows are in pages (all 80,000 were there). So it sees only the other tables' runs come and go.
-  In two episodes whose files were listed, the pinned ones were freed after 16 to 18 s. Watching the table's own file failed, as it has none. The load must be made to end in runs; that is open.
+  In two episodes whose files were listed, the pinned ones were freed after 16 to 18 s. Watching the table's own file failed, as it has none.
+
+## At 49c9f45, and with faults that overlap
+
+A further independent review repeated the whole check at 49c9f45: strict, with debug assertions and a quarter of the default load, at a machine's load of 95 to 145.
+It had 26 rounds, 247 episodes and 4.5 million commits. **Nothing was lost, and no answer was wrong.** One promise was broken: drains stalled payments for 0.27 to 0.73 s,
+against 0.25 (P31). The planted bugs of `audit.rs` were all caught, and P34's shape passed.
+
+**The audit's own faults.** A load into an empty table builds it in pages, so `back-up-and-fall-silent` now loads one that has rows, and times that load's runs by their names:
+they were kept for 15.6 and 16.3 s. It also fails if they go early. A short round now goes on until it has seen a compaction.
+
+**Storms.** Until now each fault was repaired before the next. A storm deals up to a dozen at random offsets of 0 to 3 s: kills, pauses, drains, cuts and late lanes, of instances, disks or all,
+and the loss of one disk or failure group, which returns blank or old. Others begin with a recovery, a drain, a backup, a move of disks or a scrub of a rotten disk. The seed also chooses
+four or six disks in two to six groups, the size of the logs and how often they are cut. Every claim is judged but the bounds on waits.
+More than 500 storms, under 8 million commits, lost nothing and gave no wrong answer, and the cluster always came back by itself. They ran at 49c9f45, and a fifth of them with the fixes up to 5cb85f1.
+
+**The operator's commands** were also killed at random moments under load, while instances and disks died, for 150 s each: `fs` (its exit codes against the files' contents), `instances add` and `remove`,
+all of `secrets`, an encrypted series with `--keep` and `--remove`, and restores that met another backup's remains or a blank disk. All that held. Two bugs were found, and mended:
+
+| promise | what happened |
+|---|---|
+| P45 | [A scrub left rot on a disk that had been away for a moment](bug-a-scrub-skips-a-disk-that-restarts.md), in two storms. |
+| P38, P67 | [A command that was under way kept a retired key](bug-a-command-keeps-a-retired-key.md). |
+
+**Scenario 1 was starved, and has still not passed.** Repeated at 1,000 payments a second, it reached the same 11,000 I/Os a second. All its processes together got 3.3 cores
+of the shared machine, while some 70 of their threads stood ready to run. In proportion, 40,000 take about twelve cores of a debug build. Keeping its readers apart from its writers, which queue
+at the control node, gained nothing, and was taken back. The scenario never made a heartbeat late, so `--late-heartbeats` now holds all up for 5 s, and kills the hub behind them.
+On 2.6 cores that evicted nobody at 10,000 I/Os a second, and the dead hub was out in 1.2 s; but seven requests got 57P03 after the heartbeats were quick again, as on any saturated machine.
