@@ -60,6 +60,7 @@
 //!     - *`now()` and random numbers* say nothing about other transactions, and are simply repeated.
 //!     - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
 //!       and all that led up to them is the same (`execute::order`). A draw counts as a read of the schema version.
+//!     - *Sessions, locks and timings* are repeated in a replay (`execute::sights`).
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
 //!     - *`setval`* takes effect with the commit or the confirmed rollback. If its answer leaves earlier, or
 //!       one that may show a value which rests on it, it is carried out first, and every later run must call it

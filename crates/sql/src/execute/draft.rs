@@ -212,6 +212,16 @@ impl Work {
             || (self.tape.failures.has_been_in_bulk() && self.transaction.keeps_losing())
     }
 
+    /// Whether a replay may have differed only because it has left the snapshot on which its queries were planned
+    /// by cost, so that their rows came in another order. A draft has one.
+    pub fn may_need_its_plans(&self) -> bool {
+        self.first_planned_by_cost.is_some()
+            && self.is_replayable
+            && self.expects_writes
+            && self.answers.is_replaying()
+            && !self.is_draft()
+    }
+
     /// The session's role, unless that may do anything.
     pub fn restricted_role(&self) -> Option<Oid> {
         match self.catalog.rights_of(self.configuration.role.as_ref()) {

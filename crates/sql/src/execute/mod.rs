@@ -23,6 +23,7 @@ mod promise;
 mod query;
 mod reach;
 mod sequence;
+mod sights;
 mod signal;
 mod spending;
 mod store;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Drawn;
 use super::hold::{Holds, TableLocks};
+use super::sights::Sights;
 use super::signal::Signals;
 use super::spending::Spending;
 use crate::answers::Hash;
@@ -38,6 +39,7 @@ pub(crate) struct Tape {
     pub naps: super::Naps,
     pub(crate) spending: Spending,
     pub(crate) signals: Signals,
+    pub(super) sights: Sights,
     /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
     pub(super) answers_early: bool,
 }
@@ -175,6 +177,7 @@ impl Tape {
         self.naps.rewind();
         self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
         self.signals.rewind();
+        self.sights.rewind();
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -183,6 +186,7 @@ impl Tape {
         self.trees.is_empty()
             && self.holds.is_none()
             && self.signals.is_empty()
+            && self.sights.memory_bytes() == 0
             && self.draws.bases.len() <= 1024
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
@@ -199,7 +203,7 @@ impl Tape {
     pub fn memory_bytes(&self) -> usize {
         let draws = self.draws.tracks.iter().map(|track| size_of_val(&track.series[..]));
         let rest = size_of_val(&self.draws.bases[..]) + self.signals.memory_bytes();
-        self.copied_bytes() + draws.sum::<usize>() + rest
+        self.copied_bytes() + draws.sum::<usize>() + self.sights.memory_bytes() + rest
     }
 
     /// Records a value in place of all that earlier runs drew from here on.

@@ -98,8 +98,9 @@ async fn analyze(
     executor.analyze(outer);
     outcome?;
     let time = format!("Execution Time: {:.3} ms", (runtime.now() - began).as_secs_f64() * 1e3);
-    for line in analysis.explain(plan).into_iter().chain([time]) {
-        rows.push([Value::text(line)], executor.engine)?;
+    let time = executor.work.sight(Value::text(time));
+    for line in analysis.explain(plan).into_iter().map(Value::text).chain([time]) {
+        rows.push([line], executor.engine)?;
     }
     Ok(Outcome::of("EXPLAIN"))
 }

@@ -365,8 +365,8 @@ impl Script {
             let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
             let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
-            let (was_draft, was_on_snapshot) =
-                (self.work.is_draft(), self.work.transaction.is_on_snapshot());
+            let was_draft = self.work.is_draft();
+            let was_on_snapshot = self.work.transaction.is_on_snapshot();
             if matches!(outcome, Err(Stop::Again | Stop::Long | Stop::TooLarge)) {
                 self.work.tape.spending.forgive_other_steps();
             }
@@ -384,6 +384,7 @@ impl Script {
                 Err(Stop::Conflict) if self.work.is_replayable => {
                     Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
                 }
+                Err(Stop::Diverged) if origin.is_some() && self.work.may_need_its_plans() => true,
                 Err(Stop::Conflict | Stop::Diverged) if was_too_old => {
                     return Err(Stop::Lost(snapshot_too_old()));
                 }
@@ -406,8 +407,7 @@ impl Script {
             if is_long && !self.work.is_draft() {
                 origin.as_ref().ok_or(Stop::Declined)?;
                 engine.runtime().probe("sql: a transaction became a draft");
-                let tables = self.tables_in_use();
-                self.work.start_drafting(tables);
+                self.work.start_drafting(self.tables_in_use());
             }
             self.phase = Phase::Running;
             self.work.tape.spending.lose_run()?;

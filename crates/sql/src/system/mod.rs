@@ -135,7 +135,9 @@ impl SystemTable {
             }
             _ => return self.describe(executor, rows),
         }
-        Ok(Value::list(rows.rows))
+        let (rows, is_fleeting) =
+            (Value::list(rows.rows), matches!(self.name, "pg_stat_activity" | "pg_locks"));
+        Ok(if is_fleeting { executor.work.sight(rows) } else { rows })
     }
 
     fn describe(&self, executor: &Executor, rows: Rows) -> Flow<Value> {

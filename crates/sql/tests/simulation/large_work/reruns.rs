@@ -176,3 +176,44 @@ fn a_move_to_a_snapshot_or_off_it_costs_earlier_statements_nothing() {
         });
     }
 }
+
+async fn answers_and_then_commits(world: conclave_simulator::World, shown: &str, later: &str) {
+    let settings = Settings { parallel_rows: 100, ..crate::small_settings() };
+    let cluster = start_with(&world, settings, conclave_transaction::Settings::default()).await;
+    let mut a = connect(&cluster, 1).await;
+    a.run("CREATE TABLE big (id int PRIMARY KEY, pad text); CREATE TABLE log (n int)").await;
+    a.run(&fill("big", "g, repeat('x', 200)", 1, 3000)).await;
+    for text in ["BEGIN", shown, later, "COMMIT"] {
+        assert_eq!(a.query(text).await.err(), None, "{shown}; {later}");
+    }
+}
+
+/// By cost its groups are merged from those of several workers.
+#[test]
+fn a_lone_client_may_write_after_a_long_query_without_an_order() {
+    for query in ["SELECT id % 7, count(*) FROM big GROUP BY 1", "SELECT DISTINCT id % 99 FROM big"]
+    {
+        simulate(0..1, move |world| {
+            answers_and_then_commits(world, query, "INSERT INTO log VALUES (1)")
+        });
+    }
+}
+
+#[test]
+fn a_lone_client_may_lock_after_it_was_shown_sessions_locks_or_timings() {
+    for shown in [
+        "SELECT * FROM pg_stat_activity",
+        "SELECT pg_advisory_xact_lock(1); SELECT * FROM pg_locks",
+        "EXPLAIN ANALYZE SELECT pg_sleep(0.01), * FROM log; EXPLAIN ANALYZE SELECT pg_sleep(0.01)",
+    ] {
+        simulate(0..1, move |world| answers_and_then_commits(world, shown, "LOCK log"));
+    }
+}
+
+/// The tape is bounded.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_lone_client_may_lock_after_a_million_random_numbers() {
+    const SUM: &str = "SELECT sum(random()) FROM generate_series(1, 1000000)";
+    simulate(0..1, |world| answers_and_then_commits(world, SUM, "LOCK log"));
+}
