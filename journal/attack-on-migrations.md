@@ -25,6 +25,5 @@ What still differs, beside what docs/sql.md lists:
 
 - We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type, a composite column selected into a row variable
   (which PostgreSQL takes for its first field), `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
-- After `varchar` becomes `char`, a check compares its listed texts without their trailing spaces.
-- A custom setting that was rolled back is null, not empty. `RETURN NEXT NULL` of a row gives a null, not a row of nulls.
+- `RETURN NEXT NULL` of a row gives a null, not a row of nulls.
 - Messages name a table outside `public` with its schema.

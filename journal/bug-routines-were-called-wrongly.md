@@ -13,4 +13,5 @@ Each was found by comparing written cases with PostgreSQL. `written::calls` has 
 | a handler caught the failed conversion of its function's result | that was within the block | it comes after |
 | `DROP FUNCTION f(numeric)` dropped `f(amount)`; `DROP FUNCTION f` one of two | domains and later schemas were ignored | `routines_meant` |
 | `INSERT … SELECT currval(…)` stored the row's own id, not the one before; an `UPDATE` drew in another order | a query's values were mixed with the defaults, by column | they come first if a sequence could tell; assignments go by column |
+| a function with several outputs gave `(,)` if it was strict or found no row | it gave a row all the same | it gives none, which is a null |
 | `FOUND` after a failed `STRICT`; `SELECT f FROM f()` | | as in PostgreSQL |

@@ -13,6 +13,7 @@ Each was found by comparing written cases with PostgreSQL. `written::pending` ha
 | a dump did not restore after `DROP COLUMN` | the column's comment stayed | it goes |
 | long names of constraints and sequences were not PostgreSQL's, so that `DROP CONSTRAINT IF EXISTS` missed them | the end was cut | the longer part is |
 | a replaced trigger lost its comment | it got a new oid | it keeps its own |
+| after `varchar` became `char`, `CHECK (x IN ('a ', 'b'))` admitted `a` | the list was compared as `char` | that change is refused |
 | `TG_ARGV` was empty, not null | | it is null |
 
 **Cost.** None. Names that were invented earlier stay.

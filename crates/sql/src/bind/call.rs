@@ -121,7 +121,7 @@ impl Binder<'_> {
             values.push(self.convert(value, declared, Coercion::Assignment)?);
             names.push(name.into());
         }
-        Ok(parts::row(values, names))
+        Ok(parts::unless_null(outputs, parts::row(values, names)))
     }
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {

@@ -20,8 +20,12 @@ pub(crate) fn row(values: Vec<Expression>, names: Vec<Text>) -> Expression {
 
 /// The row of a relation, or null if an outer join has left its `witness` null.
 pub(super) fn optional_row(witness: Slot, row: Expression) -> Expression {
-    let is_absent =
-        Expression::condition(Operation::IsNull, vec![Expression::slot(witness, Type::Void)]);
+    unless_null(Expression::slot(witness, Type::Void), row)
+}
+
+/// `witness` is such a slot, or the call whose outputs the row has.
+pub(super) fn unless_null(witness: Expression, row: Expression) -> Expression {
+    let is_absent = Expression::condition(Operation::IsNull, vec![witness]);
     Expression::new(
         Operation::Case,
         vec![is_absent, Expression::null(Type::Record), row],
@@ -29,9 +33,14 @@ pub(super) fn optional_row(witness: Slot, row: Expression) -> Expression {
     )
 }
 
-/// Undoes [`optional_row`], for those to whom a row of nulls is as good as none.
+/// Undoes [`unless_null`], for those to whom a row of nulls is as good as none.
 fn with_fields(mut row: Expression) -> Expression {
-    let is_witness = |it: &Expression| it.as_slot().is_some() && it.base() == Type::Void;
+    let is_witness = |it: &Expression| match &it.operation {
+        Operation::Task(task) => {
+            matches!(**task, Task::Routine { .. }) && it.base() == Type::Record
+        }
+        _ => it.as_slot().is_some() && it.base() == Type::Void,
+    };
     match (&row.operation, &row.operands[..]) {
         (Operation::Case, [test, _, _]) if test.operands.first().is_some_and(is_witness) => {
             row.operands.remove(2)

@@ -18,6 +18,13 @@ pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table
         new.indexes.iter_mut().flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
     for formula in new.checks.iter_mut().map(|it| &mut it.condition).chain(parts) {
         let before = trace_formula(&old.columns, formula)?.literals;
+        let is_padded = |&(_, at): &(_, usize)| {
+            columns[at].declared.base == Type::Char && old.columns[at].declared.base != Type::Char
+        };
+        // PostgreSQL goes on comparing it as a text, which no cast of the literal could say.
+        if formula.columns.iter().any(is_padded) && before.iter().any(|it| it.text.ends_with(' ')) {
+            unsupported!("a change to char of a column that is compared with trailing spaces");
+        }
         let after = trace_formula(&columns, formula).map(|it| it.literals).unwrap_or_default();
         formula.text = pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
     }

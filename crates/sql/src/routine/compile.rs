@@ -457,6 +457,11 @@ impl Compiler<'_> {
                     Ok(Instruction::Run { plan, into, strict: false })
                 });
                 self.push_or_fail(run);
+                use Statement::{Delete, Insert, Query, Update};
+                let sets_found = matches!(last, Query(_) | Insert(_) | Update(_) | Delete(_));
+                if sets_found && !self.routine.is_procedure {
+                    self.push(Instruction::JumpUnless(self.found().value(), self.position() + 2));
+                }
                 self.push(Instruction::Emit(row.into_iter().map(Scalar::value).collect()));
             }
         }

@@ -75,7 +75,8 @@ fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
     }
 }
 
-/// Calls a routine with arguments from the caller's frame, and adds its result to `rows`.
+/// Calls a routine with arguments from the caller's frame, and adds its result to `rows`. A function
+/// that gives no set may add nothing, which stands for a null.
 pub(crate) fn call<'s>(
     executor: &'s mut Executor<'_>,
     id: RoutineId,
@@ -98,12 +99,7 @@ pub(crate) fn call<'s>(
         }
         let routine = &program.source.routine;
         if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
-            let nulls = routine.results().into_iter().map(|_| Value::Null);
-            return Ok(if routine.returns_set {
-                Ok(())
-            } else {
-                rows.push(nulls, executor.engine)
-            }?);
+            return Ok(());
         }
         let path = CallersPath::replace(executor, &program.source)?;
         let before =

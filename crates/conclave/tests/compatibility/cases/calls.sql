@@ -85,3 +85,9 @@ insert into tree (previous) values (currval('tree_id_seq'))
 insert into tree (b, a) select nextval('tree_id_seq'), nextval('tree_id_seq')
 update tree set b = nextval('tree_id_seq'), a = nextval('tree_id_seq') where id = 1
 select * from tree order by id
+
+-- No row is a null, and in FROM a row of nulls.
+create function pair(n int, out a int, out b int) strict language sql as 'select n, n where n > 0'
+create function lone(n int) returns int strict language sql as 'select n where n > 0'
+select pair(null), pair(0), pair(1), (pair(0)).a, pair(0) is null, to_json(pair(0)), to_json(pair(1)), pair(1) = (1, 1), lone(null), lone(0), lone(1)
+select * from pair(null) x, pair(0) y, pair(1) z, lone(null) u, lone(0) v

@@ -55,3 +55,6 @@ comment on trigger advance on events is 'kept'; create or replace trigger advanc
 insert into events values (6, 2), (8, 1)
 select id, step from chain order by n
 select description from pg_description where description = 'kept'
+
+create table codes (code varchar(5) check (code in ('a ', 'b')))
+refused: alter table codes alter code type char(3)

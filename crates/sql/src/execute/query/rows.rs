@@ -315,6 +315,11 @@ async fn next_of_routine(
     let (rows, position) = state!(cursor, Stored, {
         let mut rows = RowStore::default();
         (executor.caller)(executor, call.routine, &call.arguments, frame, &mut rows).await?;
+        if rows.len() == 0
+            && executor.catalog().routine(call.routine).is_some_and(|it| !it.returns_set)
+        {
+            rows.push(slots.clone().map(|_| Value::Null), executor.engine)?;
+        }
         (rows, 0)
     });
     *position += 1;
