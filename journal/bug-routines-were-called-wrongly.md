@@ -1,6 +1,6 @@
 # Routines were called wrongly
 
-Each was found by comparing written cases with PostgreSQL. `written::calls` has them, and its script differed before. None has a cost.
+Each was found by comparing written cases with PostgreSQL. `written::calls` has them, and its script differed before.
 
 | how it showed | cause | fix |
 |---|---|---|
@@ -15,3 +15,5 @@ Each was found by comparing written cases with PostgreSQL. `written::calls` has 
 | `INSERT … SELECT currval(…)` stored the row's own id, not the one before; an `UPDATE` drew in another order | a query's values were mixed with the defaults, by column | they come first if a sequence could tell; assignments go by column |
 | a function with several outputs gave `(,)` if it was strict or found no row | it gave a row all the same | it gives none, which is a null |
 | `FOUND` after a failed `STRICT`; `SELECT f FROM f()` | | as in PostgreSQL |
+
+**Cost.** Texts that were stored beside a user's overload of a built-in function must be made again; docs/operations.md says which.
