@@ -14,6 +14,8 @@ use crate::{Severity, User};
 
 /// Of parameters with a dot in their names, which are the application's own.
 const CUSTOM_BYTES_MAX: usize = 64 << 10;
+/// Each `SET` copies them all.
+const PARAMETERS_MAX: usize = 512;
 
 /// Each name of a statement is looked up in all of them.
 const SCHEMAS_MAX: usize = 100;
@@ -416,7 +418,8 @@ impl Configuration {
             Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
         };
         let bytes: usize = self.shown.iter().map(|(name, value)| name.len() + value.len()).sum();
-        if bytes + name.len() + shown.len() > CUSTOM_BYTES_MAX {
+        let is_full = self.shown.len() >= PARAMETERS_MAX && !self.shown.contains_key(name);
+        if is_full || bytes + name.len() + shown.len() > CUSTOM_BYTES_MAX {
             fail!(CONFIGURATION_LIMIT_EXCEEDED, "the session's parameters take too much room");
         }
         self.shown.insert(name.to_owned(), shown);

@@ -196,7 +196,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             let mut rows = RowStore::default();
             let outcome =
                 run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
-            stored = Some((rows, 0, outcome));
+            (frame, stored) = (Frame::default(), Some((rows, 0, outcome)));
         }
         let (statement, plan, formats) =
             (self.executor.work.statement, plan.clone(), formats.clone());
@@ -352,13 +352,11 @@ impl Responder<'_, '_> {
         }
         let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
         if is_held && self.executor.may_read_ahead(&plan) {
-            let declared_by = Some(self.executor.work.statement);
             let mut rows = RowStore::default();
             run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
-            self.held()?.insert(
-                name.to_owned(),
-                HeldCursor { plan, rows: Arc::new(rows), position: 0, declared_by },
-            );
+            let cursor =
+                HeldCursor::new(plan, rows, self.executor.work.statement, self.executor.engine)?;
+            self.held()?.insert(name.to_owned(), cursor);
         } else {
             self.executor.enter_cursor(&plan.uses, &mut frame)?;
             if plan.uses.scans && self.executor.work.is_interactive {
@@ -400,8 +398,8 @@ impl Responder<'_, '_> {
             while cursor.next(&query.node, self.executor, frame).await? {
                 self.executor.add_row(&query.outputs, frame, &mut rows).await?;
             }
-            let (plan, rows, declared_by) = (plan.clone(), Arc::new(rows), Some(*statement));
-            self.held()?.insert(name.clone(), HeldCursor { plan, rows, position: 0, declared_by });
+            let cursor = HeldCursor::new(plan.clone(), rows, *statement, self.executor.engine)?;
+            self.held()?.insert(name.clone(), cursor);
             has_any = true;
         }
         Ok(has_any)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
-use conclave_value::{Result, Value};
+use conclave_value::{Result, Value, fuel};
 
 use super::tape::Source;
 use super::{Executor, Frame, Principal, RowStore, query};
@@ -153,6 +153,7 @@ impl Executor<'_> {
         if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
             fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
         }
+        fuel::note(self.work.configuration.memory_bytes());
         let catalog = self.work.has_read().then(|| self.work.catalog.clone());
         let changed = |before: &Configuration| -> Result<_> {
             let mut after = before.clone();

@@ -50,6 +50,21 @@ impl<'a> Executor<'a> {
         }
     }
 
+    /// Must precede each step. Many never tick, such as a `SET` or a `Describe`, and a batch may have thousands.
+    #[inline]
+    pub async fn give_way_between_steps(&mut self) -> Flow<()> {
+        const STEP_FUEL: usize = 256;
+        self.effort_since_pause += fuel::take() + STEP_FUEL;
+        if self.effort_since_pause <= EFFORT_PER_PAUSE {
+            return Ok(());
+        }
+        self.effort_since_pause = 0;
+        let identity = self.identity()?;
+        identity.deadline.lift();
+        self.engine.runtime().yield_now().await;
+        identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Interrupted(reason)))
+    }
+
     /// A routine's program, which may have to be compiled.
     #[inline]
     pub fn program_in(&self, catalog: &Catalog, id: RoutineId) -> Flow<Arc<Program>> {

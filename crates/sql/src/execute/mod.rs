@@ -207,10 +207,12 @@ impl Frame {
     pub fn store(&mut self, slot: Slot, value: Value, engine: &Engine) -> Flow<()> {
         let is_large = value.memory_size() > GRAIN;
         self.slots[slot] = value;
-        if is_large {
-            self.charge.resize_for_role(size_of_values(&self.slots), engine)?;
-        }
-        Ok(())
+        if is_large { self.pay(engine) } else { Ok(()) }
+    }
+
+    /// Charges a role for all its slots.
+    pub fn pay(&mut self, engine: &Engine) -> Flow<()> {
+        Ok(self.charge.resize_for_role(size_of_values(&self.slots), engine)?)
     }
 
     fn shared(&mut self) -> Arc<Shared> {

@@ -9,9 +9,10 @@ use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
 use crate::catalog::Catalog;
+use crate::memory::{GRAIN, Reservation};
 use crate::plan::{Plan, Uses};
 use crate::stop::{Flow, Stop, error, unsupported};
-use crate::{Client, Disconnected, Formats};
+use crate::{Client, Disconnected, Engine, Formats};
 
 /// A statement whose client takes its rows a few at a time.
 pub(crate) struct Portal {
@@ -222,4 +223,15 @@ pub(crate) struct HeldCursor {
     pub position: usize,
     /// The statement that has declared it, until its transaction commits.
     pub declared_by: Option<u32>,
+    /// A role's, for what the plan and the rows have without asking. A session may have many cursors.
+    _payment: Option<Arc<Reservation>>,
+}
+
+impl HeldCursor {
+    pub fn new(plan: Arc<Plan>, rows: RowStore, statement: u32, engine: &Engine) -> Flow<Self> {
+        let bytes = plan.memory_bytes.min(GRAIN) + rows.bytes().min(GRAIN);
+        let payment = engine.role().map(|_| Reservation::for_statement(bytes, engine));
+        let _payment = payment.transpose()?.map(Arc::new);
+        Ok(Self { plan, rows: Arc::new(rows), position: 0, declared_by: Some(statement), _payment })
+    }
 }

@@ -293,6 +293,14 @@ impl Plan {
         Ok(())
     }
 
+    /// For one that is kept beside its statement's latest, of which there may be any number.
+    pub fn pay_even_if_small(&self, engine: &Engine) -> conclave_value::Result<()> {
+        if engine.role().is_some() && self.memory_bytes <= GRAIN && self.payment.get().is_none() {
+            _ = self.payment.set(Reservation::for_statement(self.memory_bytes, engine)?);
+        }
+        Ok(())
+    }
+
     /// Whether this catalog is known to give the same plan.
     pub fn is_for(&self, catalog: &Catalog) -> bool {
         self.basis.holds_in(catalog)

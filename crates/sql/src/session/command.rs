@@ -111,6 +111,9 @@ impl Block {
         if self.is_failed && !step.is_way_out() {
             return Err(in_failed_transaction().into());
         }
+        if !step.is_way_out() {
+            executor.give_way_between_steps().await?;
+        }
         match step {
             Step::Run(run) => {
                 executor.work.statement += 1;

@@ -366,7 +366,8 @@ impl Session {
         closes: bool,
         client: &mut dyn Client,
     ) -> Result<Progress, Disconnected> {
-        let (mut done, mut has_copied) = (0, false);
+        const TRANSACTIONS_PER_YIELD: usize = 8;
+        let (mut done, mut transactions, mut has_copied) = (0, 0, false);
         let mut rest = steps.drain(..);
         while rest.len() > 0 || (closes && self.is_in_implicit_transaction()) {
             let end = rest.as_slice().iter().position(Step::ends_transaction);
@@ -383,6 +384,11 @@ impl Session {
                 return Ok(Progress { failed: Some(done + failed), has_copied, ..progress });
             }
             done += length;
+            // Each transaction counts its own work, and one that reads nothing never waits.
+            transactions += 1;
+            if let Some(engine) = engine.filter(|_| transactions % TRANSACTIONS_PER_YIELD == 0) {
+                engine.runtime().yield_now().await;
+            }
         }
         Ok(Progress { has_copied, ..Progress::default() })
     }

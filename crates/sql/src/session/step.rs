@@ -320,6 +320,9 @@ impl Prepared {
             return Ok(());
         }
         let plan = executor.interrupts().run(|| self.statement.plan(executor.catalog()))??;
+        if self.is_named {
+            plan.pay_even_if_small(executor.engine)?;
+        }
         Ok(self.statement.pay_for(&plan, executor.engine)?)
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use conclave_simulator::{World, simulate};
-use conclave_sql::Engine;
+use conclave_sql::{Bind, Engine, Request};
 use conclave_transaction::testing::Cluster;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, extended};
 use crate::{connect, start};
 
 /// The administrator, who has run `setup`, and the role `bank` on another instance.
@@ -483,5 +483,90 @@ fn a_role_cannot_make_ever_deeper_types() {
         assert_eq!(bank.run(&format!("SELECT (a).x FROM ({inner}) t")).await, "7");
         let outer = format!("SELECT ((b).x).x FROM (SELECT {} b FROM ({inner}) t) t", expand("a"));
         assert_eq!(bank.refusal(&outer).await, "0A000");
+    });
+}
+
+#[test]
+fn a_role_pays_for_many_cursors_portals_and_plans_of_which_each_is_small() {
+    simulate(0..1, |world| async move {
+        let (_cluster, engine) = with_budget(&world, 16 << 20).await;
+        let bank = || Connection::new(engine.clone(), "bank", false);
+        let declare = |n| format!("DECLARE c{n} CURSOR WITH HOLD FOR SELECT repeat('x', 30000);");
+        let (mut client, mut held) = (bank(), 0);
+        while held < 500 && client.query(&declare(held)).await.is_ok() {
+            held += 1;
+        }
+
+        let wide = format!("SELECT {} FROM generate_series(1, 2) g", ["g + 1"; 1600].join(","));
+        let [parse, Request::Bind(bind), ..] =
+            extended(&format!("SELECT 1 FROM ({wide} OFFSET 0) t"), &[], 0)
+        else {
+            unreachable!()
+        };
+        let open = |n: usize| {
+            let (portal, formats) = (bytes::Bytes::from(n.to_string()), Default::default);
+            let (parameter_formats, result_formats) = (formats(), formats());
+            let (statement, parameters) = (bind.statement.clone(), Vec::new());
+            let bind = Bind {
+                portal: portal.clone(),
+                statement,
+                parameter_formats,
+                parameters,
+                result_formats,
+            };
+            [Request::Bind(bind), Request::Execute { portal, row_limit: 1 }]
+        };
+        client = bank();
+        let requests = [parse].into_iter().chain((0..400).flat_map(open)).chain([Request::Sync]);
+        let has_portals = client.send(requests).await.is_ok();
+        assert!(!client.inbox.rows_before_error.is_empty() || has_portals);
+
+        let (mut client, mut prepared) = (bank(), 0);
+        let parse = |n: usize| {
+            let (name, text) = (n.to_string().into(), "SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9".into());
+            [Request::Parse { name, text, parameter_types: Vec::new() }, Request::Sync]
+        };
+        while prepared < 5000
+            && client.query(&format!("SET search_path = s{prepared}")).await.is_ok()
+            && client.send(parse(prepared)).await.is_ok()
+        {
+            prepared += 1;
+        }
+        assert_eq!([held < 500, !has_portals, prepared < 5000], [true; 3], "{held} {prepared}");
+    });
+}
+
+/// None of these ticks, and such a batch once kept its thread for a minute.
+#[test]
+fn a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled() {
+    simulate(0..1, |world| async move {
+        let (_cluster, _administrator, mut bank) = with_bank(&world, "").await;
+        let set = |count| {
+            format!(
+                "SELECT count(set_config('a.b' || g, '', false)) FROM generate_series(1, {count}) g"
+            )
+        };
+        bank.run(&set(400)).await;
+        let wide = format!(
+            "SELECT 1 FROM generate_series(1, 2) g WHERE g IN ({}1)",
+            "g + 1,".repeat(1000)
+        );
+        bank.run(&format!("PREPARE wide AS {wide}")).await;
+        let describe = |turn: usize| {
+            let set = extended(&format!("SET search_path = s{}", turn % 2), &[], 0);
+            set.into_iter()
+                .chain([Request::Describe(conclave_sql::Target::Statement("wide".into()))])
+        };
+        let batches = [
+            vec![Request::Query("SET a.b = 1;".repeat(200).into())],
+            (0..40).flat_map(describe).chain([Request::Sync]).collect(),
+        ];
+        for batch in batches {
+            let canceller = bank.session.canceller().clone();
+            let cancel = async { canceller.cancel() };
+            let outcome = futures::future::join(bank.send(batch), cancel).await.0;
+            assert_eq!(outcome.err().unwrap_or_default(), "57014");
+        }
+        assert_eq!(bank.refusal(&set(1000)).await, "53400");
     });
 }
