@@ -8,6 +8,9 @@ changed the search path before each `Describe` of a wide statement. Each compute
 **Fix.** Between two steps the fuel that has been burnt is added up, and the session gives way and looks for a cancel as it would between rows; a hub declines.
 `SET` burns fuel, a session has at most 512 settings, and a batch also gives way after every eighth transaction.
 
-**Test.** `rights::a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled`.
+Three relatives now count their work too: a loop that catches a large error, a lookup by a long list that is repeated for each row, and a short row of `COPY` with
+hundreds of wide numbers.
+
+**Tests.** `rights::a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled`; three cases in `hostile::no_text_or_routine_outlasts_a_timeout_by_a_second`.
 
 **Cost.** That limit, beyond which is 53400.

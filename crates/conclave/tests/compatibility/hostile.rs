@@ -305,26 +305,12 @@ fn no_text_takes_much_memory_to_parse() {
     }
 }
 
-#[test]
-fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
-    let options = Options { disks: 3, instances: 1, threads: Some(2), ..Options::default() };
-    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
-    let mut administrator = Peer::log_in(&cluster, 1);
-    let variables = String::from_iter((0..60_000).map(|n| format!("v{n} int;")));
-    // It is soon compiled until the table is there.
-    let setup = administrator.query(&format!(
-        "CREATE USER bank PASSWORD 'secret'; CREATE TABLE t (n int);
-         INSERT INTO t SELECT generate_series(1, 20000); GRANT SELECT ON t TO bank;
-         CREATE PROCEDURE slow() LANGUAGE plpgsql AS $$ DECLARE {variables} BEGIN PERFORM {} FROM later; END $$;
-         CREATE TABLE later ()",
-        format_args!("1 IN ({}1)", "v0,".repeat(50_000))
-    ));
-    assert!(!setup.is_error(), "{setup}");
-    let numbers = format!("SELECT 1 IN ({}1)", format!("{},", "9".repeat(130_000)).repeat(250));
+/// Each with a timeout in milliseconds.
+fn long_texts(numbers: &str) -> Vec<(u64, String)> {
     let endless =
         |step: String| format!("DO $$ DECLARE v int = 0; BEGIN LOOP {step}; END LOOP; END $$");
-    let cases = [
-        (100, numbers.clone()),
+    vec![
+        (100, numbers.into()),
         (100, format!("{} {numbers}", "SELECT 1 INTO t;".repeat(100_000))),
         (100, "DO $$ BEGIN EXECUTE repeat('SELECT 1 INTO t;', 100000); END $$".into()),
         (100, "CALL slow()".into()),
@@ -348,9 +334,36 @@ fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
         ),
         (1000, endless(format!("v = (v IN ({}1))::int * 0", "1,".repeat(100_000)))),
         (1000, endless(format!("SELECT 1 INTO {}v", "v,".repeat(100_000)))),
-    ];
+        (
+            500,
+            "DO $$ BEGIN RAISE '%', repeat('x', 15000000); EXCEPTION WHEN OTHERS THEN
+             LOOP BEGIN RAISE; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$".into(),
+        ),
+        (
+            1000,
+            "SELECT count(*) FROM generate_series(1, 100000) g
+             WHERE EXISTS (SELECT FROM t WHERE n IN (SELECT generate_series(1, 200000)) AND n <> -g)".into(),
+        ),
+    ]
+}
+
+#[test]
+fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
+    let options = Options { disks: 3, instances: 1, threads: Some(2), ..Options::default() };
+    let cluster = Testbed::start(env!("CARGO_BIN_EXE_conclave"), options);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let variables = String::from_iter((0..60_000).map(|n| format!("v{n} int;")));
+    let setup = administrator.query(&format!(
+        "CREATE USER bank PASSWORD 'secret'; CREATE TABLE t (n int PRIMARY KEY);
+         INSERT INTO t SELECT generate_series(1, 20000); GRANT SELECT ON t TO bank;
+         CREATE PROCEDURE slow() LANGUAGE plpgsql AS $$ DECLARE {variables} BEGIN PERFORM {} FROM later; END $$;
+         CREATE TABLE later ()",
+        format_args!("1 IN ({}1)", "v0,".repeat(50_000))
+    ));
+    assert!(!setup.is_error(), "{setup}");
+    let numbers = format!("SELECT 1 IN ({}1)", format!("{},", "9".repeat(130_000)).repeat(250));
     let mut late = Vec::new();
-    for (millis, statement) in cases {
+    for (millis, statement) in long_texts(&numbers) {
         let mut bank = log_in_as_bank(&cluster, 1);
         bank.query(&format!("SET statement_timeout = {millis}"));
         let before = processor_time(&cluster);
@@ -363,6 +376,15 @@ fn no_text_or_routine_outlasts_a_timeout_by_a_second() {
         }
     }
     assert_eq!(late, [""; 0]);
+
+    let columns = Vec::from_iter((0..1500).map(|n| format!("c{n} numeric")));
+    administrator
+        .query(&format!("CREATE TABLE wide ({}); SET statement_timeout = 200", columns.join(",")));
+    let (row, before) = (["9e131071"; 1500].join("\t") + "\n", processor_time(&cluster));
+    let data = [&b"d"[..], &untagged(row.as_bytes())].concat();
+    administrator.send(&[query("COPY wide FROM STDIN"), data].concat());
+    assert!(administrator.until(b'Z', &[]).has("ERROR 57014"));
+    assert!(processor_time(&cluster) - before < Duration::from_millis(1200));
 
     let mut bank = log_in_as_bank(&cluster, 1);
     bank.query("SET statement_timeout = 10");

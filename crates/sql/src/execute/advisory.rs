@@ -345,13 +345,16 @@ impl AdvisoryLocks {
         own.release_unless(|lock, told| told.contains(lock))
     }
 
-    /// For a session whose incarnation has ended. Returns whether it believes that it has a lock.
+    /// For a session whose engine has been taken away. Returns whether it believes that it has a lock.
     pub fn forfeit(&self) -> bool {
-        let Belongings { grants, told, .. } = std::mem::take(&mut *self.0.lock());
-        grants.iter().any(|(lock, grant)| {
-            told.of_session.contains_key(lock)
+        let mut own = std::mem::take(&mut *self.0.lock());
+        let believes = own.grants.iter().any(|(lock, grant)| {
+            own.told.of_session.contains_key(lock)
                 && !grant.engine.runtime().planted(Bug::SessionsOutliveTheirLocks)
-        })
+        });
+        // The incarnation may only have been out of contact, and then no eviction voids them.
+        drop(own.release_unless(|_, _| false));
+        believes
     }
 }
 

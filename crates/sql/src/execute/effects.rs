@@ -76,12 +76,13 @@ impl Executor<'_> {
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
-        if !self.catalog().changes.is_empty() {
-            self.announce_changes().await?;
+        if self.has_places_or_guards() {
+            self.commit_places_and_guards().await?;
         }
-        if !self.has_places_or_guards() {
-            return Ok(());
-        }
+        if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
+    }
+
+    async fn commit_places_and_guards(&mut self) -> Flow<()> {
         if self.work.is_behind_its_setvals() {
             return Err(Stop::Again);
         }

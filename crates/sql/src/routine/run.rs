@@ -475,6 +475,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         position: usize,
         frame: &mut Frame,
     ) -> Flow<()> {
+        self.executor.note_copied(error.memory_size());
         let wants = |condition: &Condition| match condition {
             Condition::Others => {
                 ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state)

@@ -388,6 +388,11 @@ impl Session {
             transactions += 1;
             if let Some(engine) = engine.filter(|_| transactions % TRANSACTIONS_PER_YIELD == 0) {
                 engine.runtime().yield_now().await;
+                let is_between = rest.len() > 0 && matches!(self.state, State::Idle);
+                if let Some(reason) = self.identity.canceller.reason().filter(|_| is_between) {
+                    client.send(Response::Error(reason));
+                    return Ok(Progress { failed: Some(done), has_copied, is_refusal: true });
+                }
             }
         }
         Ok(Progress { has_copied, ..Progress::default() })

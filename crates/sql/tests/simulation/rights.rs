@@ -559,6 +559,7 @@ fn a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled() {
         };
         let batches = [
             vec![Request::Query("SET a.b = 1;".repeat(200).into())],
+            vec![Request::Query("END;".repeat(200).into())],
             (0..40).flat_map(describe).chain([Request::Sync]).collect(),
         ];
         for batch in batches {

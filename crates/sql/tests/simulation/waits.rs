@@ -279,3 +279,21 @@ fn clients_that_keep_to_one_order_of_rows_and_locks_meet_no_deadlock() {
         join_all([1, 2, 1, 2].map(work)).await;
     });
 }
+
+/// As when the vote disks cannot be reached for a moment.
+#[test]
+fn the_locks_of_an_instance_that_stops_serving_and_is_not_evicted_are_released() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut other = connect(&cluster, 2).await;
+        for lock in ["SELECT pg_advisory_lock(1)", "BEGIN; SELECT pg_advisory_xact_lock(1)"] {
+            let mut holder = connect(&cluster, 1).await;
+            holder.run(lock).await;
+            holder.session.release_engine();
+            assert!(holder.query("SELECT 1").await.is_err());
+            drop(holder);
+            world.sleep(Duration::from_secs(1)).await;
+            assert_eq!(other.run("SELECT pg_try_advisory_xact_lock(1)").await, "t", "{lock}");
+        }
+    });
+}

@@ -2,8 +2,8 @@
 
 use std::mem::take;
 
-use conclave_value::Value;
 use conclave_value::copy::CopyDecoder;
+use conclave_value::{Type, Value};
 
 use super::Cursor;
 use super::rows::state;
@@ -15,6 +15,8 @@ use crate::stop::{Flow, Stop, not_serializable};
 
 /// How much of the data that was kept is decoded at a time.
 const FEED_BYTES: usize = 64 << 10;
+/// In columns.
+const NUMBERS_UNWATCHED_MAX: usize = 128;
 /// So much of it is spilled at a time.
 const PARTS_OF_OPERATOR_MEMORY: usize = 16;
 
@@ -26,6 +28,8 @@ pub(crate) struct CopyState {
     /// How many of the kept bytes the decoder has had.
     position: usize,
     is_finished: bool,
+    /// Even a short row may take long, since `9e99999` takes a millisecond.
+    has_many_numbers: bool,
 }
 
 pub(super) async fn next_of_copy(
@@ -42,7 +46,19 @@ pub(super) async fn next_of_copy(
         }
         let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
         let spilled = executor.work.tape.copy_data(executor.work.statement).spilled.reader();
-        CopyState { decoder, spilled, row: Vec::new(), position: 0, is_finished: false }
+        let may_have_numbers = |base: Type| {
+            matches!(base, Type::Numeric | Type::Jsonb) || base.is_row() || base.element().is_some()
+        };
+        let numbers = copy.columns.iter().filter(|(_, it)| may_have_numbers(it.base));
+        let has_many_numbers = numbers.count() > NUMBERS_UNWATCHED_MAX;
+        CopyState {
+            decoder,
+            spilled,
+            row: Vec::new(),
+            position: 0,
+            is_finished: false,
+            has_many_numbers,
+        }
     });
     while !decode_row(executor, state)? {
         if state.is_finished {
@@ -56,7 +72,7 @@ pub(super) async fn next_of_copy(
 
 /// A row cannot be decoded twice, so it is watched from the start if it may be long.
 fn decode_row(executor: &Executor<'_>, state: &mut CopyState) -> Flow<bool> {
-    let may_be_long = state.decoder.pending_bytes() > 4 * FEED_BYTES;
+    let may_be_long = state.has_many_numbers || state.decoder.pending_bytes() > 4 * FEED_BYTES;
     let mut decode = || state.decoder.next_row(&mut state.row, &executor.work.context);
     Ok(if may_be_long { executor.interrupts().run_watched(&mut decode)? } else { decode() }?)
 }

@@ -387,6 +387,8 @@ async fn prefixes(
             .iter()
             .flat_map(|prefix| present().map(|value| extended(prefix, value)))
             .collect();
+        // They are sorted too, however few rows the scan then gives.
+        executor.note_copied(256 * prefixes.len().max(values.len()).saturating_sub(4));
     }
     Ok(prefixes)
 }

@@ -1,0 +1,24 @@
+# An independent attack as a bank, as a role with no grants and as a stranger
+
+About 170 written requests went to real processes, each with a timeout or a cancel, while the instance's memory was watched. They were chosen by reading
+the parser, the routines, the session, the wire, the catalog's functions, the holds and the advisory locks.
+
+| what | found |
+|---|---|
+| the parser: inner texts, quadratic scans, wide numbers, copies | [minutes, and gigabytes](bug-parsing-and-wide-expressions-outlast-a-cancel.md) |
+| wide expressions and instructions in loops | the same |
+| steps that read nothing, and many transactions in one batch | [a thread kept for over 15 s](bug-a-batch-of-settings-keeps-its-thread.md) |
+| what a query, a cursor or a session keeps | [eight things without a charge](bug-many-roles-leave-another-no-memory.md) |
+| what all roles share: gates, budgets, the survey of sessions | [large messages](bug-a-role-stops-all-large-messages.md); the wait for a survey saw no cancel, and counted as a failure |
+| strangers: lobbies, refusals, expired certificates | [a flood](bug-a-flood-keeps-a-member-out.md), [expiry](bug-an-expired-certificate-stops-the-cluster.md) |
+| waits | [a lock that was never released](bug-a-lock-outlives-a-loss-of-contact.md), by the simulator |
+| depth: records, arrays and JSON nested by loops, `EXECUTE` within itself | only `_pg_expandarray`; no crash |
+| 24 statements that would narrow someone's rights in PostgreSQL, such as `security_invoker`, `VALID UNTIL` and default privileges | each is refused, none ignored |
+| verifiers in the catalog, `EXPLAIN`, `SET ROLE`, signals, temporary tables | nothing |
+| types of stored values | read only; nothing |
+
+docs/security.md was read against the code. It was wrong about parsing, about large messages, about the time for a handshake, and about who reads the authority's key.
+
+Not tried: these requests on a hub beside payments, exhaustion of descriptors, and a role that keeps a snapshot open for hours.
+
+Work is counted where someone has thought of it. The likeliest further hole is another loop whose turn is far longer than it counts for.
