@@ -13,4 +13,5 @@ when no stranger is left. A greeting that is overheard and repeated pushes out o
 
 **Cost.** The caller's nonce has 64 bits, and had 128. The greeting keeps its size, and one without a pass is served as before.
 
-**Left.** A caller is a stranger between its connection and its greeting, which follow each other with no round trip. A SQL client has no secret to show before its login.
+**Left.** A caller is a stranger between its connection and its greeting, which follow each other with no round trip. A SQL client has no secret to show before its login ends,
+so a flood from its own address still keeps it out: a known issue. To prefer callers that have got further was weighed, but a stranger can get as far as the last message.

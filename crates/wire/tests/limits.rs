@@ -271,3 +271,20 @@ fn a_roles_large_message_delays_nobody_elses() {
         }
     });
 }
+
+/// Before its password a client has nothing to show that a stranger could not.
+#[test]
+#[should_panic(expected = "the flood has pushed it out")]
+fn known_issue_a_flood_from_a_clients_own_host_does_not_keep_it_out() {
+    simulate(0..1, |world| async move {
+        let (_server, runtime) = start(&world).await;
+        let mut client = runtime.connect(ADDRESS).await.unwrap();
+        ask(&mut client, &message(b"", b"\0\x03\0\0user\0root\0\0"), b'R').await.unwrap();
+        let mut flood = Vec::new();
+        for _ in 0..10 {
+            flood.push(runtime.connect(ADDRESS).await.unwrap());
+        }
+        let closed = runtime.timeout(STALL / 2, expect(&mut client, b'R')).await;
+        assert!(closed.is_err(), "the flood has pushed it out");
+    });
+}
