@@ -195,6 +195,8 @@ impl CopyDecoder {
                 _ => unescape(line, self.options.delimiter, &mut self.scratch)?,
             };
             rest = line.get(length + 1..);
+            // A wide number burns fuel, but does not stop for the lack of it.
+            crate::fuel::burn(0)?;
             row.push(if &line[..length] == self.options.null.as_bytes() {
                 Value::Null
             } else {
@@ -246,6 +248,7 @@ impl CopyDecoder {
             let Some(length) = take(&mut data).map(i32::from_be_bytes) else {
                 return self.await_data();
             };
+            crate::fuel::burn(0)?;
             row.push(match usize::try_from(length) {
                 Ok(length) => match data.split_off(..length) {
                     Some(bytes) => {
