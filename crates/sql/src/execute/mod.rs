@@ -375,6 +375,7 @@ impl<'a> Executor<'a> {
     /// The same for a query that other statements may overtake.
     pub fn enter_cursor(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
         self.enter(uses, frame)?;
+        frame.pay(self.engine)?;
         // Even one that will be drained before the next statement: another cursor's functions may write.
         frame.as_of.get_or_insert_with(|| self.work.transaction.savepoint());
         Ok(())
