@@ -12,7 +12,8 @@ keeps the highest in memory. A write is acknowledged only when every online copy
 - A lone copy that has all that its server has a receipt for is complete, and is sealed or taken over at once. Otherwise the wait is as before.
 - A server that restarts has forgotten. It comes online either by a resync, which hands it the receipts of the others, or in a cold start. So receipts count only for
   what was begun since the last cold start with restarted disks. A move hands them on too.
-- Every wait for a disk is registered with the membership, and `status` says which disks, and what the operator can do.
+- Every wait for a disk is registered with the membership, and `status` says which disks, and what the operator can do. It also sees for itself that a restarted disk
+  waits for its mirror, and that the last copy of a pair has come back blank or old.
 
 **A relative that lost a commit.** A third copy that had been away returned first, caught up from the lone copy that had dropped the write, and passed for the second copy.
 Now the receipts are also asked if any disk has come online since another left.

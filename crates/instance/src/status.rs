@@ -263,7 +263,13 @@ fn epoch_and_format(seen: &Observation, reports: &Reports) -> Option<(Epoch, boo
 
 fn lost_mirror_sets(seen: &Observation) -> Vec<Vec<DiskId>> {
     let Some(view) = &seen.view else { return Vec::new() };
-    let is_there = |disk: &DiskId| view.is_online(*disk) && seen.disks[disk].is_ok();
+    // A stamp is recorded only once every disk of the group holds it, so one that lacks it is blank or old.
+    let recorded = seen.disks.values().flatten().map(|it| it.recorded).max().unwrap_or_default();
+    let is_there = |id: &DiskId| {
+        let (Ok(header), disk) = (&seen.disks[id], &view.disks[id]) else { return false };
+        let has_restarted = header.boot != disk.boot && disk.since <= recorded.epoch;
+        view.is_online(*id) && !(has_restarted && header.stamp < recorded)
+    };
     view.mirror_sets.iter().filter(|set| !set.iter().any(is_there)).cloned().collect()
 }
 

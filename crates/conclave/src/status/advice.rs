@@ -157,7 +157,8 @@ fn about_wait(status: &Status, DiskWait { need, disks }: &DiskWait) -> String {
 fn about_lost_mirrors(set: &[DiskId]) -> String {
     let disks = Vec::from_iter(set.iter().map(DiskId::to_string)).join(" and ");
     format!(
-        "Disks {disks} mirror each other, and no current copy of their data answers. Bring one back."
+        "Disks {disks} mirror each other, and no current copy of their data answers. Bring one back, \
+         on the right device if it was started on a blank or old one."
     )
 }
 

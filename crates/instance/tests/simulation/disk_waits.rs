@@ -99,6 +99,29 @@ fn status_names_the_disk_that_a_recovery_waits_for() {
     });
 }
 
+#[test]
+fn status_names_the_mirrors_whose_last_copy_has_come_back_old() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 6, 1).await;
+        let pair = cluster.stack(1).unwrap().membership.view().mirror_sets[0].clone();
+        let (drive, old) = (cluster.drive(pair[0].0), cluster.drive(pair[0].0).snapshot());
+        cluster.disk(pair[1].0).kill();
+        world.sleep(3 * SECOND).await;
+        stop_everything(&cluster);
+        let current = drive.snapshot();
+        drive.restore(old);
+        world.heal();
+        world.sleep(10 * SECOND).await;
+        assert_eq!(cluster.status().await.lost_mirror_sets, std::slice::from_ref(&pair));
+        stop_everything(&cluster);
+        drive.restore(current);
+        cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+        world.sleep(SECOND).await;
+        assert!(cluster.status().await.lost_mirror_sets.is_empty());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    });
+}
+
 async fn assert_serves(cluster: &SimulatedCluster) {
     let served = cluster.world.runtime().timeout(20 * SECOND, write_everywhere(cluster)).await;
     assert!(served.is_ok(), "it waits for the disks that are missing");
