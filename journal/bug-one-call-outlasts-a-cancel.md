@@ -24,7 +24,7 @@ then store or send a wrong value.
 `interruptions::a_loop_of_comparisons_gives_its_thread_up`, and three more cases in `what_cannot_pause_is_bounded`.
 
 **Cost.** A few counts for each expression. Work of over some milliseconds repeats those. A scan's filter on `jsonb`, arrays or rows, or with over 8 comparisons
-of `numeric` or `char`, is judged after the whole row has been decoded. Large patterns on long texts get 0A000,
+of `numeric` or `char`, is judged after the whole row has been decoded. Large patterns on long texts got 0A000 ([since mended](bug-large-patterns-were-refused.md)),
 and a role's expression that computes for many seconds gets 54000.
 
 **Left.** A role's call keeps its place at the gate for some seconds. A generated column, an index's expression and a domain's check outside an expression are

@@ -278,6 +278,10 @@ impl Accumulator {
             Value::Numeric(number) => number.clone(),
             _ => return Err(mismatch()),
         };
+        // Its square would be rounded, and PostgreSQL's is not.
+        if 2 * number.scale() > crate::numeric::SCALE_MAX {
+            return Err(SqlError::unsupported("the variance of numbers with so many decimals"));
+        }
         self.sum_of_squares = self.sum_of_squares.add(&number.multiply(&number)?)?;
         self.running = Value::Numeric(self.exact_sum().add(&number)?);
         Ok(())

@@ -58,6 +58,23 @@ pub use value::{Blob, Text, Value};
 /// The largest text, `bytea`, JSON, array or row that a function makes, in bytes.
 pub const VALUE_SIZE_MAX: usize = 16 << 20;
 
+/// Which letters of a text have a case. What is made from several texts has the greatest of theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub enum Collation {
+    #[default]
+    Default,
+    /// A routine's variables have that of the arguments of its call.
+    OfCall,
+    /// "C", which a `name` has: only those of ASCII.
+    Ascii,
+}
+
+impl Collation {
+    pub fn is_ascii(self, context: &Context) -> bool {
+        self == Self::Ascii || (self == Self::OfCall && context.is_called_with_name)
+    }
+}
+
 /// All that a value's text or a function's result may depend on, besides its arguments.
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -65,4 +82,6 @@ pub struct Context {
     /// When the transaction began, as in [`Value::TimestampTz`].
     pub now: i64,
     pub interval_style: IntervalStyle,
+    /// The running routine was called with a `name`, so its variables have the collation "C".
+    pub is_called_with_name: bool,
 }

@@ -186,6 +186,53 @@ fn objects() {
 }
 
 #[test]
+fn collations() {
+    compare(include_str!("cases/collations.sql"));
+}
+
+#[test]
+fn regression() {
+    compare(include_str!("cases/regression.sql"));
+}
+
+/// One of each kind of what `scripts/regress.py` still counts.
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_all_of_postgresqls_regression_sql_gives_its_answers() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE TABLE t AS SELECT 'é'::name::text AS s; CREATE VIEW v AS TABLE t");
+    let statements = [
+        "SELECT t FROM t",
+        "SELECT pg_get_viewdef('v')",
+        "SELECT upper(s) FROM t",
+        "CREATE TABLE u (n int) WITH (fillfactor = 2)",
+        "SELECT '2202020-10-05'::date > localtimestamp",
+        "CALL random()",
+    ];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+/// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.
+#[test]
+fn postgresql_too_may_complete_a_change_in_with_before_a_join_reads_it() {
+    let mut comparison = Comparison::start();
+    let setup = "BEGIN; CREATE TABLE t (id serial); CREATE TABLE one AS SELECT 0 AS n; ANALYZE one";
+    let joined = "WITH new AS (INSERT INTO t SELECT FROM generate_series(1, 2) RETURNING id)
+        INSERT INTO one SELECT nextval('t_id_seq') FROM new JOIN one ON n = id * 0 RETURNING n; ROLLBACK";
+    let ours = comparison.ours.query(&format!("{setup}; {joined}")).to_string();
+    let [merged, looped] = ["nestloop", "mergejoin"].map(|method| {
+        comparison
+            .theirs
+            .query(&format!("RESET ALL; SET enable_hashjoin = off; SET enable_{method} = off"));
+        comparison.theirs.query(&format!("{setup}; {joined}")).to_string()
+    });
+    assert_eq!(ours, merged);
+    assert_ne!(merged, looped);
+}
+
+#[test]
 fn migrations() {
     compare(include_str!("cases/migrations.sql"));
 }

@@ -42,6 +42,7 @@ const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("currval", &[RegClass], Int8, Builtin::CurrentValue),
         ("setval", &[RegClass, Int8], Int8, Builtin::SetValue),
         ("setval", &[RegClass, Int8, Bool], Int8, Builtin::SetValue),
+        ("pg_sequence_last_value", &[RegClass], Int8, Builtin::SequencePlace),
         ("pg_blocking_pids", &[Int4], Array(&Int4), Builtin::BlockingPids),
         ("pg_cancel_backend", &[Int4], Bool, Builtin::CancelBackend),
         ("pg_terminate_backend", &[Int4], Bool, Builtin::TerminateBackend),
@@ -94,6 +95,7 @@ impl Binder<'_> {
             }
             Called::Rows(node, mut columns) => {
                 let scope = self.scope();
+                scope.set_count += 1;
                 scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
                 if columns.len() == 1 {
                     return Ok(columns.remove(0).1);
@@ -110,7 +112,11 @@ impl Binder<'_> {
 
     /// A call is part of its expression, and so is made only if that needs it. Its copies share one task.
     fn row_of_outputs(&mut self, routine: &Routine, call: Call) -> Result<Expression> {
-        let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
+        let task = Task::Routine {
+            id: routine.id,
+            is_volatile: routine.volatile,
+            collation: call.collation,
+        };
         let outputs = self.task(task, call.arguments, Type::Record);
         let (mut names, mut values) = (Vec::new(), Vec::new());
         for ((name, base), declared) in
@@ -137,7 +143,7 @@ impl Binder<'_> {
                 _ => unsupported!("naming the arguments of {name}"),
             });
         if let Some(candidate) = self.choose_routine(call, &types)?
-            && candidate.beats(built_in.as_ref().ok(), call, &types)?
+            && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
             return self.routine_function(candidate, arguments);
         }
@@ -185,6 +191,36 @@ impl Binder<'_> {
             }
             None => return self.built_in(name, built_in?, arguments),
         }))
+    }
+
+    /// Whether a call that both fit means the user's routine, and not the built-in function.
+    fn prefers(
+        &self,
+        call: &FunctionCall,
+        candidate: &Candidate,
+        built_in: Option<&Resolved<&'static Function>>,
+        types: &[Type],
+    ) -> Result<bool> {
+        let (own, name) = (candidate.types(), unqualified(&call.name));
+        let rival = built_in.map(|it| it.arguments.clone()).or_else(|| other_form(name, types));
+        let is_open = schema_of(&call.name).is_none() && call.named_arguments.is_empty();
+        let Some(rival) = rival.filter(|_| is_open) else { return Ok(true) };
+        // It would be hidden if it were declared just so, and came later in the search path.
+        if own == rival {
+            return Ok(own == candidate.routine.input_types());
+        } else if built_in.is_some() && !conclave_value::has_function(name, &rival) {
+            // No argument counts as a match for a parameter that takes any type.
+            let is_akin = |(&given, &wanted): (&Type, &Type)| {
+                given == wanted
+                    || (wanted == Type::Text && (given.is_string() || given == Type::Unknown))
+            };
+            if !types.iter().zip(&own).all(is_akin) {
+                unsupported!("choosing between the function {} and the built-in one", call.name);
+            }
+            return Ok(true);
+        }
+        let chosen = choose_overload(&[&own, &rival], types);
+        Ok(chosen.map_err(|why| no_routine("function", &call.name, types, why))? == 0)
     }
 
     /// Notes the sequence that the call names, if any, and returns the function to call.
@@ -265,7 +301,9 @@ impl Binder<'_> {
             Task::Identity | Task::Builtin(NextValue | StoredNextValue) => {
                 self.uses.sequences.push(sequence())
             }
-            Task::Builtin(CurrentValue | LastValue) => self.uses.recalled.push(sequence()),
+            Task::Builtin(CurrentValue | LastValue | SequencePlace) => {
+                self.uses.recalled.push(sequence())
+            }
             Task::Builtin(Random | RandomUuid | Clock | CurrentSetting | CurrentUser) => {}
             Task::Builtin(_) => self.uses.acts = true,
             Task::Subquery(_) | Task::Routine { .. } | Task::IsUnchanged(_) | Task::System(_) => {}
@@ -300,19 +338,8 @@ impl Binder<'_> {
     }
 
     fn series(&mut self, mut arguments: Vec<Expression>) -> Result<Called> {
-        let types = types_of(&arguments);
-        let steps = |base| match base {
-            Type::Timestamp | Type::TimestampTz => vec![base, base, Type::Interval],
-            _ => vec![base; types.len().clamp(2, 3)],
-        };
-        use Type::{Int4, Int8, Numeric, Timestamp, TimestampTz};
-        let forms = [Int4, Int8, Numeric, Timestamp, TimestampTz].map(steps);
-        let forms: Vec<&[Type]> =
-            forms.iter().map(Vec::as_slice).filter(|f| f.len() == types.len()).collect();
-        let chosen = choose_overload(&forms, &types);
-        let form =
-            forms[chosen.map_err(|why| no_routine("function", "generate_series", &types, why))?];
-        arguments.resize(3, Expression::constant(Value::Int(1), Int4));
+        let form = series_form(&types_of(&arguments))?;
+        arguments.resize(3, Expression::constant(Value::Int(1), Type::Int4));
         let base = form[0];
         let bounds = self.convert_all(arguments, &[base, base, *form.get(2).unwrap_or(&base)])?;
         let slot = self.allocate(2).start;
@@ -356,6 +383,10 @@ impl Binder<'_> {
     fn routine_call(&mut self, candidate: &Candidate, given: Vec<Expression>) -> Result<Call> {
         let routine = &candidate.routine;
         let mut arguments = vec![None; routine.parameters.len()];
+        let as_passed =
+            |(it, base): (&Expression, _)| Expression::null(base).collated(it.collation).collation;
+        let collation =
+            given.iter().zip(candidate.types()).map(as_passed).max().unwrap_or_default();
         for ((&position, argument), base) in
             candidate.positions.iter().zip(given).zip(candidate.types())
         {
@@ -389,7 +420,7 @@ impl Binder<'_> {
         self.trace(|trace| trace.meaning.uses.push(super::Use::Routine(routine.oid)));
         self.uses.routines.push(routine.id);
         self.uses.has_calls = true;
-        Ok(Call { routine: routine.id, arguments })
+        Ok(Call { routine: routine.id, arguments, collation })
     }
 
     /// Binds a text from the catalog, which sees none of the statement's names.
@@ -416,9 +447,10 @@ impl Binder<'_> {
         }
         let call = self.routine_call(&candidate, given)?;
         let (results, declarations) = (routine.results(), routine.result_declarations());
+        let collation = call.collation;
         if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
-            let task = Task::Routine { id: routine.id, is_volatile: routine.volatile };
-            let value = self.task(task, call.arguments, *base);
+            let task = Task::Routine { id: routine.id, is_volatile: routine.volatile, collation };
+            let value = self.task(task, call.arguments, *base).collated(collation);
             let value = self.convert(value, declarations[0], Coercion::Assignment)?;
             return Ok(match routine.names_its_result() {
                 true => Called::Named(name.clone(), value),
@@ -427,8 +459,11 @@ impl Binder<'_> {
         }
         self.volatile_count += usize::from(routine.volatile);
         let slots = self.allocate(results.len());
+        // The fields of a row have their own.
+        let collation = if results.len() == 1 { collation } else { Default::default() };
         let column = |(((name, base), declared), slot)| {
-            Ok((name, self.convert(Expression::slot(slot, base), declared, Coercion::Assignment)?))
+            let value = Expression::slot(slot, base).collated(collation);
+            Ok((name, self.convert(value, declared, Coercion::Assignment)?))
         };
         let columns = results.into_iter().zip(declarations).zip(slots.clone()).map(column);
         let columns = columns.collect::<Result<_>>()?;
@@ -497,27 +532,6 @@ impl Candidate {
             .then(|| Self { routine: routine.clone(), positions: positions.clone(), spread })
     }
 
-    /// Whether the call means this, and not the built-in function that it would mean otherwise.
-    fn beats(
-        &self,
-        built_in: Option<&Resolved<&'static Function>>,
-        call: &FunctionCall,
-        types: &[Type],
-    ) -> Result<bool> {
-        let Some(built_in) = built_in.filter(|_| schema_of(&call.name).is_none()) else {
-            return Ok(true);
-        };
-        let own = self.types();
-        // It would be hidden if it were declared just so, and came later in the search path.
-        if own == built_in.arguments {
-            return Ok(own == self.routine.input_types());
-        }
-        match choose_overload(&[&own, &built_in.arguments], types) {
-            Ok(chosen) => Ok(chosen == 0),
-            Err(why) => Err(no_routine("function", &call.name, types, why)),
-        }
-    }
-
     fn types(&self) -> Vec<Type> {
         let base = |&position: &usize| match self.routine.parameters[position].base {
             array if self.spread == Some(position) => array.element().unwrap_or(array),
@@ -525,6 +539,27 @@ impl Candidate {
         };
         self.positions.iter().map(base).collect()
     }
+}
+
+fn series_form(types: &[Type]) -> Result<Vec<Type>> {
+    use Type::{Int4, Int8, Numeric, Timestamp, TimestampTz};
+    let steps = |base| match base {
+        Timestamp | TimestampTz => vec![base, base, Type::Interval],
+        _ => vec![base; types.len().clamp(2, 3)],
+    };
+    let forms = [Int4, Int8, Numeric, Timestamp, TimestampTz].map(steps);
+    let chosen = choose_overload(&forms.each_ref().map(Vec::as_slice), types);
+    Ok(forms[chosen.map_err(|why| no_routine("function", "generate_series", types, why))?].clone())
+}
+
+/// The parameters of the built-in function that fits, of those that are more than functions of values.
+fn other_form(name: &str, types: &[Type]) -> Option<Vec<Type>> {
+    if name == "generate_series" {
+        return series_form(types).ok();
+    }
+    let system = system::function(name, types).ok().flatten().map(|it| it.parameters);
+    let own = BUILTINS.iter().filter(|it| it.0 == name).map(|it| it.1);
+    system.into_iter().chain(own).find(|it| choose_overload(&[it], types).is_ok()).map(Vec::from)
 }
 
 fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {

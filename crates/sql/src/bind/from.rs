@@ -8,13 +8,13 @@ use conclave_syntax::ast::{
     self, FromItem, JoinCondition, JoinKind, LockWait, Privilege, Statement,
 };
 use conclave_transaction::Intent;
-use conclave_value::{Result, Type, Value};
+use conclave_value::{Collation, Result, Type, Value};
 
 use super::Binder;
 use super::call::Called;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use super::spool::Sharing;
-use crate::catalog::{Object, Table, View};
+use crate::catalog::{Object, Table, View, schema_name};
 use crate::plan::{Expression, JoinShape, ListSource, Modify, Node, Operation, Query, Scan, Slot};
 use crate::stop::{error, fail, unsupported};
 use crate::system::{self, Definition, SystemRelation};
@@ -184,6 +184,7 @@ impl Binder<'_> {
         };
         self.trace_item(item, &node, &relation, alias);
         if let Some(alias) = alias {
+            relation.schema.take_if(|_| relation.alias != alias.name);
             relation.alias.clone_from(&alias.name);
             rename(&mut relation, &alias.columns)?;
         }
@@ -241,6 +242,7 @@ impl Binder<'_> {
                 self.view(view)
             }
             Object::Sequence(sequence) => {
+                self.uses.recalled.push(Some(ast::unqualified(&sequence.name).to_owned()));
                 let columns = [
                     ("last_value", Type::Int8),
                     ("log_cnt", Type::Int8),
@@ -291,7 +293,8 @@ impl Binder<'_> {
             query.outputs.push(output);
         }
         let names = view.columns.iter().map(|column| column.name.clone()).collect();
-        self.derived(query, names, &view.name)
+        let (node, relation) = self.derived(query, names, &view.name)?;
+        Ok((node, Relation { schema: Some(schema_name(&view.name).to_owned()), ..relation }))
     }
 
     fn common_table(&mut self, position: usize) -> Result<(Node, Relation)> {
@@ -302,12 +305,15 @@ impl Binder<'_> {
             }
             CommonSource::Prelude { position, fields } => {
                 let slots = self.allocate(fields.len());
-                let column = |(field, slot): (crate::Field, _)| Name {
+                let column = |((field, slot), value): ((crate::Field, _), &Expression)| Name {
                     name: field.name,
                     slot,
                     declared: field.declared,
+                    collation: value.collation,
                 };
-                let columns = fields.into_iter().zip(slots.clone()).map(column).collect();
+                let returned = &self.preludes[position].returning;
+                let columns =
+                    fields.into_iter().zip(slots.clone()).zip(returned).map(column).collect();
                 (
                     Node::Prelude { position, slots },
                     Relation { alias: name, columns, ..Relation::default() },
@@ -361,6 +367,7 @@ impl Binder<'_> {
             name,
             slot: *slot,
             declared: output.declared,
+            collation: output.collation,
         };
         let columns = names.into_iter().zip(&assignments).map(column).collect();
         // It has no type, by which `prune` knows to drop it unless something reads it.
@@ -379,7 +386,7 @@ impl Binder<'_> {
         let called =
             self.within(Scope::default(), "functions in FROM", |b| b.plain_function(call))?;
         let single = |slot, name, value: Expression| {
-            let column = (name, Expression::slot(slot, value.declared));
+            let column = (name, value.kept_in(slot));
             (Node::Once.projected(vec![(slot, value)], false), vec![column])
         };
         // A parameter's name is kept, even if it is the function's.
@@ -437,7 +444,7 @@ impl Binder<'_> {
 
     /// A relation of `pg_catalog` or `information_schema`.
     fn system_relation(&mut self, relation: &'static SystemRelation) -> Result<(Node, Relation)> {
-        let (query, names) = match &relation.definition {
+        let (mut query, names) = match &relation.definition {
             Definition::View(query) => self.isolated(|binder| binder.query(query))?,
             Definition::Table(table) => {
                 let columns = table.columns.iter().map(|it| (it.name.to_owned(), it.base.into()));
@@ -452,6 +459,10 @@ impl Binder<'_> {
                 (Query { node, outputs }, names)
             }
         };
+        if relation.has_ascii_texts() {
+            let outputs = self.settle_all(query.outputs)?.into_iter();
+            query.outputs = outputs.map(|it| it.collated(Collation::Ascii)).collect();
+        }
         self.derived(query, names, relation.name)
     }
 
@@ -587,11 +598,23 @@ impl Binder<'_> {
         let columns = [find(0)?, find(1)?];
         let values = columns.map(|column| self.read(column));
         let (mut values, declared) = self.unify(values.into(), "JOIN/USING")?;
-        let Some(slot) = values[usize::from(kind == JoinKind::Right)].as_slot() else {
+        // Equal values may look different. An inner join shows the side that needs no conversion.
+        let is_right = kind == JoinKind::Right
+            || (kind == JoinKind::Inner
+                && columns[0].declared != declared
+                && columns[1].declared == declared);
+        let Some(slot) = values[usize::from(is_right)].as_slot() else {
             unsupported!("USING between columns of these two types");
         };
+        let collation = match kind {
+            JoinKind::Full => Expression::collation_of(&values),
+            _ => values[usize::from(is_right)].collation,
+        };
         let (right, left) = (values.remove(1), values.pop());
-        Ok((self.operator("=", left, right)?, Name { name: name.to_owned(), slot, declared }))
+        Ok((
+            self.operator("=", left, right)?,
+            Name { name: name.to_owned(), slot, declared, collation },
+        ))
     }
 }
 

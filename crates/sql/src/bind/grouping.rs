@@ -54,14 +54,15 @@ impl Binder<'_> {
         if !reads(own) && outer.iter().any(reads) {
             unsupported!("an aggregate of an outer query's columns");
         }
+        let collation = Expression::collation_of(&bound.arguments);
         let is_twin =
             |other: &&AggregateCall| AggregateCall { slot: other.slot, ..bound.clone() } == **other;
         if let Some(twin) = own.aggregates.iter().find(is_twin) {
-            return Ok(Expression::slot(twin.slot, result));
+            return Ok(Expression::slot(twin.slot, result).collated(collation));
         }
         limit_list(own.aggregates.len() + 1)?;
         bound.slot = self.allocate(1).start;
-        let value = Expression::slot(bound.slot, result);
+        let value = Expression::slot(bound.slot, result).collated(collation);
         self.scope().aggregates.push(bound);
         Ok(value)
     }
@@ -136,7 +137,8 @@ impl Binder<'_> {
             Ok((BoundWindow { partition, order, call }, result))
         })?;
         self.count_relation()?;
-        let value = Expression::slot(bound.call.slot, result);
+        let collation = Expression::collation_of(&bound.call.arguments);
+        let value = Expression::slot(bound.call.slot, result).collated(collation);
         self.scope().windows.push(bound);
         Ok(value)
     }
@@ -269,7 +271,7 @@ fn restate(expression: &mut Expression, names: &Names, grouping: &mut Grouping) 
             grouping.carried.push(slot);
         }
     } else if let Some((slot, _)) = grouping.keys.iter().find(|(_, key)| key == expression) {
-        *expression = Expression::slot(*slot, expression.declared);
+        *expression = expression.kept_in(*slot);
     }
     expression.operands.iter_mut().try_for_each(|operand| restate(operand, names, grouping))
 }

@@ -380,8 +380,7 @@ impl<'a> Binder<'a> {
         for value in values {
             if value.any(&is_correlated) && value.reads_any(&row) && value.is_portable() {
                 let slot = self.allocate(1).start;
-                assignments
-                    .push((slot, std::mem::replace(value, Expression::slot(slot, value.declared))));
+                assignments.push((slot, std::mem::replace(value, value.kept_in(slot))));
             }
         }
         node.projected(assignments, false)

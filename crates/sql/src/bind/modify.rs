@@ -56,7 +56,12 @@ impl Binder<'_> {
     }
 
     fn target(&mut self, name: &str, privilege: Privilege) -> Result<Arc<Table>> {
+        let is_system =
+            crate::system::relation(ast::schema_of(name), ast::unqualified(name)).is_some();
         let name = &*self.catalog.resolve(name);
+        if is_system && !self.catalog.is_name_taken(name) {
+            unsupported!("changing the rows of the catalog");
+        }
         if let Object::View(_) = self.catalog.relation(name)? {
             unsupported!("changing rows through a view");
         }

@@ -2,8 +2,8 @@
 
 use conclave_syntax::ast::{self, Expr};
 use conclave_value::{
-    Cast, Coercion, Comparison, DeclaredType, Function, Resolved, Result, Text, Type, Value,
-    resolve_aggregate, resolve_function, resolve_operator,
+    Cast, Coercion, Collation, Comparison, DeclaredType, Function, Resolved, Result, Text, Type,
+    Value, resolve_aggregate, resolve_function, resolve_operator,
 };
 
 use super::Binder;
@@ -131,6 +131,7 @@ impl Binder<'_> {
             fail!(SYNTAX_ERROR, "subquery must return only one column");
         }
         let (declared, slot) = (array_type(outputs[0].declared)?, self.allocate(1).start);
+        let gathered = Expression::slot(slot, declared).collated(outputs[0].collation);
         let call = AggregateCall {
             slot,
             name: "array_agg".to_owned(),
@@ -144,8 +145,7 @@ impl Binder<'_> {
             let ((keys, carried), calls) = (Default::default(), vec![call.clone()]);
             Node::Aggregate(Box::new(Grouping { input, keys, calls, is_streamed: true, carried }))
         };
-        let choices =
-            vec![Expression::slot(slot, declared), Expression::constant(Value::list([]), declared)];
+        let choices = vec![gathered, Expression::constant(Value::list([]), declared)];
         let outputs = vec![Expression::new(Operation::Coalesce, choices, declared)];
         let query = Bound {
             query: Query { node: collected(node), outputs },
@@ -203,7 +203,7 @@ impl Binder<'_> {
         let is_fixed = self.references.len() == first_reference
             && !array.reads(|slot| slot >= self.parameters.len())
             && !array.is_volatile();
-        let function = super::scalar::collated(resolved.function, [&left, &array]);
+        let function = resolved.function.collated(left.collation.max(array.collation));
         let left = self.widen(left, resolved.arguments[0])?;
         let is_membership = match resolved.function.comparison() {
             Some(Comparison::Equal) => !all,
@@ -314,9 +314,15 @@ impl Binder<'_> {
         columns: Vec<(String, DeclaredType)>,
     ) -> Called {
         let (slots, ordinal) = (self.allocate(columns.len()), self.allocate(1).start);
+        let collation = match &source {
+            ListSource::Array(array) => {
+                Expression::collation_of(array.operands.iter().chain([array]))
+            }
+            ListSource::System(_) | ListSource::Sequence(_) => Collation::Default,
+        };
         let list = List { source, slots: slots.clone(), is_spread: columns.len() > 1 };
         let column = |((name, declared), slot): ((_, DeclaredType), _)| {
-            (name, Expression::slot(slot, declared))
+            (name, Expression::slot(slot, declared).collated(collation))
         };
         let columns = columns.into_iter().zip(slots).map(column).collect();
         Called::Rows(Node::Unnest(Box::new(Unnest { lists: vec![list], ordinal })), columns)

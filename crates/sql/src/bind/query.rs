@@ -192,7 +192,12 @@ impl Binder<'_> {
         table: Option<&str>,
         position: u32,
     ) -> Result<Vec<(Expression, String)>> {
-        let columns = match table {
+        if let Some((outer, alias)) =
+            table.and_then(|it| Some((ast::schema_of(it)?, ast::unqualified(it))))
+        {
+            self.refuse_if_hidden(outer, alias)?;
+        }
+        let columns = match table.map(ast::unqualified) {
             None if self.scope().names.relations.is_empty() => {
                 fail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
             }
@@ -267,6 +272,15 @@ impl Binder<'_> {
         exprs: &[ast::Expr],
         selection: &mut Selection,
     ) -> Result<Vec<Expression>> {
+        // Parentheses around several keys mean nothing.
+        let exprs = Vec::from_iter(exprs.iter().flat_map(|expr| match &expr.kind {
+            ExprKind::Row(items)
+                if items.iter().all(|it| matches!(it.kind, ExprKind::Column { .. })) =>
+            {
+                items
+            }
+            _ => std::slice::from_ref(expr),
+        }));
         limit_list(exprs.len())?;
         let mut keys = Vec::new();
         for expr in exprs {
@@ -371,7 +385,7 @@ impl Binder<'_> {
                 unsupported!("ordering by a volatile expression that is also selected elsewhere");
             }
             let slot = value.as_slot().unwrap_or_else(|| self.allocate(1).start);
-            outputs[output] = Expression::slot(slot, value.declared);
+            outputs[output] = value.kept_in(slot);
             assignments.extend(value.as_slot().is_none().then_some((slot, value)));
         }
         let key = |&Ordering { output, descending, nulls_first }| SortKey {
@@ -417,7 +431,7 @@ impl Binder<'_> {
     ) -> Vec<(Slot, Expression)> {
         let take = |output: &mut Expression| {
             let slot = self.allocate(1).start;
-            (slot, std::mem::replace(output, Expression::slot(slot, output.declared)))
+            (slot, std::mem::replace(output, output.kept_in(slot)))
         };
         outputs.iter_mut().filter(|it| is_taken(it)).map(take).collect()
     }
@@ -456,8 +470,9 @@ impl Binder<'_> {
         for (position, (name, slot)) in names.into_iter().zip(slots).enumerate() {
             let values = rows.iter_mut().map(|row| take(&mut row[position])).collect();
             let (values, declared) = self.unify(values, construct)?;
+            let collation = Expression::collation_of(&values);
             rows.iter_mut().zip(values).for_each(|(row, value)| row[position] = value);
-            columns.push(Name { name, slot, declared });
+            columns.push(Name { name, slot, declared, collation });
         }
         Ok(columns)
     }

@@ -9,7 +9,7 @@ use conclave_value::{Result, common_type};
 
 use super::Binder;
 use super::scope::{CommonSource, CommonTable};
-use crate::plan::{Expression, Node, Query, Recursion};
+use crate::plan::{Node, Query, Recursion};
 use crate::stop::{fail, unsupported};
 
 impl Binder<'_> {
@@ -58,7 +58,7 @@ impl Binder<'_> {
         let seeds = self.settle_all(seed.outputs)?;
         let (slots, current) = (self.allocate(seeds.len()), self.allocate(seeds.len()));
         let row_in = |slots: std::ops::Range<_>| {
-            slots.zip(&seeds).map(|(slot, seed)| Expression::slot(slot, seed.declared)).collect()
+            slots.zip(&seeds).map(|(slot, seed)| seed.kept_in(slot)).collect()
         };
         let (outputs, row) = (row_in(slots.clone()), row_in(current.clone()));
 

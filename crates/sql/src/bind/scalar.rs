@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{self, Expr, ExprKind};
 use conclave_value::{
-    Cast, Coercion, Comparison, Context, DeclaredType, Function, Resolved, Result, Type, Value,
-    common_type, is_aggregate, resolve_operator,
+    Cast, Coercion, Collation, Comparison, Context, DeclaredType, Function, Resolved, Result, Type,
+    Value, common_type, is_aggregate, resolve_operator,
 };
 
 use super::Binder;
@@ -30,11 +30,9 @@ impl Binder<'_> {
         match kind {
             ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
             ExprKind::Parameter(position) => self.parameter(*position),
-            ExprKind::Column { table, name } => {
-                // It may be a whole row.
-                let value = self.column(table.as_deref(), name)?;
-                self.count_parts(size_of(&value) - 1).map(|()| value)
-            }
+            ExprKind::Column { table, name } => self.named(|it| it.column(table.as_deref(), name)),
+            ExprKind::ColumnIn(names) => self.named(|it| it.column_in(names)),
+            ExprKind::WholeRow(name) => self.named(|it| it.row_named(name)),
             ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             ExprKind::Operator { symbol, left, right } => {
                 if let ("<" | "<=" | ">" | ">=", Some(ExprKind::Row(lefts)), ExprKind::Row(rights)) =
@@ -71,20 +69,20 @@ impl Binder<'_> {
             ExprKind::Exists(query) => self.exists(query),
             ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
             ExprKind::Row(items) => Ok(row(self.expressions(items)?, Vec::new())),
-            ExprKind::Case { operand, branches, otherwise } => {
-                self.case(operand.as_deref(), branches, otherwise.as_deref())
-            }
+            ExprKind::Case { operand, branches, otherwise } => self.without_sets("CASE", |it| {
+                it.case(operand.as_deref(), branches, otherwise.as_deref())
+            }),
             ExprKind::Cast(operand, target) => {
                 let target = &self.catalog.declared(target)?;
                 let operand = match (&operand.kind, target.element()) {
                     (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
                     _ => self.expression(operand)?,
                 };
-                self.convert(keep_name(operand, target.base), *target, Coercion::Explicit)
+                self.convert(operand, *target, Coercion::Explicit)
             }
-            ExprKind::Coalesce(operands) => {
-                self.of_one_type(Operation::Coalesce, operands, "COALESCE")
-            }
+            ExprKind::Coalesce(operands) => self.without_sets("COALESCE", |it| {
+                it.of_one_type(Operation::Coalesce, operands, "COALESCE")
+            }),
             ExprKind::Greatest(operands) => {
                 self.of_one_type(Operation::Greatest, operands, "GREATEST")
             }
@@ -94,15 +92,37 @@ impl Binder<'_> {
         }
     }
 
+    /// Counts the parts of what a name means, since it may be a whole row.
+    fn named(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expression>) -> Result<Expression> {
+        let value = bind(self)?;
+        self.count_parts(size_of(&value) - 1).map(|()| value)
+    }
+
+    /// A function that gives a set would multiply the rows even where its branch is not taken.
+    fn without_sets(
+        &mut self,
+        construct: &str,
+        bind: impl FnOnce(&mut Self) -> Result<Expression>,
+    ) -> Result<Expression> {
+        let before = self.scope().set_count;
+        let bound = bind(self)?;
+        if self.scope().set_count > before {
+            unsupported!("a set-returning function in {construct}");
+        }
+        Ok(bound)
+    }
+
     fn parameter(&self, position: usize) -> Result<Expression> {
-        let slot = match self.variables {
-            Some(variables) => variables.numbered.get(position).copied(),
-            None => (position < self.parameters.len()).then_some(position),
+        let (slot, collation) = match self.variables {
+            Some(variables) => (variables.numbered.get(position).copied(), Collation::OfCall),
+            None => {
+                (Some(position).filter(|_| position < self.parameters.len()), Collation::Default)
+            }
         };
         let Some(slot) = slot.filter(|_| !self.is_in_view) else {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
         };
-        Ok(Expression::slot(slot, self.parameters[slot]))
+        Ok(Expression::slot(slot, self.parameters[slot]).collated(collation))
     }
 
     pub(super) fn condition(&mut self, expr: &Expr, construct: &str) -> Result<Expression> {
@@ -149,7 +169,8 @@ impl Binder<'_> {
                 // Only the catalog can read the name of an object.
                 *parameter = if target.base.is_reference() { Type::Text } else { target.base };
             }
-            value.declared = (*parameter).into();
+            value =
+                Expression { declared: (*parameter).into(), ..value }.collated(Collation::Default);
         }
         if self.catalog.domain_of(target).is_some() {
             return self.convert_to_domain(value, target, coercion);
@@ -221,7 +242,8 @@ impl Binder<'_> {
         }
         let Some(cast) = Cast::find(value.base(), target, coercion) else { return Ok(None) };
         if cast.is_noop() {
-            return Ok(Some(Expression { declared: target, ..value }));
+            let collation = value.collation;
+            return Ok(Some(Expression { declared: target, ..value }.collated(collation)));
         }
         self.uses.reads_context |= !cast.is_immutable();
         let is_literal = value.base() == Type::Unknown;
@@ -320,12 +342,7 @@ impl Binder<'_> {
         mut resolved: Resolved<&'static Function>,
         arguments: Vec<Expression>,
     ) -> Result<Expression> {
-        resolved.function = collated(resolved.function, &arguments);
-        let keep = |(value, &base): (Expression, &Type)| match resolved.result.is_string() {
-            true => keep_name(value, base),
-            false => value,
-        };
-        let arguments = arguments.into_iter().zip(&resolved.arguments).map(keep).collect();
+        resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
         let arguments = self.convert_all(arguments, &resolved.arguments)?;
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
@@ -375,14 +392,14 @@ impl Binder<'_> {
             .then(|| left.clone());
         let equality = self.equality(left, right)?;
         let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
-        let declared = value.declared;
+        let (declared, collation) = (value.declared, Expression::collation_of(&equality.operands));
         self.count_parts(size_of(&value))?;
         if size_of(&value) > COPIED_SIZE_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
         }
         Ok(Expression::new(
             Operation::Case,
-            vec![equality, Expression::null(declared), value],
+            vec![equality, Expression::null(declared).collated(collation), value],
             declared,
         ))
     }
@@ -600,9 +617,9 @@ impl Binder<'_> {
             if resolved.result != Type::Bool {
                 fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
             }
+            tests.push(resolved.function.collated(operand.collation.max(output.collation)));
             operands.push(self.widen(operand, resolved.arguments[0])?);
             *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
-            tests.push(resolved.function);
         }
         // "Unequal to all" is "not equal to any", which a hash table answers.
         if all && tests[0].comparison() == Some(Comparison::NotEqual) {
@@ -639,10 +656,11 @@ pub(super) fn subquery_task(
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
+    let collation = Expression::collation_of(&query.outputs);
     let subquery =
         Subquery { logical: Some(logical), ..Subquery::new(kind, query, !outside.is_empty()) };
     operands.extend(outside);
-    Expression::task(Task::Subquery(subquery), operands, declared)
+    Expression::task(Task::Subquery(subquery), operands, declared).collated(collation)
 }
 
 /// Computes an immutable operation now, if all its operands are constants.
@@ -658,37 +676,11 @@ fn fold(expression: &Expression) -> Option<Result<Expression>> {
     let is_constant = expression.operands.iter().all(|operand| operand.as_constant().is_some());
     let value: Result<Value> =
         is_constant.then(|| expression.evaluate(&[], &Context::default()))?;
-    Some(value.map(|value| Expression::constant(value, expression.declared)))
+    Some(value.map(|value| {
+        Expression::constant(value, expression.declared).collated(expression.collation)
+    }))
 }
 
 pub(super) fn types_of(values: &[Expression]) -> Vec<Type> {
     values.iter().map(Expression::base).collect()
-}
-
-/// A `name` has the collation "C", and hands it on to any text that is made from it.
-pub(super) fn collated<'a>(
-    function: &'static Function,
-    arguments: impl IntoIterator<Item = &'a Expression>,
-) -> &'static Function {
-    function.for_names().filter(|_| arguments.into_iter().any(is_from_name)).unwrap_or(function)
-}
-
-/// A cast from `name` to text is otherwise left out, and with it the trace of where the value has come from.
-fn keep_name(value: Expression, target: Type) -> Expression {
-    let is_lost = value.base() == Type::Name && matches!(target, Type::Text | Type::Varchar);
-    match Cast::find(Type::Name, Type::Text, Coercion::Implicit) {
-        Some(cast) if is_lost && value.as_constant().is_none() => {
-            Expression::new(Operation::Cast(cast), vec![value], Type::Text)
-        }
-        _ => value,
-    }
-}
-
-fn is_from_name(value: &Expression) -> bool {
-    let base = value.base().element().unwrap_or(value.base());
-    // A subquery's operands are not what it gives.
-    let is_subquery =
-        matches!(&value.operation, Operation::Task(it) if matches!(**it, Task::Subquery(_)));
-    base == Type::Name
-        || (base.is_string() && !is_subquery && value.operands.iter().any(is_from_name))
 }

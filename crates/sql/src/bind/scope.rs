@@ -4,12 +4,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use conclave_syntax::ast;
-use conclave_value::{DeclaredType, Result};
+use conclave_value::{Collation, DeclaredType, Result};
 
 use super::spool::Sharing;
 use super::{Binder, Use};
 use crate::Field;
-use crate::catalog::{Column, Table};
+use crate::catalog::{Column, Table, schema_name};
 use crate::plan::{AggregateCall, Expression, Node, Slot, SortKey, Spooled, WindowCall};
 use crate::stop::{error, fail, unsupported};
 
@@ -18,11 +18,14 @@ pub(super) struct Name {
     pub name: String,
     pub slot: Slot,
     pub declared: DeclaredType,
+    pub collation: Collation,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Relation {
     pub alias: String,
+    /// That of a table or a view which goes by its own name.
+    pub schema: Option<String>,
     pub columns: Vec<Name>,
     /// The slots of its primary key, which determine all its other columns.
     pub key: Vec<Slot>,
@@ -54,6 +57,8 @@ pub(super) struct Scope {
     pub windows: Vec<BoundWindow>,
     /// A function in the select list that returns a set.
     pub set_function: Option<Node>,
+    /// How many calls that stands for.
+    pub set_count: usize,
 }
 
 pub(super) struct BoundWindow {
@@ -110,7 +115,7 @@ impl Name {
     }
 
     pub fn expression(&self) -> Expression {
-        Expression::slot(self.slot, self.declared)
+        Expression::slot(self.slot, self.declared).collated(self.collation)
     }
 }
 
@@ -124,10 +129,13 @@ impl Names {
             name: column.name.clone(),
             slot: base + position,
             declared: column.declared,
+            collation: Collation::Default,
         });
         let key = table.key.iter().map(|column| base + column).collect();
         Self::of(Relation {
             alias: ast::unqualified(alias).to_owned(),
+            schema: (ast::unqualified(alias) == ast::unqualified(&table.name))
+                .then(|| schema_name(&table.name).to_owned()),
             columns: columns.collect(),
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
@@ -141,6 +149,7 @@ impl Names {
             name: name.clone(),
             slot: *slot,
             declared: table[*slot].declared,
+            collation: Collation::Default,
         };
         Self { relations: Vec::new(), columns: columns.iter().map(name).collect() }
     }
@@ -243,6 +252,11 @@ impl Binder<'_> {
                     .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
             (Some(column), _) => Ok(self.read(&column)),
+            (None, Some(_))
+                if columns_win && qualifier.is_none() && self.find_relation(name).is_some() =>
+            {
+                self.row_named(name)
+            }
             (None, Some(variable)) => variable,
             (None, None) => match qualifier {
                 _ if let Some(column) = self.find_column(qualifier, &hidden(name))?.cloned() => {
@@ -262,6 +276,49 @@ impl Binder<'_> {
                     fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"")
                 }
             },
+        }
+    }
+
+    /// The first name reaches past whatever has the second at an inner level, but another schema or label.
+    pub(super) fn column_in(&mut self, [outer, table, name]: &[String; 3]) -> Result<Expression> {
+        let mut named = self.scopes.iter().rev().filter_map(|it| it.names.relation(table));
+        if let Some(relation) = named.find(|it| it.schema.as_ref() == Some(outer)) {
+            return match find_name(&relation.columns, name)?.cloned() {
+                Some(column) => Ok(self.read(&column)),
+                None => fail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist"),
+            };
+        }
+        let labeled = self.variables.and_then(|it| it.read_field(Some(outer), table, name));
+        labeled.unwrap_or_else(|| self.column(Some(table), name))
+    }
+
+    /// For `schema.table.*`, which is looked up by its table alone.
+    pub(super) fn refuse_if_hidden(&self, schema: &str, table: &str) -> Result<()> {
+        let mut named = self.scopes.iter().rev().filter_map(|it| it.names.relation(table));
+        if named.position(|it| it.schema.as_deref() == Some(schema)).is_some_and(|at| at > 0) {
+            unsupported!("{schema}.{table}.* where another relation has that name");
+        }
+        Ok(())
+    }
+
+    /// `name.*`, which no column of that name hides.
+    pub(super) fn row_named(&mut self, name: &str) -> Result<Expression> {
+        // The rows of a trigger's condition are columns that belong to no relation.
+        let is_triggers =
+            |it: &Name| self.scopes.iter().all(|own| own.names.owner_of(it.slot).is_none());
+        let is_triggers = matches!(self.find_column(None, name), Ok(Some(it)) if is_triggers(it));
+        match self.find_relation(name).filter(|_| !is_triggers).cloned() {
+            Some(relation) => match find_name(&relation.columns, &hidden(name))? {
+                Some(only) => Ok(self.read(only)),
+                None => self.whole_row(&relation),
+            },
+            None => {
+                let variable = self.variables.and_then(|variables| variables.read(None, name));
+                if variable.is_none() && self.find_column(None, name)?.is_none() {
+                    fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"");
+                }
+                variable.unwrap_or_else(|| self.column(None, name))
+            }
         }
     }
 

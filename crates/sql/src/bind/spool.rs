@@ -83,7 +83,7 @@ impl Binder<'_> {
         self.references.extend(source.outer.iter().filter_map(Expression::as_slot));
         let slots = self.allocate(source.rows.query.outputs.len());
         let outputs = slots.clone().zip(&source.rows.query.outputs);
-        let outputs = outputs.map(|(slot, it)| Expression::slot(slot, it.declared)).collect();
+        let outputs = outputs.map(|(slot, it)| it.kept_in(slot)).collect();
         Query { node: Node::Spooled { source: source.clone(), slots }, outputs }
     }
 

@@ -244,6 +244,7 @@ pub(crate) fn trace_condition(catalog: &Catalog, table: &Table, text: &str) -> R
                 name: alias.to_owned(),
                 slot: slots.end - 1,
                 declared: row.into(),
+                collation: Default::default(),
             });
             names.add(own)?;
         }

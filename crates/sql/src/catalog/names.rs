@@ -223,10 +223,22 @@ impl Catalog {
 
     /// Those of the search path that exist, but for the temporary one.
     pub fn searched_schemas(&self) -> impl Iterator<Item = &str> {
+        self.listed_schemas().filter(|schema| *schema != SYSTEM)
+    }
+
+    /// The same, with the catalog's own where the path's `text` names it.
+    pub fn schemas_in(&self, text: &str) -> Vec<&str> {
+        let is_named = split_names(text, ',').iter().any(|it| it == SYSTEM);
+        let is_first = is_named && self.listed_schemas().all(|it| it != SYSTEM);
+        is_first.then_some(SYSTEM).into_iter().chain(self.listed_schemas()).collect()
+    }
+
+    fn listed_schemas(&self) -> impl Iterator<Item = &str> {
         let listed = self.path.iter().flat_map(|path| path.iter().map(String::as_str));
         let all = listed.chain(self.path.is_none().then_some(PUBLIC));
         all.filter(|schema| {
-            *schema == PUBLIC || (!is_temporary(schema) && self.schema(schema).is_some())
+            [PUBLIC, SYSTEM].contains(schema)
+                || (!is_temporary(schema) && self.schema(schema).is_some())
         })
     }
 

@@ -133,7 +133,8 @@ impl Changer<'_, '_> {
         };
         plan.uses.minds_own_order()
             || plan.uses.skips_changed
-            || self.executor.may_mind_order(routines)
+            || self.executor.may_heed_others(routines)
+            || (!plan.uses.recalled.is_empty() && self.executor.may_mind_order(routines))
             || plan.modifications().any(|it| is_watched(it) || gives_way(it))
             || plan.modifications().filter(|it| it.triggers().next().is_some()).count() > 1
             || self.order_of_rows_shows(plan)
@@ -148,8 +149,10 @@ impl Changer<'_, '_> {
             it.source.any(&|node| matches!(node, Node::Join(_)) && node.any(&is_returned))
         };
         let must_fit = work.prefers_loads || (work.is_draft() && !work.is_replayable);
+        let may_share_sequence =
+            plan.uses.draws_twice() || self.executor.may_mind_order(&plan.uses.routines);
         !must_fit
-            && (plan.uses.draws_twice() || plan.modifications().any(|it| it.shares_table(plan)))
+            && (may_share_sequence || plan.modifications().any(|it| it.shares_table(plan)))
             && !plan.modifications().any(joins)
     }
 

@@ -17,7 +17,6 @@ mod write;
 use conclave_types::HashSet;
 
 pub(crate) use self::load::copy_format;
-use self::patch::Unchecked;
 use self::reference::Pending;
 use self::trigger::Firing;
 pub(crate) use self::write::check_row;
@@ -31,7 +30,6 @@ pub(crate) struct Changer<'e, 'a> {
     /// The columns that an update assigns to, if its table has triggers.
     assigned: Vec<usize>,
     firing: Firing,
-    unchecked: Vec<Unchecked>,
     /// The keys of the rows that an upsert of several has written.
     upserted: Option<HashSet<Vec<u8>>>,
     /// Another part of the statement changes the same table.
@@ -47,7 +45,6 @@ impl<'e, 'a> Changer<'e, 'a> {
             pending: Pending::default(),
             assigned: Vec::new(),
             firing: Firing::default(),
-            unchecked: Vec::new(),
             upserted: None,
             shares_table: false,
             is_batch: false,

@@ -1,7 +1,5 @@
 //! Inserts, updates and deletes of any size on a live table, as one patch for each of its trees.
 
-use std::sync::Arc;
-
 use conclave_syntax::ast::ReferentialAction;
 use conclave_transaction::{Cursor, Direction, Error, Intent, Patch, Purpose, Rows, TreeId};
 
@@ -9,9 +7,9 @@ use super::Changer;
 use super::load::Loader;
 use super::modify::Changes;
 use super::parents::Parents;
-use super::watch::{decode_all, uses_once};
+use super::watch::decode_all;
 use crate::activity::Stage;
-use crate::catalog::{ForeignKey, Path, Table};
+use crate::catalog::{ForeignKey, Path, Referrer, Table};
 use crate::execute::{Frame, RowStore, Space};
 use crate::plan::{Action, Modify, Plan};
 use crate::stop::Flow;
@@ -19,12 +17,12 @@ use crate::stop::Flow;
 /// A look-up costs a few round trips, however many keys it has.
 const BATCHES_PER_LOOK_UP: usize = 4;
 
-/// What is left to check of a patched table, at the end of its statement.
+/// What is left to check of one foreign key of a patched table, at the end of its statement.
 pub(super) enum Unchecked {
     /// The rows of this patch must have their parents.
-    Parents(Arc<Table>, ForeignKey, Patch),
-    /// The rows that these patches, one for each path, have deleted must have no children.
-    Children(Arc<Table>, Vec<Patch>),
+    Parents(Patch),
+    /// The keys that this patch has deleted must have no children.
+    Children(Patch),
 }
 
 impl Modify {
@@ -41,6 +39,15 @@ impl Modify {
         }
     }
 
+    /// Whether another part of its statement may change the rows that it finds or makes. An insert touches
+    /// only keys that are free, and every reader has the rows as they were when the statement began.
+    fn may_lose_its_rows(&self, plan: &Plan) -> bool {
+        let is_rival =
+            |other: &&Self| other.table.tree == self.table.tree && !std::ptr::eq(*other, self);
+        let mut rivals = plan.modifications().filter(is_rival);
+        rivals.any(|other| other.is_upsert() || !(self.is_insert() || other.is_insert()))
+    }
+
     pub(super) fn changes_a_unique_key(&self) -> bool {
         let Action::Update { assignments, .. } = &self.action else { return false };
         let mut unique = self.table.indexes.iter().filter(|index| index.is_unique);
@@ -52,12 +59,15 @@ impl Modify {
 impl Changer<'_, '_> {
     /// Whether each row's change can be worked out without looking at the changes before it.
     pub(super) fn is_patchable(&self, plan: &Plan, modify: &Modify) -> bool {
-        let only_refuses =
-            |action| matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        // Another part may insert a deleted key again, and the check could not tell that from its staying.
+        let only_refuses = |action| {
+            action == ReferentialAction::NoAction
+                || (action == ReferentialAction::Restrict && !modify.shares_table(plan))
+        };
         let referrers = self.executor.catalog().referrers(&modify.table);
         self.executor.engine.database().can_patch()
             && self.executor.work.space != Space::Full
-            && (plan.preludes.is_empty() || uses_once(plan, &modify.table))
+            && !modify.may_lose_its_rows(plan)
             && !self.may_follow_a_trigger(plan, modify)
             && match &modify.action {
                 Action::Insert { on_conflict, .. } => on_conflict.is_none(),
@@ -132,17 +142,28 @@ impl Changer<'_, '_> {
                 .apply_patch(table.tree_of(path), patch, claims_keys)
                 .await?;
         }
-        let keys = table
-            .foreign_keys
-            .iter()
-            .filter(|key| modify.is_insert() || modify.assigns(&key.columns));
-        self.unchecked.extend(
-            keys.map(|key| Unchecked::Parents(table.clone(), key.clone(), patches[0].clone())),
-        );
-        if matches!(modify.action, Action::Delete { .. }) {
-            self.unchecked.push(Unchecked::Children(table.clone(), patches.to_vec()));
-        }
+        self.note_unchecked(modify, patches);
         Ok(())
+    }
+
+    /// The checks take their turn among the statement's cascades and triggers, as those of single rows do.
+    fn note_unchecked(&mut self, modify: &Modify, patches: &[Patch]) {
+        let table = &modify.table;
+        for (position, key) in table.foreign_keys.iter().enumerate() {
+            if modify.is_insert() || modify.assigns(&key.columns) {
+                let referrer = Referrer { child: table.clone(), position };
+                self.pending.add_patch(referrer, Unchecked::Parents(patches[0].clone()));
+            }
+        }
+        if matches!(modify.action, Action::Delete { .. }) {
+            for referrer in self.executor.catalog().referrers(table) {
+                let referred = table.unique_path_on(&referrer.key().parent_columns);
+                let (_, patch) = (table.paths().zip(patches))
+                    .find(|&(path, _)| Some(path) == referred)
+                    .expect("a referenced key cannot be dropped");
+                self.pending.add_patch(referrer.clone(), Unchecked::Children(patch.clone()));
+            }
+        }
     }
 
     async fn merge_patches(&mut self, table: &Table, path: Path) -> Flow<()> {
@@ -194,32 +215,42 @@ impl Changer<'_, '_> {
         }
     }
 
-    pub(super) async fn check_patched(&mut self) -> Flow<()> {
-        for unchecked in std::mem::take(&mut self.unchecked) {
-            match unchecked {
-                Unchecked::Parents(table, key, patch) => {
-                    self.require_parents(&table, &key, &patch).await?
-                }
-                Unchecked::Children(table, patches) => {
-                    for referrer in self.executor.catalog().referrers(&table).to_vec() {
-                        let is_referred = |&(path, _): &(Path, _)| {
-                            Some(path) == table.unique_path_on(&referrer.key().parent_columns)
-                        };
-                        let (_, patch) = table
-                            .paths()
-                            .zip(&patches)
-                            .find(is_referred)
-                            .expect("a referenced key cannot be dropped");
-                        if let Some(values) =
-                            self.find_orphan(&referrer.child, referrer.key(), Some(patch)).await?
-                        {
-                            return Err(self.still_referenced(&referrer, &values)?.into());
-                        }
-                    }
-                }
+    /// If it `is_disturbed`, a cascade or a trigger may have changed the patch's rows since.
+    pub(super) async fn check_patched(
+        &mut self,
+        referrer: &Referrer,
+        unchecked: Unchecked,
+        is_disturbed: bool,
+    ) -> Flow<()> {
+        let (child, key) = (&referrer.child, referrer.key());
+        match unchecked {
+            Unchecked::Parents(patch) => {
+                self.require_parents(child, key, &patch, is_disturbed).await
             }
+            Unchecked::Children(patch) => match self.find_orphan(child, key, Some(&patch)).await? {
+                Some(values) => Err(self.still_referenced(referrer, &values)?.into()),
+                None => Ok(()),
+            },
         }
-        Ok(())
+    }
+
+    /// What is left of these rows of a patch. Others' changes of them count against the draft anyway.
+    async fn as_they_are(&mut self, tree: TreeId, rows: &Rows) -> Flow<Rows> {
+        let transaction = &mut self.executor.work.transaction;
+        let (keys, excused) =
+            (Vec::from_iter(rows.iter().map(|it| it.0)), transaction.excuse(&[tree]));
+        let read = async {
+            let mut left = Rows::default();
+            transaction.read_ahead(tree, &keys).await?;
+            for key in keys {
+                let value = transaction.get(tree, key, Intent::Read).await?;
+                value.inspect(|value| left.push_parts(&[], key, value));
+            }
+            Ok(left)
+        };
+        let outcome = read.await;
+        transaction.excuse(&excused);
+        outcome
     }
 
     async fn require_parents(
@@ -227,18 +258,23 @@ impl Changer<'_, '_> {
         table: &Table,
         key: &ForeignKey,
         patch: &Patch,
+        is_disturbed: bool,
     ) -> Flow<()> {
         let (parent, mut reader) = (self.parent_of(key)?, patch.reader());
         let mut parents = Parents::new(self.executor, key, &parent, true);
         loop {
-            let rows =
-                self.executor.work.transaction.scan_patch(table.tree, &mut reader, true).await?;
+            let transaction = &mut self.executor.work.transaction;
+            let mut rows = transaction.scan_patch(table.tree, &mut reader, !is_disturbed).await?;
+            let is_last = rows.is_empty();
+            if is_disturbed {
+                rows = self.as_they_are(table.tree, &rows).await?;
+            }
             decode_all(table, &rows)?.iter().try_for_each(|row| parents.add(row))?;
-            if (parents.is_full() || rows.is_empty())
+            if (parents.is_full() || is_last)
                 && let Some(values) = parents.find_missing(self.executor).await?
             {
                 return Err(self.lacks_parent(table, key, &values));
-            } else if rows.is_empty() {
+            } else if is_last {
                 return Ok(());
             }
             self.executor.pause().await?;

@@ -9,6 +9,7 @@ use conclave_value::{Cast, Coercion, Type, Value, key};
 
 use super::Changer;
 use super::parents::Parents;
+use super::patch::Unchecked;
 use super::write::differ;
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
@@ -31,6 +32,8 @@ enum Event {
     Refers(Vec<Value>),
     /// A parent row no longer has the first values. It has the second, unless it was deleted.
     Leaves(Vec<Value>, Option<Vec<Value>>),
+    /// Either, for all the rows of a patch. Its key is not deferred, and takes no action.
+    Patched(Unchecked),
 }
 
 enum Next {
@@ -43,6 +46,7 @@ impl Event {
     fn deferred(&self, key: &ForeignKey, deferred: &Deferred) -> Option<Duty> {
         let (values, action) = match self {
             _ if !deferred.defers(key.oid, key.deferral) => return None,
+            Self::Patched(_) => return None,
             Self::Refers(values) => (values, ReferentialAction::NoAction),
             Self::Leaves(values, Some(_)) => (values, key.on_update),
             Self::Leaves(values, None) => (values, key.on_delete),
@@ -74,6 +78,10 @@ impl Pending {
 
     pub fn add(&mut self, duty: Duty) {
         self.duties.push_back((self.settled + self.events.len(), duty));
+    }
+
+    pub fn add_patch(&mut self, referrer: Referrer, unchecked: Unchecked) {
+        self.events.push_back((referrer, Event::Patched(unchecked)));
     }
 
     /// For a trigger that fires once, after the last change.
@@ -135,7 +143,6 @@ impl Pending {
 impl Changer<'_, '_> {
     pub(super) async fn settle_references(&mut self) -> Flow<()> {
         if self.executor.work.is_draft() {
-            Box::pin(self.check_patched()).await?;
             Box::pin(self.find_many_parents()).await?;
         }
         if self.pending.duties.iter().any(|(_, duty)| self.defers_trigger(duty)) {
@@ -195,6 +202,10 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
         match event {
+            Event::Patched(unchecked) => {
+                Box::pin(self.check_patched(referrer, unchecked, is_disturbed)).await?;
+                Box::pin(self.find_many_parents()).await?
+            }
             _ if let Some(duty) = event.deferred(key, deferred) => deferred.add(duty),
             // A trigger or a cascade may have taken the row away again.
             Event::Refers(values) if is_disturbed => {

@@ -94,7 +94,8 @@ impl<'a> Recipe<'a> {
         ) = &self.statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
         let mut buffer = codec::encode(&(statement, &self.positions, &self.drawn));
-        let session = (&work.context.zone, work.context.now, &work.configuration);
+        let (context, configuration) = (&work.context, &work.configuration);
+        let session = (&context.zone, context.now, context.is_called_with_name, configuration);
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
         if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {
             hasher.add(&buffer);

@@ -127,7 +127,14 @@ impl Changer<'_, '_> {
             arguments.into_iter().map(|it| Expression::constant(it, Type::Void)).collect();
         let mut rows = RowStore::default();
         frame.nesting = NESTING;
-        (self.executor.caller)(self.executor, routine, &arguments, &mut frame, &mut rows).await?;
+        (self.executor.caller)(
+            self.executor,
+            (routine, Default::default()),
+            &arguments,
+            &mut frame,
+            &mut rows,
+        )
+        .await?;
         Ok(rows.get(0).map_or(Value::Null, |row| row[0].clone()))
     }
 

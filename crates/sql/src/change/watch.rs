@@ -140,7 +140,7 @@ impl Changer<'_, '_> {
     }
 }
 
-pub(super) fn uses_once(plan: &Plan, table: &Table) -> bool {
+fn uses_once(plan: &Plan, table: &Table) -> bool {
     plan.uses.tables.iter().filter(|it| it.tree == table.tree).count() == 1
 }
 

@@ -210,11 +210,35 @@ impl Definer<'_, '_> {
             default.as_ref().map(|text| binder.stored_expression(text, *base)).transpose()?;
             binder.require_lasting(&self.executor.work.context)?;
         }
+        require_sound_signature(&routine)?;
         let routine = Arc::new(routine);
         let validate = || Source::parse(routine.clone()).validate(self.catalog());
         self.executor.interrupts().run(validate)??;
         self.executor.work.put_object(Object::Routine(routine)).await
     }
+}
+
+fn require_sound_signature(routine: &Routine) -> Flow<()> {
+    let mut after_default = routine.arguments().skip_while(|(_, it)| it.default.is_none());
+    let mut after_variadic = routine.arguments().skip_while(|(_, it)| !it.is_variadic).skip(1);
+    let outputs = Vec::from_iter(routine.parameters.iter().filter(|it| it.is_output));
+    let implied = if let [only] = outputs[..] { only.base } else { Type::Record };
+    if outputs.iter().any(|it| !it.is_input && it.default.is_some()) {
+        fail!(INVALID_FUNCTION_DEFINITION, "only input parameters can have default values");
+    } else if after_default.any(|(_, it)| it.default.is_none()) {
+        fail!(
+            INVALID_FUNCTION_DEFINITION,
+            "parameters after one with a default value must also have defaults"
+        );
+    } else if after_variadic.next().is_some() {
+        fail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be the last parameter");
+    } else if !outputs.is_empty() && routine.returns.is_some_and(|it| it != implied) {
+        fail!(
+            INVALID_FUNCTION_DEFINITION,
+            "function result type must be {implied} because of OUT parameters"
+        );
+    }
+    Ok(())
 }
 
 /// Those that call `old` by the names of its parameters, or without some of them, must mean the same.

@@ -102,6 +102,9 @@ impl Definer<'_, '_> {
         }
         let mut table = Table::clone(self.catalog().table(&create.table)?);
         match self.catalog().trigger_function(&function) {
+            None if conclave_value::is_built_in(ast::unqualified(&function)) => {
+                unsupported!("the built-in function {function} as a trigger")
+            }
             None => fail!(UNDEFINED_FUNCTION, "function {function}() does not exist"),
             Some(routine) if routine.returns != Some(Type::Trigger) || routine.is_sql => {
                 fail!(INVALID_OBJECT_DEFINITION, "function {function} must return type trigger")

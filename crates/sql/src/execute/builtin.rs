@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
+use conclave_syntax::ast::Privilege;
 use conclave_value::{Result, Value, fuel};
 
 use super::tape::Source;
@@ -25,9 +26,9 @@ impl Executor<'_> {
             Task::Subquery(subquery) => {
                 Box::pin(query::subquery(self, subquery, operands, frame)).await
             }
-            Task::Routine { id, .. } => {
+            Task::Routine { id, collation, .. } => {
                 let mut rows = RowStore::default();
-                (self.caller)(self, *id, operands, frame, &mut rows).await?;
+                (self.caller)(self, (*id, *collation), operands, frame, &mut rows).await?;
                 Ok(match rows.get(0) {
                     None => Value::Null,
                     Some([only]) => only.clone(),
@@ -89,6 +90,13 @@ impl Executor<'_> {
             }
             Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
             Builtin::LastValue => Value::Int(self.current_value(None)?),
+            Builtin::SequencePlace => {
+                let sequence =
+                    self.catalog().sequence(&self.catalog().resolve(&parse_name(text(0))))?.clone();
+                self.authorize_any(&sequence, &[Privilege::Usage, Privilege::Select])?;
+                let place = Box::pin(self.place_of(&sequence)).await?;
+                if place.is_called { Value::Int(place.last) } else { Value::Null }
+            }
             Builtin::SetValue => {
                 let (value, is_called) = (
                     arguments[1].as_int().unwrap_or(0),

@@ -131,6 +131,7 @@ pub(crate) struct Circumstances {
     configuration: Arc<Configuration>,
     authority: Authority,
     drawn: Drawn,
+    is_called_with_name: bool,
 }
 
 pub(crate) enum Concern {
@@ -413,13 +414,20 @@ impl Executor<'_> {
 
     fn circumstances(&self) -> Circumstances {
         let (configuration, drawn) = (self.work.configuration.clone(), self.work.drawn.clone());
-        Circumstances { configuration, authority: self.authority.clone(), drawn }
+        let is_called_with_name = self.work.context.is_called_with_name;
+        Circumstances {
+            configuration,
+            authority: self.authority.clone(),
+            drawn,
+            is_called_with_name,
+        }
     }
 
     /// Returns those that there were.
     pub fn adopt_circumstances(&mut self, new: Circumstances) -> Circumstances {
         let (old, lasting) = (self.circumstances(), self.work.lasting.take());
         self.work.configure(new.configuration, lasting);
+        self.work.context.is_called_with_name = new.is_called_with_name;
         // Its own sequences never go back, or they would give values twice.
         let own = std::mem::take(&mut self.work.drawn.own);
         (self.authority, self.work.drawn) = (new.authority, new.drawn);

@@ -88,7 +88,7 @@ pub(crate) type MostlyReady<'a, T> = Either<Ready<Flow<T>>, BoxFuture<'a, Flow<T
 /// Calls a routine with arguments from the frame, and adds its result to the rows.
 pub(crate) type Caller = for<'s> fn(
     &'s mut Executor<'_>,
-    RoutineId,
+    (RoutineId, conclave_value::Collation),
     &'s [Expression],
     &'s mut Frame,
     &'s mut RowStore,

@@ -29,6 +29,13 @@ impl Executor<'_> {
         })
     }
 
+    /// The same, but for which call gets which value of a sequence.
+    pub fn may_heed_others(&self, routines: &[RoutineId]) -> bool {
+        self.may_reach(self.catalog(), routines, &|it, _| {
+            it.writes || it.is_dynamic || it.heeds_others
+        })
+    }
+
     /// Whether a cursor may work its rows out before they are asked for.
     pub fn may_read_ahead(&self, plan: &Plan) -> bool {
         matches!(&plan.body, Body::Query(query) if query.is_steady())

@@ -147,7 +147,11 @@ impl Executor<'_> {
         self.authorize_any(&sequence, privileges).map(|()| sequence)
     }
 
-    fn authorize_any(&self, sequence: &Arc<Sequence>, privileges: &[Privilege]) -> Flow<()> {
+    pub(super) fn authorize_any(
+        &self,
+        sequence: &Arc<Sequence>,
+        privileges: &[Privilege],
+    ) -> Flow<()> {
         let allows = |&privilege| self.authorize(&Object::Sequence(sequence.clone()), privilege);
         privileges.iter().map(allows).reduce(Result::or).unwrap_or(Ok(()))
     }

@@ -129,6 +129,7 @@ impl Work {
                 zone: configuration.zone.clone(),
                 now,
                 interval_style: configuration.interval_style,
+                is_called_with_name: false,
             },
             initial: configuration.clone(),
             isolation: configuration.default_isolation,

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use conclave_value::{Cast, Context, DeclaredType, Function, SqlError, Text, Type, Value, fuel};
+use conclave_value::{
+    Cast, Collation, Context, DeclaredType, Function, SqlError, Text, Type, Value, fuel,
+};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -23,6 +25,8 @@ pub(crate) struct Expression {
     pub operation: Operation,
     pub operands: Vec<Expression>,
     pub declared: DeclaredType,
+    /// For the binder, which chooses by it among the forms of a function.
+    pub collation: Collation,
 }
 
 #[derive(Clone, Serialize)]
@@ -73,6 +77,7 @@ pub(crate) enum Task {
     Routine {
         id: RoutineId,
         is_volatile: bool,
+        collation: Collation,
     },
     /// The value of a column of the identity kind, which needs no grant.
     Identity,
@@ -94,6 +99,8 @@ pub(crate) enum Builtin {
     StoredNextValue,
     CurrentValue,
     LastValue,
+    /// The last value that anybody has drawn.
+    SequencePlace,
     SetValue,
     CurrentSetting,
     SetSetting,
@@ -205,7 +212,29 @@ impl Expression {
         operands: Vec<Self>,
         declared: impl Into<DeclaredType>,
     ) -> Self {
-        Self { operation, operands, declared: declared.into() }
+        let bare =
+            Self { operation, operands, declared: declared.into(), collation: Collation::Default };
+        let collation = Self::collation_of(&bare.operands);
+        bare.collated(collation)
+    }
+
+    pub fn collation_of<'a>(values: impl IntoIterator<Item = &'a Self>) -> Collation {
+        values.into_iter().map(|it| it.collation).max().unwrap_or_default()
+    }
+
+    /// As one that is made from values of this collation. Only a text keeps it, and a `name` has its own.
+    pub fn collated(self, collation: Collation) -> Self {
+        let collation = match self.base().element().unwrap_or(self.base()) {
+            Type::Name => Collation::Ascii,
+            base if base.is_string() => collation,
+            _ => Collation::Default,
+        };
+        Self { collation, ..self }
+    }
+
+    /// Its value, once that has been put into a slot.
+    pub fn kept_in(&self, slot: Slot) -> Self {
+        Self::slot(slot, self.declared).collated(self.collation)
     }
 
     pub fn constant(value: Value, declared: impl Into<DeclaredType>) -> Self {

@@ -24,8 +24,8 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use conclave_syntax::ast;
-use conclave_value::Type;
 use conclave_value::copy::CopyOptions;
+use conclave_value::{Collation, Type};
 use serde::Serialize;
 
 pub(crate) use estimate::Sizes;
@@ -153,7 +153,12 @@ impl Uses {
 
     /// The same, for the calls of whatever runs beside it.
     pub fn minds_order(&self) -> bool {
-        self.acts || !self.recalled.is_empty() || !self.sequences.is_empty()
+        self.heeds_others() || !self.sequences.is_empty()
+    }
+
+    /// Whether more rests on that order than which call gets which value of a sequence.
+    pub fn heeds_others(&self) -> bool {
+        self.acts || !self.recalled.is_empty()
     }
 
     pub fn add(&mut self, other: Self) {
@@ -209,6 +214,8 @@ pub(crate) struct Call {
     pub routine: RoutineId,
     /// One for each parameter, null for those that are only outputs.
     pub arguments: Vec<Expression>,
+    /// That of the arguments which the call itself gives.
+    pub collation: Collation,
 }
 
 /// An insert, an update or a delete: one change for each row of `source`.

@@ -67,6 +67,7 @@ pub(super) fn compile(
         records: Vec::new(),
         involves_session: false,
         minds_order: false,
+        heeds_others: false,
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
         memory_bytes: 0,
@@ -114,6 +115,7 @@ impl Compiler<'_> {
         program.is_dynamic |= uses.may_set_path;
         program.involves_session |= uses.involves_session();
         program.minds_order |= uses.minds_order();
+        program.heeds_others |= uses.heeds_others();
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
             program.callees.extend(&plan.uses.routines);
@@ -121,6 +123,7 @@ impl Compiler<'_> {
             program.is_dynamic |= plan.uses.may_set_path;
             program.involves_session |= plan.uses.involves_session();
             program.minds_order |= plan.uses.minds_order();
+            program.heeds_others |= plan.uses.heeds_others();
             program.writes |= plan.writes();
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
@@ -443,6 +446,11 @@ impl Compiler<'_> {
                 INVALID_FUNCTION_DEFINITION,
                 "the function's body must end with a query"
             )),
+            Some(last) if self.is_mistyped(last) && self.routine.results()[0].1 == Type::Record => {
+                self.reject(conclave_value::SqlError::unsupported(
+                    "a result whose columns are not declared",
+                ))
+            }
             Some(last) if self.is_mistyped(last) => self.reject(error!(
                 INVALID_FUNCTION_DEFINITION,
                 "return type mismatch in {} {}",

@@ -30,7 +30,7 @@ pub(crate) async fn run(
             Changer::new(executor).modify_one(modify, frame, rows).await
         }
         Body::Call(it) => {
-            call(executor, it.routine, &it.arguments, frame, rows).await?;
+            call(executor, (it.routine, it.collation), &it.arguments, frame, rows).await?;
             Ok(Outcome::of("CALL"))
         }
         _ => run_other(executor, plan, frame, rows, enough).await,

@@ -75,6 +75,8 @@ pub(crate) struct Program {
     pub involves_session: bool,
     /// See [`Uses::minds_order`].
     pub minds_order: bool,
+    /// See [`Uses::heeds_others`].
+    pub heeds_others: bool,
 }
 
 /// Where a row's values go.

@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
-use conclave_value::{SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
+use conclave_value::{Collation, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 use futures::future::BoxFuture;
 
 use super::loops::Loop;
@@ -79,7 +79,7 @@ fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
 /// that gives no set may add nothing, which stands for a null.
 pub(crate) fn call<'s>(
     executor: &'s mut Executor<'_>,
-    id: RoutineId,
+    (id, collation): (RoutineId, Collation),
     arguments: &'s [Expression],
     caller: &'s mut Frame,
     rows: &'s mut RowStore,
@@ -127,6 +127,8 @@ pub(crate) fn call<'s>(
             true => compiled_for_path(executor, &program.source),
             false => Ok(program),
         };
+        let is_ascii = collation.is_ascii(&executor.work.context);
+        let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
         let result = match program {
             Ok(program) => {
                 let mut interpreter = Interpreter::new(executor);
@@ -134,6 +136,7 @@ pub(crate) fn call<'s>(
             }
             Err(stop) => Err(stop),
         };
+        executor.work.context.is_called_with_name = was_ascii;
         path.inspect(|path| path.restore(executor.work));
         (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
         if let Some(outer) = outer {
@@ -156,10 +159,11 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
         executor.engine,
     )?;
     let queues = std::mem::take(&mut executor.queues);
+    let was_ascii = std::mem::take(&mut executor.work.context.is_called_with_name);
     let result = Interpreter::new(executor)
         .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
         .await;
-    executor.queues = queues;
+    (executor.queues, executor.work.context.is_called_with_name) = (queues, was_ascii);
     result.map(|()| Outcome::of("DO"))
 }
 

@@ -1,7 +1,7 @@
 //! The variables that are in scope at a point of a routine.
 
 use conclave_types::HashMap;
-use conclave_value::{DeclaredType, Result, SqlError, Type, Value, fuel};
+use conclave_value::{Collation, DeclaredType, Result, SqlError, Type, Value, fuel};
 use parking_lot::Mutex;
 
 use crate::plan::{Expression, Operation, Slot};
@@ -216,20 +216,26 @@ impl Variables {
         record
     }
 
+    /// A field of the record or the row that has this name, in the block of this `label` if there is one.
+    pub fn read_field(
+        &self,
+        label: Option<&str>,
+        row: &str,
+        name: &str,
+    ) -> Option<Result<Expression>> {
+        match self.find(label, row)? {
+            Kind::Record(record) => Some(self.as_read(record).field(row, name)),
+            Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name)),
+        }
+    }
+
     /// The value of a variable or of a record's field, if the name means one.
     pub fn read(&self, qualifier: Option<&str>, name: &str) -> Option<Result<Expression>> {
-        if let Some(qualifier) = qualifier
-            && let Some(Kind::Record(record)) = self.find(None, qualifier)
-        {
-            return Some(self.as_read(record).field(qualifier, name));
-        }
-        if let Some(Kind::Scalar(row)) = qualifier.and_then(|qualifier| self.find(None, qualifier))
-            && row.declared.base.fields().is_some()
-        {
-            return Some(bind::field(row.value(), name));
+        if let Some(field) = qualifier.and_then(|row| self.read_field(None, row, name)) {
+            return Some(field);
         }
         Some(match self.find(qualifier, name)? {
-            Kind::Scalar(scalar) => Ok(scalar.value()),
+            Kind::Scalar(scalar) => Ok(scalar.value().collated(Collation::OfCall)),
             Kind::Record(record) => self.as_read(record).whole(name),
         })
     }

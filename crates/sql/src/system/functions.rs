@@ -48,11 +48,12 @@ static FUNCTIONS: &[SystemFunction] = {
     use Type::*;
     functions! {
         "version"() -> Text => |_, _| concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")");
-        "current_schema"() -> Name => |it, _| it.catalog().searched_schemas().next();
+        "current_schema"() -> Name => |it, _| listed_schemas(it).first().copied();
         "current_schemas"(Bool) -> Array(&Name) => |it, given| {
-            let implicit = given[0].is_true().then_some("pg_catalog");
-            let temporary = implicit.and(it.catalog().temporary_schema());
-            Vec::from_iter(temporary.into_iter().chain(implicit).chain(it.catalog().searched_schemas()))
+            let (listed, wants_all) = (listed_schemas(it), given[0].is_true());
+            let temporary = it.catalog().temporary_schema().filter(|_| wants_all);
+            let implicit = (wants_all && !listed.contains(&"pg_catalog")).then_some("pg_catalog");
+            Vec::from_iter(temporary.into_iter().chain(implicit).chain(listed))
         };
         "pg_my_temp_schema"() -> Oid => |it, _| temporary_schema(it);
         "pg_is_other_temp_schema"(Oid) -> Bool => |it, given| oid(given) != temporary_schema(it)
@@ -183,6 +184,10 @@ fn identify(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<u32>
         [Value::Text(name), ..] => lookup(executor).find(kind, name),
         _ => Ok(oid(arguments)),
     }
+}
+
+fn listed_schemas<'e>(executor: &'e Executor) -> Vec<&'e str> {
+    executor.catalog().schemas_in(executor.work.configuration.search_path())
 }
 
 fn refer(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Value> {

@@ -49,6 +49,14 @@ pub(crate) struct SystemRelation {
     pub definition: Definition,
 }
 
+impl SystemRelation {
+    /// In PostgreSQL the texts of the catalog's tables, whose oids are low, and those of the standard's
+    /// views have the collation "C".
+    pub fn has_ascii_texts(&self) -> bool {
+        self.oid < 10_000 || self.schema == "information_schema"
+    }
+}
+
 pub(crate) enum Definition {
     Table(SystemTable),
     View(Box<ast::Query>),

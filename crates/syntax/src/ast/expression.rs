@@ -30,6 +30,10 @@ pub enum ExprKind {
         table: Option<String>,
         name: String,
     },
+    /// `schema.table.column`, or `label.record.field`.
+    ColumnIn(Box<[String; 3]>),
+    /// `name.*`, within an expression.
+    WholeRow(String),
     /// The word `DEFAULT`, which is legal only as a whole item of `INSERT … VALUES` or `SET`.
     Default,
     /// Any operator that `resolve_operator` knows; `left` is absent for a prefix operator. `!=` is
@@ -154,7 +158,8 @@ impl Expr {
     /// A name that survives a cast or a `CASE` around the expression.
     fn own_name(&self) -> Option<&str> {
         match &self.kind {
-            ExprKind::Column { name, .. } => Some(name),
+            ExprKind::Column { name, .. } | ExprKind::WholeRow(name) => Some(name),
+            ExprKind::ColumnIn(names) => Some(&names[2]),
             ExprKind::Function(call) => Some(unqualified(&call.name)),
             ExprKind::Cast(inner, _) | ExprKind::Subscript(inner, _) => inner.own_name(),
             ExprKind::Field(_, name) => Some(name),

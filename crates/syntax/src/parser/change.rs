@@ -39,7 +39,8 @@ impl Parser<'_> {
     fn insert(&mut self, with: Option<With>) -> Result<Box<Insert>> {
         self.expect("insert into")?;
         let table = self.target(false)?;
-        if self.at("(") && self.symbol_at(2) == "." && !self.at_parenthesized_query() {
+        let mut listed = (1..).map(|at| self.symbol_at(at)).take(4096).take_while(|it| *it != ")");
+        if self.at("(") && !self.at_parenthesized_query() && listed.any(|it| it == ".") {
             return Err(self.unsupported("inserting into a field of a column"));
         }
         let columns =

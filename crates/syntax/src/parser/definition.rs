@@ -260,7 +260,7 @@ impl Parser<'_> {
             ConstraintKind::ForeignKey(self.references(columns)?)
         };
         self.storage_parameters()?;
-        let (is_early, deferral) = (self.eat("not valid"), self.deferral());
+        let (is_early, deferral) = (self.eat("not valid"), self.deferral()?);
         let is_unproven = is_early || self.eat("not valid");
         match &mut kind {
             ConstraintKind::ForeignKey(key) => key.deferral = deferral,
@@ -275,17 +275,23 @@ impl Parser<'_> {
         Ok(Constraint { name, kind, is_unproven })
     }
 
-    pub(super) fn deferral(&mut self) -> Deferral {
-        let mut deferral = Deferral::default();
+    pub(super) fn deferral(&mut self) -> Result<Deferral> {
+        let (mut deferral, mut is_denied) = (Deferral::default(), false);
         loop {
             if self.eat("initially deferred") {
                 deferral = Deferral { is_deferrable: true, is_initially_deferred: true };
             } else if self.eat("deferrable") {
                 deferral.is_deferrable = true;
-            } else if !self.eat("not deferrable") && !self.eat("initially immediate") {
-                return deferral;
+            } else if self.eat("not deferrable") {
+                is_denied = true;
+            } else if !self.eat("initially immediate") {
+                break;
             }
         }
+        if is_denied && deferral.is_deferrable {
+            return Err(self.invalid("a constraint that is NOT DEFERRABLE cannot be deferred"));
+        }
+        Ok(deferral)
     }
 
     fn references(&mut self, columns: Vec<String>) -> Result<ForeignKey> {
@@ -428,6 +434,7 @@ impl Parser<'_> {
 
     /// What follows the word `ALTER`.
     pub(super) fn alter(&mut self) -> Result<Statement> {
+        self.refuse(&["user mapping for"])?;
         if self.eat_any("role user") {
             return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
         }
@@ -435,6 +442,7 @@ impl Parser<'_> {
         let if_exists = self.eat("if exists");
         self.eat("only");
         let object = self.object_of_kind(kind)?;
+        _ = kind == ObjectKind::Table && self.eat("*");
         if let Some(owner) = self.after("owner to", Self::label)? {
             return Ok(Statement::SetOwner { kind, object, owner });
         }
@@ -484,7 +492,7 @@ impl Parser<'_> {
         if self.tuning()? {
             return Ok(AlterAction::Tune(None));
         } else if let Some(name) = self.after("alter constraint", Self::name)? {
-            return Ok(AlterAction::SetDeferral(name, self.deferral()));
+            return Ok(AlterAction::SetDeferral(name, self.deferral()?));
         } else if self.at("add constraint")
             && self.symbol_at(3) == "unique"
             && self.symbol_at(4) == "using"
@@ -605,6 +613,7 @@ impl Parser<'_> {
 
     /// What follows the word `DROP`.
     pub(super) fn drop(&mut self) -> Result<Statement> {
+        self.refuse(&["user mapping for", "user mapping if"])?;
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;
         _ = kind == ObjectKind::Index && self.eat("concurrently");
         let if_exists = self.eat("if exists");

@@ -189,7 +189,7 @@ impl Parser<'_> {
         }
         let table = self.expect("on").and_then(|()| self.object_name())?;
         self.refuse(&["from", "referencing"])?;
-        let deferral = is_constraint.then(|| self.deferral());
+        let deferral = is_constraint.then(|| self.deferral()).transpose()?;
         let is_for_each_row = self.eat("for") && {
             self.eat("each");
             self.expect_one_of(&[("row", true), ("statement", false)])?

@@ -148,6 +148,7 @@ impl Parser<'_> {
             ("localtimestamp", "(") => {
                 |parser| parser.rounded_now("localtimestamp", Type::Timestamp)
             }
+            ("localtime", "(") => |parser| parser.rounded_now("localtime", Type::Time),
             ("current_schema", "(") => return Ok(None),
             (
                 "current_date" | "current_timestamp" | "localtimestamp" | "localtime"
@@ -198,7 +199,7 @@ impl Parser<'_> {
             self.at("is") || start.checked_sub(2).is_some_and(|at| self.tokens[at].text == "from");
         match &items[..] {
             [] => Err(self.unsupported("an empty row")),
-            [Expr { kind: ExprKind::Column { .. }, .. }]
+            [Expr { kind: ExprKind::Column { .. } | ExprKind::WholeRow(_), .. }]
                 if is_compared && self.spreads_row(start) =>
             {
                 Ok(items.remove(0).kind)
@@ -379,16 +380,21 @@ impl Parser<'_> {
         let mut names = vec![self.name()?];
         while self.eat(".") {
             if self.eat("*") {
+                if names.len() == 1 {
+                    return Ok(ExprKind::WholeRow(names.remove(0)));
+                }
                 break;
             }
             names.push(self.label()?);
         }
         self.note(Referent::Column, self.next - 1, names.last().map_or("", String::as_str));
         let (name, table) = (names.pop().unwrap_or_default(), names.pop());
-        if names.len() <= 1 {
-            Ok(ExprKind::Column { table, name })
-        } else {
-            Err(self.unsupported("a column name of so many parts"))
+        match (names.pop(), table) {
+            (Some(_), _) if !names.is_empty() => {
+                Err(self.unsupported("a column name of so many parts"))
+            }
+            (Some(outer), Some(table)) => Ok(ExprKind::ColumnIn(Box::new([outer, table, name]))),
+            (_, table) => Ok(ExprKind::Column { table, name }),
         }
     }
 

@@ -32,12 +32,12 @@ impl Parser<'_> {
 
     fn opening_label(&mut self) -> Result<Option<String>> {
         self.after("<<", |parser| {
-            parser.name().and_then(|label| parser.expect(">>").map(|()| label))
+            parser.label().and_then(|label| parser.expect(">>").map(|()| label))
         })
     }
 
     fn closing_label(&mut self, label: Option<&String>) -> Result<()> {
-        if !self.at_statement_end() && Some(&self.name()?) != label {
+        if !self.at_statement_end() && Some(&self.label()?) != label {
             return Err(self.invalid("end label differs from the block's label"));
         }
         Ok(())
@@ -309,7 +309,8 @@ impl Parser<'_> {
 
     fn jump(&mut self) -> Result<Step> {
         let exits = self.advance().text == "exit";
-        let label = if self.at_name() { Some(self.name()?) } else { None };
+        let has_label = !self.at("when") && !self.at_statement_end();
+        let label = if has_label { Some(self.label()?) } else { None };
         let target = self.enclosing.iter().rev().find(|enclosing| {
             if label.is_some() { enclosing.label == label } else { enclosing.is_loop }
         });

@@ -270,6 +270,14 @@ impl Parser<'_> {
             parser.expect("as")?;
             Ok((name, parser.window()?))
         })?;
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some((name, _)) = select.windows.iter().find(|(name, _)| !seen.insert(name)) {
+            let message = format!("window \"{name}\" is already defined");
+            return Err(conclave_value::SqlError::new(
+                conclave_value::SqlState::WINDOWING_ERROR,
+                message,
+            ));
+        }
         Ok(select)
     }
 
@@ -296,11 +304,14 @@ impl Parser<'_> {
             self.note(Referent::Star, first, "");
             return Ok(SelectItem::Wildcard { table: None, position });
         }
+        let mut schema = None;
         if self.symbol_at(1) == "." && self.symbol_at(3) == "." && self.symbol_at(4) == "*" {
-            self.next += 2;
+            schema = Some(self.label()?);
+            self.expect(".")?;
         }
         if self.symbol_at(1) == "." && self.symbol_at(2) == "*" && self.symbol_at(3) != "::" {
-            let table = Some(self.name()?);
+            let name = self.name()?;
+            let table = schema.map(|it| crate::ast::qualified(&it, &name)).or(Some(name));
             self.expect(". *")?;
             self.note(Referent::Star, first, "");
             return Ok(SelectItem::Wildcard { table, position });

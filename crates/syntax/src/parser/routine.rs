@@ -143,6 +143,7 @@ impl Parser<'_> {
     }
 
     pub(super) fn create_role(&mut self) -> Result<Statement> {
+        self.refuse(&["user mapping for", "user mapping if"])?;
         let is_user = self.advance().text == "user";
         let (name, mut options) = (self.name()?, self.role_options()?);
         options.login = options.login.or(Some(is_user));

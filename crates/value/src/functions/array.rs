@@ -89,6 +89,7 @@ static LENIENT: &[Function] = &[
 static SETS: &[Function] = &[
     lenient(&["unnest"], &[AnyArray], AnyArray, |it, _| Ok(it[0].clone()))
         .yielding(&[("", AnyElement)]),
+    Function::missing(&["string_to_table"], &[Text, Text, Text]),
     lenient(&["string_to_table"], &[Text, Text], Type::Array(&Text), |it, _| split(it))
         .yielding(&[("", Text)]),
     lenient(&["generate_subscripts"], &[AnyArray, Int4], Type::Array(&Int4), |it, _| {

@@ -33,6 +33,7 @@ macro_rules! or_null {
 }
 
 mod array;
+mod automaton;
 mod json;
 mod kind;
 mod moment;
@@ -47,8 +48,8 @@ use std::cmp::Ordering;
 pub(crate) use number::checked_float;
 
 use crate::{
-    Context, NoChoice, Resolved, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX, Value,
-    choose_overload, fuel,
+    Collation, Context, NoChoice, Resolved, Result, SqlError, SqlState, Type, VALUE_SIZE_MAX,
+    Value, choose_overload, fuel,
 };
 
 /// A built-in operator or function. None is volatile: `random`, `nextval`, `clock_timestamp` and
@@ -158,10 +159,15 @@ impl Function {
         self.names[0]
     }
 
-    /// The form that takes its place if an argument comes from a `name`, which has the collation "C".
-    pub fn for_names(&self) -> Option<&'static Self> {
-        let mut forms = text::FOR_NAMES.iter().chain(pattern::FOR_NAMES);
-        forms.find(|it| (it.names, it.parameters) == (self.names, self.parameters))
+    /// The form that takes its place for arguments of this collation.
+    pub fn collated(&'static self, collation: Collation) -> &'static Self {
+        let tables = match collation {
+            Collation::Default => return self,
+            Collation::OfCall => [text::FOR_VARIABLES, pattern::FOR_VARIABLES],
+            Collation::Ascii => [text::FOR_NAMES, pattern::FOR_NAMES],
+        };
+        let is_twin = |it: &&Self| (it.names, it.parameters) == (self.names, self.parameters);
+        tables.into_iter().flatten().find(is_twin).unwrap_or(self)
     }
 
     /// Deals with nulls itself.

@@ -1,6 +1,6 @@
 //! `LIKE` and `ILIKE`.
 
-use super::text::lowercase;
+use super::text::{lowercase, lowercase_in};
 use super::*;
 
 pub(super) static TABLES: &[&[Function]] = &[LIKE, MISSING];
@@ -24,6 +24,13 @@ pub(super) static FOR_NAMES: &[Function] = overloads! {
     "!~~*"(text: Char, pattern: Text) -> Bool = !like_in_ascii(text, pattern)?;
 };
 
+pub(super) static FOR_VARIABLES: &[Function] = overloads! {
+    "~~*"(text: Text, pattern: Text) [context] -> Bool = like_in(context, text, pattern)?;
+    "~~*"(text: Char, pattern: Text) [context] -> Bool = like_in(context, text, pattern)?;
+    "!~~*"(text: Text, pattern: Text) [context] -> Bool = !like_in(context, text, pattern)?;
+    "!~~*"(text: Char, pattern: Text) [context] -> Bool = !like_in(context, text, pattern)?;
+};
+
 static MISSING: &[Function] =
     &[Function::missing(&["~~", "!~~", "like_escape"], &[Type::Bytea, Type::Bytea])];
 
@@ -32,6 +39,10 @@ const STEPS_MAX: usize = 4 * VALUE_SIZE_MAX;
 
 fn invalid_escape(message: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+}
+
+fn like_in(context: &Context, text: &str, pattern: &str) -> Result<bool> {
+    like(&lowercase_in(context, text), &lowercase_in(context, pattern))
 }
 
 fn like_in_ascii(text: &str, pattern: &str) -> Result<bool> {

@@ -60,6 +60,19 @@ pub(super) static FOR_NAMES: &[Function] = overloads! {
     "initcap"(text: Text) -> Text = capitalize_ascii(text);
 };
 
+pub(super) static FOR_VARIABLES: &[Function] = overloads! {
+    "upper"(text: Text) [context] -> Text = match context.is_called_with_name {
+        true => text.to_ascii_uppercase(),
+        false => text.chars().map(upper).collect(),
+    };
+    "lower"(text: Text) [context] -> Text = lowercase_in(context, text);
+    "initcap"(text: Text) [context] -> Text = if context.is_called_with_name { capitalize_ascii(text) } else { capitalize(text) };
+};
+
+pub(super) fn lowercase_in(context: &Context, text: &str) -> String {
+    if context.is_called_with_name { text.to_ascii_lowercase() } else { lowercase(text) }
+}
+
 static BYTES: &[Function] = overloads! {
     "||"(a: Bytea, b: Bytea) -> Bytea = [a, b].concat();
     "length" | "octet_length"(bytes: Bytea) -> Int4 = bytes.len();

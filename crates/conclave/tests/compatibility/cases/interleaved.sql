@@ -88,3 +88,9 @@ INSERT INTO head (n) VALUES (1), (2), (3) RETURNING id, currval('ids'), lastval(
 INSERT INTO head (n) SELECT generate_series(1, 3) RETURNING id, latest()
 INSERT INTO head (n) SELECT generate_series(1, 3) RETURNING id, nextval('ids')
 INSERT INTO due SELECT g, set_config('my.n', g::text, true) FROM generate_series(1, 3) g ON CONFLICT (n) DO UPDATE SET state = current_setting('my.n'); TABLE due
+-- So may a routine that draws from the sequence, or a query of it, while no instance takes runs of its values.
+BEGIN; CREATE SEQUENCE turns; CREATE TABLE turn (id int DEFAULT nextval('turns'), n int); CREATE FUNCTION next_turn() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('turns') $$
+WITH t AS (INSERT INTO turn (n) VALUES (1), (2), (3) RETURNING id) SELECT id, (SELECT last_value FROM turns WHERE id > 0) FROM t
+INSERT INTO turn (n) VALUES (1), (2), (3) RETURNING id, (SELECT last_value FROM turns WHERE id > 0); COMMIT
+WITH t AS (INSERT INTO turn (n) VALUES (1), (2), (3) RETURNING id) SELECT id, next_turn() FROM t
+WITH t AS (INSERT INTO turn SELECT next_turn(), generate_series(1, 3) RETURNING id) SELECT id, currval('turns') FROM t

@@ -314,7 +314,8 @@ async fn next_of_routine(
 ) -> Flow<bool> {
     let (rows, position) = state!(cursor, Stored, {
         let mut rows = RowStore::default();
-        (executor.caller)(executor, call.routine, &call.arguments, frame, &mut rows).await?;
+        let callee = (call.routine, call.collation);
+        (executor.caller)(executor, callee, &call.arguments, frame, &mut rows).await?;
         if rows.len() == 0
             && executor.catalog().routine(call.routine).is_some_and(|it| !it.returns_set)
         {

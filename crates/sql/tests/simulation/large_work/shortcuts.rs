@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use conclave_simulator::simulate;
+use conclave_simulator::{World, simulate};
 use conclave_sql::Settings;
 
 use super::{fill, start, start_with};
-use crate::{assert_sound, connect, small_settings};
+use crate::{Cluster, Connection, Engine, assert_sound, connect, small_settings};
 
 #[test]
 fn an_idle_hub_judges_a_batch_by_the_last_patch() {
@@ -184,20 +184,77 @@ fn a_large_move_is_made_in_bulk_unless_something_could_tell() {
     });
 }
 
+/// A cluster with a table `t` that is too large for an ordinary transaction to change.
+async fn with_large_table(world: &World) -> (Cluster<Engine>, Connection) {
+    let mut below = conclave_transaction::Settings::small();
+    below.transaction_memory_bytes = 1 << 20;
+    let settings = Settings { operator_memory_bytes: 64 << 20, ..small_settings() };
+    let cluster = start_with(world, settings, below).await;
+    let mut a = connect(&cluster, 1).await;
+    a.run("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, pad text)").await;
+    let row = "g, g, repeat('x', CASE g % 500 WHEN 0 THEN 9000 ELSE 500 END)";
+    assert!(a.query(&fill("t", row, 1, 4000)).await.is_ok());
+    (cluster, a)
+}
+
+const CONTENTS: &str = "SELECT count(*), sum(id), sum(code), sum(length(pad)) FROM t";
+
+#[test]
+fn a_large_move_within_one_table_is_made_in_bulk() {
+    const GONE: &str = "WITH gone AS (DELETE FROM t RETURNING *)";
+    simulate(0..1, |world| async move {
+        let (cluster, mut a) = with_large_table(&world).await;
+        let joined = "SELECT id, -code, left(CASE id % 100 WHEN 0
+            THEN (SELECT pad FROM t WHERE id = gone.id) ELSE pad END, 600) FROM gone";
+        let postponed = "WITH kept AS (INSERT INTO t SELECT -id, -code, pad FROM t) DELETE FROM t";
+        let doubled = "WITH old AS (UPDATE t SET pad = pad || 'y' RETURNING *)
+            INSERT INTO t SELECT id + 4000, -code, CASE id % 100 WHEN 0
+            THEN (SELECT pad FROM t WHERE id = old.id) ELSE left(pad, -1) END FROM old";
+        // Each part reads the table as it was.
+        for (text, contents) in [
+            (
+                &*format!("{GONE} INSERT INTO t SELECT -id, code, pad FROM gone"),
+                "4000|-8002000|8002000|2068000",
+            ),
+            (&*format!("{GONE} INSERT INTO t {joined}"), "4000|-8002000|-8002000|2000800"),
+            (postponed, "4000|8002000|8002000|2000800"),
+            (doubled, "8000|32004000|0|4005600"),
+        ] {
+            assert_eq!(a.query(text).await.err(), None, "{text}");
+            assert_eq!(a.run(CONTENTS).await, contents, "{text}");
+        }
+        let clash = "WITH gone AS (DELETE FROM t WHERE id > 1 RETURNING *)
+            INSERT INTO t SELECT id - 1, code, pad FROM gone ORDER BY id DESC";
+        assert_eq!(a.refusal(clash).await, "23505");
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_large_move_may_call_a_routine_that_draws_from_a_sequence() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a) = with_large_table(&world).await;
+        a.run(
+            "CREATE SEQUENCE ids; CREATE TABLE u (id bigint PRIMARY KEY, pad text);
+            CREATE FUNCTION next_id() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('ids') $$",
+        )
+        .await;
+        let text = "WITH gone AS (DELETE FROM t RETURNING pad) INSERT INTO u SELECT next_id(), pad FROM gone";
+        assert_eq!(a.query(text).await.err(), None);
+        assert_eq!(a.run("SELECT count(*), (SELECT count(*) FROM t) FROM u").await, "4000|0");
+    });
+}
+
+/// Each row's `currval` must follow its own draw, so it goes row by row.
 #[test]
 #[should_panic(expected = "54000")]
-fn known_issue_a_large_move_within_one_table_is_refused() {
+fn known_issue_a_large_move_may_ask_for_the_values_that_it_draws() {
     simulate(0..1, |world| async move {
-        let mut below = conclave_transaction::Settings::small();
-        below.transaction_memory_bytes = 1 << 20;
-        let settings = Settings { operator_memory_bytes: 64 << 20, ..small_settings() };
-        let cluster = start_with(&world, settings, below).await;
-        let mut a = connect(&cluster, 1).await;
-        a.run("CREATE TABLE t (id int PRIMARY KEY, pad text)").await;
-        assert!(a.query(&fill("t", "g, repeat('x', 500)", 1, 4000)).await.is_ok());
-        let renumber =
-            "WITH gone AS (DELETE FROM t RETURNING *) INSERT INTO t SELECT -id, pad FROM gone";
-        assert_eq!(a.query(renumber).await.err(), None);
+        let (_cluster, mut a) = with_large_table(&world).await;
+        a.run("CREATE TABLE u (id serial, pad text)").await;
+        let text = "WITH new AS (INSERT INTO u (pad) SELECT pad FROM t RETURNING id)
+            SELECT max(currval('u_id_seq') - id) FROM new";
+        assert_eq!(a.query(text).await.err(), None);
     });
 }
 
@@ -229,8 +286,7 @@ fn a_large_change_in_with_overwrites_nothing_that_a_trigger_has_written() {
 
 /// In PostgreSQL the cascade follows the whole statement, and finds the rows that it has changed.
 #[test]
-#[should_panic(expected = "23503")]
-fn known_issue_a_cascade_finds_the_rows_of_a_large_change_in_with() {
+fn a_cascade_finds_the_rows_of_a_large_change_in_with() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let mut a = connect(&cluster, 1).await;
@@ -242,5 +298,17 @@ fn known_issue_a_cascade_finds_the_rows_of_a_large_change_in_with() {
             "WITH u AS (UPDATE child SET fk = 101 WHERE id > 0) DELETE FROM parent WHERE id = 101";
         assert_eq!(a.query(both).await.err(), None);
         assert_eq!(a.run("SELECT count(*) FROM child").await, "0");
+        // Here the check of the changed rows comes first.
+        a.run(&format!(
+            "INSERT INTO parent VALUES (101); {}",
+            fill("child", "g, 100, ''", 1, 3000)
+        ))
+        .await;
+        let read = "WITH u AS (UPDATE child SET fk = 101 WHERE id > 0 RETURNING fk)
+            DELETE FROM parent WHERE id = (SELECT max(fk) FROM u)";
+        assert_eq!(a.refusal(read).await, "23503");
+        // What the cascade leaves is still checked.
+        let stray = "WITH u AS (UPDATE child SET fk = 101 + id / 3000 WHERE id > 0) DELETE FROM parent WHERE id = 101";
+        assert_eq!(a.refusal(stray).await, "23503");
     });
 }

@@ -1,0 +1,29 @@
+-- A text that is made from a name keeps its collation, under which only the letters of ASCII have a case.
+CREATE TABLE t (id int PRIMARY KEY, n name, s text); INSERT INTO t VALUES (1, 'aéÉ', 'bé'), (2, 'é', 'É')
+SELECT upper(n), upper(n::text), upper(s), upper(s || n), upper('é'::name::text), upper('é'::name || 'é'), upper(s || length(n)) FROM t ORDER BY id
+SELECT upper(x), upper(y), x ILIKE 'É' FROM (SELECT id, n::text AS x, s AS y FROM t ORDER BY n::text, id) q ORDER BY id
+WITH q AS MATERIALIZED (SELECT id, n::varchar(9) AS x, s FROM t) SELECT upper(x), upper(s) FROM q ORDER BY id
+SELECT upper((SELECT n::text FROM t WHERE id = 2)), upper((SELECT s FROM t WHERE n = 'aéÉ')), upper((ARRAY(SELECT n::text FROM t ORDER BY id))[2])
+SELECT upper(max(n::text)), upper(string_agg(s, n ORDER BY id)), upper(string_agg(s, ',' ORDER BY n)), upper((array_agg(n::text ORDER BY id))[1]) FROM t
+SELECT upper(lag(n::text) OVER w), upper(lag(s) OVER w) FROM t WINDOW w AS (ORDER BY n) ORDER BY id
+SELECT upper(coalesce(s, n)), upper(CASE WHEN n > 'a' THEN s END), upper(CASE WHEN id > 0 THEN s ELSE n END), upper(greatest(s, n)), upper(nullif(s, n::text)) FROM t ORDER BY id
+SELECT upper(n || 'é') FROM t GROUP BY n || 'é' ORDER BY 1
+SELECT upper(x) FROM (SELECT s FROM t UNION SELECT n::text FROM t) q (x) ORDER BY 1
+SELECT upper(a), upper(b) FROM (VALUES ('é', 'é'), ('x'::name::text, 'x')) v (a, b) ORDER BY 1
+WITH RECURSIVE r (x, i) AS (SELECT n::text, 1 FROM t UNION ALL SELECT x || 'é', 2 FROM r WHERE i = 1) SELECT upper(x) FROM r ORDER BY 1
+SELECT upper(x) FROM t, unnest(ARRAY[s, n::text]) x ORDER BY 1
+SELECT upper(x) FROM t, concat(s, n) x ORDER BY 1
+SELECT 'É' ILIKE ANY (SELECT n::text FROM t), 'é' ILIKE ANY (SELECT s FROM t), 'É' ILIKE ANY (ARRAY['é'::name::text])
+WITH u AS (UPDATE t SET s = s RETURNING n::text AS x, s) SELECT upper(x), upper(s) FROM u ORDER BY 1
+CREATE VIEW v AS SELECT id, n::text AS x, s FROM t; SELECT upper(x), upper(s) FROM v ORDER BY id
+SELECT upper(quote_ident(n)), upper(format('%s%s', n, s)), upper(to_jsonb(n) #>> '{}') FROM t ORDER BY id
+COMMENT ON TABLE t IS 'é'; SELECT upper(description), upper(obj_description(objoid)) FROM pg_description WHERE objoid = 't'::regclass
+-- A routine's variables have the collation of the arguments of its call.
+CREATE FUNCTION plain(a text) RETURNS text LANGUAGE sql AS 'SELECT upper(a) || upper($1) || upper(''é'')'
+CREATE FUNCTION mixed(a text, b text DEFAULT current_user) RETURNS text LANGUAGE plpgsql AS $$ DECLARE c text := 'é'; BEGIN RETURN concat(upper(a), plain('é'), upper(c), plain(c), initcap(c), c ILIKE 'É'); END $$
+CREATE FUNCTION each(a text) RETURNS SETOF text LANGUAGE sql AS 'SELECT lower(a) || ''é'''
+SELECT plain(n), plain(s), mixed(s), mixed(s, n), upper(plain(n)), upper(plain(s)) FROM t ORDER BY id
+SELECT upper(a), upper(b) FROM t, each(n) a, each(s) b ORDER BY id
+CREATE PROCEDURE shout(a name, INOUT b text) LANGUAGE plpgsql AS 'BEGIN b := upper(b); END'
+CALL shout('a', 'é')
+DO $$ DECLARE c text := 'é'::name; BEGIN ASSERT upper(c) = 'É'; END $$
