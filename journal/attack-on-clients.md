@@ -19,6 +19,9 @@ the parser, the routines, the session, the wire, the catalog's functions, the ho
 
 docs/security.md was read against the code. It was wrong about parsing, about large messages, about the time for a handshake, and about who reads the authority's key.
 
-Not tried: these requests on a hub beside payments, exhaustion of descriptors, and a role that keeps a snapshot open for hours.
+After the fixes, 18 sessions of a bank sent six of the worst for 25 s, to three instances that took payments on a saturated machine. Nobody was evicted. Payments fell to
+three tenths, and once paused for 1.6 s; whether the machine or the bank caused that pause was not found out.
+
+Not tried: exhaustion of descriptors, and a role that keeps a snapshot open for hours.
 
 Work is counted where someone has thought of it. The likeliest further hole is another loop whose turn is far longer than it counts for.
