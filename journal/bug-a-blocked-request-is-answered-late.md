@@ -21,3 +21,5 @@ failed before the fix. `a_long_request_outlasts_a_failure_that_does_not_block_it
 
 **Cost.** A request that waits for a row, or for its workers, through 9 s of some failure gets 57P03 even if that failure is not what it waits for.
 A lock whose release is blocked can be seen as held after its holder's answer; that used to begin 9 s later.
+
+**Afterwards.** The audit with the same seed and trades, through three such pauses at a load of 120, had every answer within 9.3 s.

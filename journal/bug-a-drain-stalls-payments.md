@@ -14,6 +14,8 @@ processors are free, the longest of nine clients' interactive transfers takes 12
 | Whoever waited in a queue of the old hub noticed its departure only at the next look, up to 0.2 s later. So did the queues that a dead instance held up. | A new view brings the look forward. | `stalls::a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left` |
 | A member whose heartbeats are late learns of an epoch from its peers. They told it only after 0.5 s, and all waited for it. | They tell it at once, if it says that its heartbeats are late. | `lanes::a_drain_keeps_its_bound_while_all_heartbeats_are_late` |
 
+**Afterwards.** With light payments and no trades, five drains of real processes stalled them for 0.07 to 0.12 s. Drains beside the trades were not measured again.
+
 **Left.** On saturated machines the bound is still missed, since a request that meets the change of hub makes some more trips than others. That is in the README.
 
 **Cost.** A transaction that moves is run again, and loses its places in the old hub's queues a moment before they would have gone anyway.
