@@ -9,3 +9,6 @@
 **Test.** `nor_does_it_wait_because_another_has_only_just_been_added` (cluster), which failed before. Both seeds now pass.
 
 **Cost.** None.
+
+**A seed that only looked alike.** In 11304 a disk was lost as its mirror restarted, and a third was catching up. [That wait stays](bug-waits-that-safety-needs.md), and the test allows it.
+But it went by the views that members had published, and the epoch with the third disk was never settled. It now also asks the disks, and still excuses no wait for a disk that holds nothing.

@@ -185,6 +185,15 @@ impl BadDisk {
             && view.vote_disks().any(|id| id.0 != self.id && has_restarted(id))
     }
 
+    /// Whether the disks' own record has a second disk of some mirror set away. No member may ever have seen that epoch.
+    async fn has_another_left(&self) -> bool {
+        let config = self.run.cluster.deployment.cluster_config(&self.run.shape.settings.cluster);
+        let seen = conclave_cluster::observe(&self.run.runtime, &config).await.unwrap();
+        seen.view.is_some_and(|view| {
+            view.mirror_sets.iter().flatten().any(|id| id.0 != self.id && !view.is_online(*id))
+        })
+    }
+
     /// Its server starts on other contents. If the cluster needs the right ones, it must wait for them.
     async fn swap(&self, stranger: Option<Snapshot>) {
         let (run, world, server) = (&self.run, &self.run.world, self.run.cluster.disk(self.id));
@@ -213,7 +222,8 @@ impl BadDisk {
         if is_waited_for {
             // An older copy answers, so with it no vote disk is missing.
             let is_right = run.expects(Trouble::GoodCopyAway)
-                || stranger.is_some() && self.lacks_a_witness(&view).await;
+                || stranger.is_some() && self.lacks_a_witness(&view).await
+                || self.has_another_left().await;
             assert!(is_right, "one bad disk stops the cluster");
             run.runtime.probe("test: the cluster waited for the right contents");
         }
