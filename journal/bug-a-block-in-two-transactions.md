@@ -13,3 +13,4 @@ Its value is then beyond all that had been given when it began, as in PostgreSQL
 **Tests.** `a_block_that_is_reserved_in_two_transactions_is_nobody_elses`, which was an expected failure, and `queries_that_draw_in_turns_are_in_order_and_waste_little`.
 
 **Cost.** Such a query reads one more row while the sequence is busy. If several instances run them in turns, most need a commit, and leave gaps. `CACHE` avoids both.
+With eight clients on each instance that only draw, in one run of a development build on a saturated machine, 16,500 a second became 13,800 on one instance, and **21,500 became 6,500** on two, with every second value skipped.
