@@ -38,14 +38,26 @@ struct Career {
     blame: u32,
 }
 
+impl Career {
+    /// From when, and for how long, no new life of the node is admitted.
+    fn rest(&self, settings: &Settings) -> Option<(u64, Duration)> {
+        if let Some(admitted_at) = self.admitted_at {
+            // The epoch that evicts this life could admit the next, before any record has counted its end.
+            let may_earn_one = self.blame + OWN_FAULT >= RESTS_FROM;
+            return may_earn_one.then_some((admitted_at, settings.short_life));
+        }
+        let repeats = self.blame.checked_sub(RESTS_FROM)? / OWN_FAULT;
+        Some((self.evicted_at, settings.relapse_rest * (1 << repeats.min(REST_DOUBLINGS))))
+    }
+}
+
 impl Relapses {
     /// Takes a record that has just been decided. Its history is the only memory that all share.
     pub fn learn(&mut self, record: &Record, now: Instant, settings: &Settings) {
         let latest = record.history.last().map_or(0, |summary| summary.proposed_at_millis);
         let rest = |(node, career): (NodeId, Career)| {
-            let repeats = career.blame.checked_sub(RESTS_FROM)? / OWN_FAULT;
-            let length = settings.relapse_rest * (1 << repeats.min(REST_DOUBLINGS));
-            let served = Duration::from_millis(latest.saturating_sub(career.evicted_at));
+            let (since, length) = career.rest(settings)?;
+            let served = Duration::from_millis(latest.saturating_sub(since));
             Some((node, now + length.saturating_sub(served)))
         };
         self.rests_until = careers(record, settings).into_iter().filter_map(rest).collect();

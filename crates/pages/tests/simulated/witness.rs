@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Flaw, PageId, export};
-use conclave_simulator::{Drive, Process, simulate};
+use conclave_simulator::{Drive, LinkQuality, Process, simulate};
 use conclave_storage::{invert_checksum, is_set_aside};
 use conclave_types::BLOCK_SIZE;
 
@@ -308,7 +308,12 @@ fn a_mark_whose_write_never_came_loses_nothing() {
         let (rig, mirrors) = prepare(&world).await;
         let ([good, bad], (drive, at)) = (roles(&rig, &mirrors), sheets(&rig).remove(0));
         let (old, sheet) = (good.block(), drive.peek(at, BLOCK_SIZE));
+        // Timers have a grain of a millisecond. The answer to the mark must take longer than one look.
+        let delay = Duration::from_millis(5)..Duration::from_millis(6);
+        let control = rig.cluster.node(rig.life(3).membership.view().control.node.0);
+        world.set_link_quality(&control, &rig.cluster.node(3), LinkQuality { delay, loss: 0.0 });
         kill_the_writer(&rig, bad, || drive.peek(at, BLOCK_SIZE) != sheet).await;
+        world.repair_network();
         world.sleep(SECOND).await;
         assert!(good.block() == old, "the page was written before its mark");
         let is_damaged = world.seed() / 2 % 2 == 1;
