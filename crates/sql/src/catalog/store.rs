@@ -22,8 +22,8 @@ use super::{
 };
 use crate::stop::{Flow, error, fail};
 
-const FORMAT: u8 = 7;
-const OLDEST_FORMAT: u8 = 5;
+/// In 7, stored text gave a built-in function the schema of a user's function of the same name.
+const FORMAT: u8 = 8;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
@@ -47,22 +47,21 @@ fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
 }
 
 fn decode_object(bytes: &[u8]) -> Flow<Object> {
-    // No object has gained more than one field.
-    let mut object = decode(bytes).or_else(|_| decode(&[bytes, &[0]].concat()))?;
+    let mut object = decode(bytes)?;
     prepare(&mut object).map(|()| object)
 }
 
 pub(crate) async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
     match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
         None => Ok(SchemaVersion::default()),
-        Some([OLDEST_FORMAT..=FORMAT, rest @ ..])
+        Some([FORMAT, rest @ ..])
             if let Some((version, [_, _, _, _])) = rest.split_first_chunk() =>
         {
             Ok(SchemaVersion(u64::from_le_bytes(*version)))
         }
-        Some([format, ..]) if !(OLDEST_FORMAT..=FORMAT).contains(format) => fail!(
+        Some([format, ..]) if *format != FORMAT => fail!(
             DATA_CORRUPTED,
-            "the catalog has format {format}, and this program knows only formats {OLDEST_FORMAT} to {FORMAT}"
+            "the catalog has format {format}, and this program knows only format {FORMAT}: move the data as SQL, with the program that made it"
         ),
         Some(_) => fail!(DATA_CORRUPTED, "the catalog's version is damaged"),
     }
@@ -208,12 +207,6 @@ mod tests {
         let schema =
             Schema { oid: 4, name: "ledger".into(), grants: Grants::default(), host: None };
         codec::encode(&Object::Schema(Arc::new(schema)))
-    }
-
-    #[test]
-    fn an_object_of_the_older_format_is_read() {
-        let (new, old) = (schema(), &schema()[..schema().len() - 1]);
-        assert_eq!(decode_object(old).ok().map(|it| codec::encode(&it)), Some(new));
     }
 
     #[test]

@@ -84,18 +84,28 @@ fn orphans_and_wrong_generated_values_are_found_even_during_a_rename() {
 
 #[test]
 fn a_catalog_of_an_unknown_format_is_refused() {
-    simulate(0..1, |world| async move {
+    assert_format_is_refused(99);
+}
+
+/// Its views and defaults could call a user's function in place of a built-in one.
+#[test]
+fn a_catalog_of_the_last_format_is_refused() {
+    assert_format_is_refused(7);
+}
+
+fn assert_format_is_refused(format: u8) {
+    simulate(0..1, move |world| async move {
         let open = async |runtime, database: conclave_transaction::Database| {
             (Engine::start(runtime, Router::small(&database), Settings::default()), database)
         };
         let cluster = testing::start(&world, 1, Default::default(), open).await;
         let (engine, database) = cluster.next_life(1).await.layers;
         let mut transaction = database.begin();
-        transaction.put(TreeId::ROOT, &[0], &[99; 9]).unwrap();
+        transaction.put(TreeId::ROOT, &[0], &[&[format][..], &[0; 12]].concat()).unwrap();
         transaction.commit().await.unwrap();
 
         let error = engine.check().await.unwrap_err();
-        assert!(error.message.starts_with("the catalog has format 99"), "{error}");
+        assert!(error.message.starts_with(&format!("the catalog has format {format},")), "{error}");
         let mut connection = Connection::new(engine, "conclave", true);
         assert_eq!(connection.refusal("CREATE TABLE t (id int)").await, "XX001");
     });

@@ -11,7 +11,7 @@ use super::space::{Space, disks_of};
 use crate::{Error, Settings};
 
 /// The version of every format of this crate: the root, the frames of the log and what they hold.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// Leaves room for some hundreds of files even in the smallest disk group.
 const METADATA_SIZE_MIN: u64 = 256 << 10;
