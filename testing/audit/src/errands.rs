@@ -41,18 +41,29 @@ pub enum Trade {
     Successors,
     /// One instance is asked about a session, and its lock, on another
     Overseers,
+    /// Blocks of numbers are reserved by `setval`, beside those who draw one at a time
+    Reservations,
+    /// A routine's loop reads the balances that it changes
+    Sweeps,
+    /// Rows are copied and purged between two tables of one name
+    Archives,
+    /// Entries are numbered under `LOCK`, or under a session's advisory lock
+    Registers,
 }
 
 impl Trade {
     /// What a flaw in its answers or its tables disproves.
     pub fn claim(self) -> Claim {
         match self {
-            Self::Batches | Self::Queues => Claim::Moves,
-            Self::Balances | Self::Sequences | Self::Renumbering => Claim::Numbers,
+            Self::Batches | Self::Queues | Self::Archives => Claim::Moves,
+            Self::Balances | Self::Sequences | Self::Renumbering | Self::Reservations => {
+                Claim::Numbers
+            }
+            Self::Sweeps => Claim::Books,
             Self::Migrations | Self::Scratchpads => Claim::Schema,
             Self::Uploads => Claim::LargeWork,
             Self::Guards => Claim::Triggers,
-            Self::Claims => Claim::Exclusive,
+            Self::Claims | Self::Registers => Claim::Exclusive,
             Self::Scripts | Self::Savepoints => Claim::Once,
             Self::Cursors => Claim::Serializable,
             Self::Overseers => Claim::Shown,

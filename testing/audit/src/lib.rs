@@ -179,16 +179,19 @@ impl Round {
     /// are flushed and compacted all the time.
     fn usual_cluster(&self) -> Options {
         let has = |fault| self.faults.contains(&fault);
+        let (disks, failure_groups) = if has(Fault::OldVoteMajority) {
+            (4, 3)
+        } else if self.has_any(Fault::OF_A_MACHINE) {
+            (4, 2)
+        } else if self.has_any(Fault::OF_A_GROUP) {
+            (6, 4)
+        } else {
+            (6, u16::MAX)
+        };
         Options {
             instances: self.instances,
-            disks: if has(Fault::OldVoteMajority) { 4 } else { 6 },
-            failure_groups: if has(Fault::OldVoteMajority) {
-                3
-            } else if self.has_any(Fault::OF_A_GROUP) {
-                4
-            } else {
-                u16::MAX
-            },
+            disks,
+            failure_groups,
             cache: if self.placement == Placement::OnHub { 512 * MIB } else { 16 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {

@@ -185,6 +185,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         Fault::OF_A_LONE_COPY,
         Fault::OF_MIGRATIONS,
         Fault::OF_A_GROUP,
+        Fault::OF_A_MACHINE,
         &[OldVoteMajority; 3],
         &[HundredsOfEpochs],
         &[HoldRows, Loiter],
@@ -221,7 +222,9 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         (&of_the_office, Placement::OnHub),
     ];
     let is_chosen = |it: &(&[Fault], Placement)| chosen.is_none_or(|chosen| chosen == it.1);
-    let of_the_trades = [&beside[..], &[KillOne, PauseOne, OldDisk, KillBehindLockedRow]].concat();
+    let out_of_contact = [PauseVoteMajority, CutFromVoteDisks];
+    let of_the_trades =
+        [&beside[..], &[KillOne, PauseOne, OldDisk, KillBehindLockedRow], &out_of_contact].concat();
     let of_the_trades = [Placement::Spread, Placement::OnHub].map(|it| (&of_the_trades[..], it));
     let round = |(faults, placement)| Round {
         faults: shuffled(faults),

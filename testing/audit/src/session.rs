@@ -343,5 +343,6 @@ fn mishap(fields: &[u8]) -> Mishap {
     if field(b'S') != "ERROR" && ![NOT_SERVING, DRAINED].contains(&code.as_str()) {
         return Mishap::Lost;
     }
-    Mishap::Error { code, message: field(b'M') }
+    let message = format!("{} {}", field(b'M'), field(b'D'));
+    Mishap::Error { code, message: message.trim_end().to_owned() }
 }

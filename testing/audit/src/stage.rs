@@ -17,11 +17,11 @@ use conclave_storage::FileMap;
 use conclave_testbed::{Options, Process, Testbed};
 use conclave_types::{Incarnation, NodeId};
 
-use crate::clients::{Crowd, Load, SECRET};
+use crate::clients::{Crowd, Load, SECRET, TAKE_REGISTERS};
 use crate::faults::Taken;
 use crate::judge::Faults;
 use crate::record::{Episode, Exchange, Moment, Outcome};
-use crate::{Claim, Placement, Verdict};
+use crate::{Claim, Placement, Trade, Verdict};
 
 /// Between two faults: long enough for the hot rows to be found again, and for anything left over
 /// from the last fault to have ended.
@@ -156,6 +156,10 @@ impl Stage<'_> {
         self.open(name.into());
         fault(self);
         self.close();
+        // The next fault's evictions would release a lock that has been left behind.
+        if self.crowd.load.trades.contains(&Trade::Registers) {
+            self.insist(TAKE_REGISTERS);
+        }
         self.await_calm();
     }
 

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use rand::random_range;
 
 pub use self::books::ACCOUNTS;
-pub use self::trades::SECRET;
+pub use self::trades::{SECRET, TAKE_REGISTERS};
 use crate::deeds::CLERKS;
 use crate::errands::Trade;
 use crate::record::{Exchange, Form, Moment, Outcome, Record, Shape, Transfer, Work};

@@ -31,8 +31,8 @@ pub enum Damage {
     Garbage,
 }
 
-/// One copy of a page.
-struct Place {
+/// One copy of a page, or of an extent.
+pub struct Place {
     disk: u16,
     device: File,
     position: u64,
@@ -68,7 +68,7 @@ pub fn damage(stage: &mut Stage, damage: Damage) {
     }
     stage.strike(&Vec::from_iter(stage.instances()), None);
     cluster.kill_all(&cluster.instances());
-    bad.device.write_all_at(&block, bad.position).expect("a disk can be written");
+    bad.write(&block);
     cluster.instances().into_iter().for_each(|instance| cluster.launch(instance));
     cluster.await_all_serving();
     let read = |stage: &Stage| stage.crowd.attempt(1, &format!("SELECT text FROM {table}"));
@@ -105,10 +105,8 @@ fn grow(stage: &Stage) {
 
 /// The copies of the page that has `text`.
 fn find(stage: &Stage, text: &str) -> Option<Vec<Place>> {
-    let mut bytes = vec![0; Settings::default().extent_size as usize];
     pages(stage).extents().find_map(|copies| {
-        let start = Place::at(stage, &copies[0], 0);
-        start.device.read_exact_at(&mut bytes, start.position).expect("a disk can be read");
+        let bytes = Place::at(stage, &copies[0], 0).read(Settings::default().extent_size as usize);
         let within = bytes.chunks(BLOCK_SIZE).position(|block| has(block, text))? * BLOCK_SIZE;
         Some(copies.iter().map(|copy| Place::at(stage, copy, within as u64)).collect())
     })
@@ -119,7 +117,7 @@ fn has(block: &[u8], text: &str) -> bool {
 }
 
 impl Place {
-    fn at(stage: &Stage, copy: &Location, within: u64) -> Self {
+    pub fn at(stage: &Stage, copy: &Location, within: u64) -> Self {
         let (disk, extent_size) = (copy.disk.0, Settings::default().extent_size);
         let device = OpenOptions::new().read(true).write(true).open(stage.cluster.disk_path(disk));
         let position =
@@ -127,10 +125,18 @@ impl Place {
         Self { disk, device: device.expect("a disk"), position }
     }
 
+    pub fn read(&self, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        self.device.read_exact_at(&mut bytes, self.position).expect("a disk can be read");
+        bytes
+    }
+
+    pub fn write(&self, bytes: &[u8]) {
+        self.device.write_all_at(bytes, self.position).expect("a disk can be written");
+    }
+
     /// Its block, if that has `text`.
-    fn holding(&self, text: &str) -> Option<[u8; BLOCK_SIZE]> {
-        let mut block = [0; BLOCK_SIZE];
-        self.device.read_exact_at(&mut block, self.position).expect("a disk can be read");
-        has(&block, text).then_some(block)
+    fn holding(&self, text: &str) -> Option<Vec<u8>> {
+        Some(self.read(BLOCK_SIZE)).filter(|block| has(block, text))
     }
 }

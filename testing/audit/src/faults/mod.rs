@@ -11,6 +11,7 @@ mod lanes;
 mod limits;
 mod logs;
 mod lone_copy;
+mod machines;
 mod migrations;
 mod office;
 mod reshaping;
@@ -182,6 +183,10 @@ pub enum Fault {
     BlankFailureGroup,
     /// They are rolled back while everything is down
     OldFailureGroup,
+    /// Of two failure groups, one dies together with the hub or the control node
+    KillMachine,
+    /// The same, and the hub's log has lost its last writes on the disks that are left
+    KillMachineAndLoseWrites,
     /// A vote disk is rolled back while everything is down
     OldDiskAtColdStart,
     BlankDiskAtColdStart,
@@ -307,6 +312,9 @@ impl Fault {
     /// These need a failure group of several disks.
     pub const OF_A_GROUP: &[Self] = &[Self::BlankFailureGroup, Self::OldFailureGroup];
 
+    /// These need a cluster of two failure groups.
+    pub const OF_A_MACHINE: &[Self] = &[Self::KillMachine, Self::KillMachineAndLoseWrites];
+
     /// These bring the trades that migrate into their round.
     pub const OF_MIGRATIONS: &[Self] = &[Self::KillInMigrations, Self::PauseInMigrations];
 
@@ -413,6 +421,8 @@ impl Fault {
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
             Self::BlankFailureGroup => disks::lose_group(stage, hub),
             Self::OldFailureGroup => disks::roll_back_group(stage),
+            Self::KillMachine => machines::kill(stage),
+            Self::KillMachineAndLoseWrites => machines::kill_and_lose_writes(stage),
             Self::OldDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Old),
             Self::BlankDiskAtColdStart => disks::swap_while_down(stage, vote_disk, Return::Blank),
             Self::OldDiskWithoutMirror => logs::start_without_mirror(stage, plain_disk),

@@ -1,12 +1,14 @@
 //! Applications other than the ledger. Each has tables of its own, and says what must be true of
 //! them at the end, whichever of its requests took effect.
 
+mod closings;
 mod cursors;
 mod intruders;
 mod migrations;
 mod moves;
 mod numbers;
 mod renumbering;
+mod reservations;
 mod roles;
 mod savepoints;
 mod sessions;
@@ -19,6 +21,7 @@ use conclave_runtime::Runtime;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+pub use self::closings::TAKE_REGISTERS;
 pub use self::intruders::SECRET;
 use super::tables::select;
 use super::{Client, Crowd, files, numbers as integers, only_row};
@@ -58,6 +61,10 @@ fn charter(trade: Trade) -> Charter {
         Trade::Scratchpads => savepoints::SCRATCHPADS,
         Trade::Successors => roles::SUCCESSORS,
         Trade::Overseers => roles::OVERSEERS,
+        Trade::Reservations => reservations::RESERVATIONS,
+        Trade::Sweeps => closings::SWEEPS,
+        Trade::Archives => closings::ARCHIVES,
+        Trade::Registers => closings::REGISTERS,
         Trade::Documents => Charter {
             setup: "",
             tickets: None,
