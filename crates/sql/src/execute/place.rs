@@ -388,7 +388,7 @@ impl Executor<'_> {
 
     /// It leaves the same on the tape whether or not it has been carried out, so that kept loads fit either way.
     async fn set_shared(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        let (source, reserves) = (Source::Setting(place.id), self.has_seen(place.id));
+        let (source, has_seen) = (Source::Setting(place.id), self.has_seen(place.id));
         let is_owed = self.work.tape.draws.owes(source);
         if is_owed {
             self.work.effects.places.looks.retain(|it| it.sequence.id != place.id);
@@ -396,6 +396,8 @@ impl Executor<'_> {
             self.identity()?;
         }
         let sighting = self.last_sighting(sequence).filter(|_| !is_owed);
+        // What is checked against a sighting now must still be so when the move is stored.
+        let reserves = has_seen || sighting.is_some();
         // This may give back the stock, and only then can it be told which way the move goes.
         self.rely_on_looks(sequence).await?;
         let mut moved = self.plan_move(sequence, place, reserves).await?;

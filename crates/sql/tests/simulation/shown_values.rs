@@ -273,6 +273,28 @@ fn a_block_that_is_reserved_in_two_statements_under_a_lock_is_nobody_elses() {
     }
 }
 
+/// The `setval` finds the sequence as the session left it, and another draws before it commits.
+#[test]
+fn a_block_that_is_overtaken_while_its_second_transaction_runs_is_nobody_elses() {
+    for end in ["", "; INSERT INTO t VALUES (1)", "; CREATE TABLE new ()"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run("SELECT pg_advisory_lock(1)").await;
+            assert_eq!(a.run("SELECT nextval('s')").await, "1");
+            let reserve = format!("SELECT setval('s', 20); SELECT pg_sleep(1){end}");
+            let draw = async {
+                world.sleep(Duration::from_millis(500)).await;
+                b.run("SELECT nextval('s')").await
+            };
+            match join(a.query(&reserve), draw).await {
+                (Ok(_), drawn) => assert_eq!(drawn, "21", "{reserve}"),
+                (Err(state), _) => assert_eq!(state, "40001"),
+            }
+        });
+    }
+}
+
 /// Both instances have a stock, and the block would reach from the earlier into the later.
 #[test]
 fn a_block_that_is_reserved_under_the_lock_of_a_row_is_nobody_elses() {
