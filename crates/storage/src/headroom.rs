@@ -24,7 +24,7 @@ pub enum Purpose {
     Tidying,
     #[default]
     Growth,
-    /// Pages for tombstones.
+    /// Pages for tombstones, and runs of the rows that lie beneath a large delete.
     Deleting,
     /// A run of tombstones.
     FlushingDeletes,

@@ -128,10 +128,11 @@ impl Patch {
         &self.files.runs
     }
 
-    /// A delete that has gone into the headroom for its patch needs that for the flush as well.
+    /// A delete that has gone into the headroom for its patch needs some for the flush as well. Those rows stay
+    /// there if the delete fails, so they must leave room for the tombstones of the deletes that follow.
     fn purpose_of_flush(&self) -> Purpose {
         match self.files.purpose {
-            Purpose::FlushingDeletes => Purpose::FlushingDeletes,
+            Purpose::FlushingDeletes => Purpose::Deleting,
             _ => Purpose::Growth,
         }
     }

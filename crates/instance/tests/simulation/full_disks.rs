@@ -159,6 +159,30 @@ fn a_large_delete_of_rows_in_runs_works_on_full_disks() {
     });
 }
 
+/// The rows that were flushed from beneath it stay where they are.
+#[test]
+fn a_large_delete_that_is_refused_leaves_room_for_deletes_in_parts() {
+    simulate(0..1, |world| async move {
+        let mut settings = with_runs(&world);
+        settings.transaction.runs.block_bytes = conclave_runs::Settings::default().block_bytes;
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        settings.sql.load_threshold_bytes = 64 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        let mut connections = [connect(&cluster, 1).await.unwrap()];
+        assert_eq!(ask(&mut connections[0], CREATE).await.error, None);
+        fill(&mut connections, 0).await;
+        let reply = ask(&mut connections[0], "DELETE FROM bulk WHERE id % 10 > 0").await;
+        assert_eq!(code(&reply), Some("53100"));
+        world.sleep(10 * SECOND).await;
+        let disks = cluster.status().await.disks;
+        let free: u64 = disks.iter().map(|it| it.capacity_bytes - it.used_bytes.unwrap()).sum();
+        let headroom: u64 = disks.iter().map(|it| it.headroom_bytes).sum();
+        assert!(free > headroom / 10 * 7, "{free} bytes are left of {headroom}");
+    });
+}
+
 /// Each delete reaches over all of the table, so that no merge of all that it touches would fit.
 #[test]
 fn deletes_of_rows_in_runs_give_their_space_back() {

@@ -211,8 +211,13 @@ impl Changer<'_, '_> {
 
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
+        let is_delete = matches!(modify.action, Action::Delete { .. });
         match (modify.is_insert(), work.prefers_loads) {
-            (_, false) if may_patch && work.space == Space::Tight => {
+            // The number of its rows is still limited.
+            (_, false) if may_patch && is_delete && work.space == Space::Scarce => {
+                settings.operator_memory_bytes / 8
+            }
+            (_, false) if may_patch && matches!(work.space, Space::Scarce | Space::Tight) => {
                 let extent_size =
                     self.executor.engine.database().forest().pages().group().extent_size();
                 (settings.load_threshold_bytes / 16).max(extent_size as usize)

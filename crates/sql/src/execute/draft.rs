@@ -65,6 +65,9 @@ pub(crate) struct Draft {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Space {
     Ample,
+    /// As the next, and so does a delete of few rows, however wide. Its patch would have little in it, and
+    /// the rows that lie between would have to be flushed.
+    Scarce,
     /// A patch takes a whole extent for each tree, so smaller changes go through the leaves.
     Tight,
     /// All do, since deleting there may need no room.
@@ -273,8 +276,10 @@ impl Work {
     pub fn spare_space(&mut self) -> bool {
         let Some(draft) = self.draft.as_ref().filter(|_| self.is_replayable) else { return false };
         self.space = match self.space {
+            Space::Ample if draft.has_patched_a_delete => Space::Scarce,
             Space::Ample if draft.has_patched => Space::Tight,
-            Space::Tight if draft.has_patched_a_delete => Space::Full,
+            Space::Scarce | Space::Tight if draft.has_patched_a_delete => Space::Full,
+            Space::Scarce => Space::Tight,
             _ => return false,
         };
         self.tape.loads.clear();
