@@ -11,7 +11,7 @@ when no stranger is left. A greeting that is overheard and repeated pushes out o
 **Tests.** `connections::a_flood_from_a_members_own_host_does_not_keep_it_out`, in which a caller without a pass is pushed out as every caller was;
 `lobby::strangers_get_one_line_a_second`.
 
-**Cost.** The caller's nonce has 64 bits, and had 128. The greeting keeps its size, and one without a pass is served as before.
+**Cost.** The caller's nonce had only 64 bits [for a while](bug-a-handshake-has-half-a-nonce.md). The greeting keeps its size, and one without a pass is served as before.
 
 **Left.** A caller is a stranger between its connection and its greeting, which follow each other with no round trip. A SQL client has no secret to show before its login ends,
 so a flood from its own address still keeps it out: a known issue. To prefer callers that have got further was weighed, but a stranger can get as far as the last message.

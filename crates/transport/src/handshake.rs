@@ -4,12 +4,13 @@
 //! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:8 pass:8    (the greeting)
 //! callee: "CONCLAVE" version:u16 verdict:u8 nonce:16                       (the challenge)
 //!         -- the TLS handshake, if both want it --
-//! caller: HMAC(secret, "caller" greeting challenge), for each of its two secrets
-//! callee: verdict:u8 HMAC(secret, "callee" greeting challenge), with one that both have
+//! caller: rest:8 HMAC(secret, "caller" greeting challenge rest), for each of its two secrets
+//! callee: verdict:u8 HMAC(secret, "callee" greeting challenge rest), with one that both have
 //! ```
 //!
 //! The first two messages are in the clear and keep their shape in every version, so that any
-//! mismatch gets a clear error rather than a failure to decrypt or decode.
+//! mismatch gets a clear error rather than a failure to decrypt or decode. The greeting has room for only
+//! half of the caller's nonce, so the rest comes with its proofs.
 //!
 //! The pass is four bytes of HMAC(secret, "pass" what precedes it), for each of the two secrets. It can be
 //! replayed, so it proves nothing. It only keeps the caller's place in a [`Lobby`](crate::Lobby).
@@ -36,6 +37,9 @@ const WELCOME: u8 = 0;
 const PASS_BYTES: usize = 8;
 
 pub(crate) type Pass = [u8; PASS_BYTES];
+
+/// The half of the caller's nonce whose place in the greeting the pass has taken.
+type Rest = [u8; PASS_BYTES];
 
 /// For each stage of a handshake. With TLS one has two round trips, which may be five seconds late.
 /// Callers that must act sooner add a timeout of their own.
@@ -104,7 +108,7 @@ pub(crate) async fn call(
     purpose: Purpose,
 ) -> Result<Connection, Error> {
     let mut stream = runtime.connect(address).await?;
-    let greeting = greeting(runtime, credentials, purpose);
+    let (greeting, rest) = greeting(runtime, credentials, purpose);
     stream.write_all(&greeting).await?;
     let mut challenge = [0; CHALLENGE_BYTES];
     stream.read_exact(&mut challenge).await?;
@@ -112,10 +116,12 @@ pub(crate) async fn call(
 
     let transcript = [&greeting[..], &challenge].concat();
     match &credentials.keys().tls {
-        None => prove_as_caller(stream, credentials, &transcript).await.map(Connection::plain),
+        None => {
+            prove_as_caller(stream, credentials, &transcript, rest).await.map(Connection::plain)
+        }
         Some(tls) => {
             let stream = tls.connector.connect(Tls::peer_name(), stream).await?;
-            prove_as_caller(stream.into(), credentials, &transcript)
+            prove_as_caller(stream.into(), credentials, &transcript, rest)
                 .await
                 .map(Connection::encrypted)
         }
@@ -215,13 +221,13 @@ async fn within_deadline<T>(
     runtime.timeout(DEADLINE, stage).await.unwrap_or(Err(Error::TimedOut))
 }
 
-fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> Vec<u8> {
+fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> (Vec<u8>, Rest) {
     let mut fields = vec![purpose as u8, u8::from(credentials.keys().tls.is_some())];
     fields.put_u64_le(credentials.cluster().0);
     let mut greeting = opening(runtime, &fields);
-    let (head, pass) = greeting.split_at_mut(GREETING_BYTES - PASS_BYTES);
-    pass.copy_from_slice(&pass_for(head, credentials));
-    greeting
+    let (head, end) = greeting.split_last_chunk_mut().expect("it ends with a nonce");
+    let rest = std::mem::replace(end, pass_for(head, credentials));
+    (greeting, rest)
 }
 
 fn pass_for(head: &[u8], credentials: &Credentials) -> Pass {
@@ -270,11 +276,13 @@ async fn prove_as_caller<S: AsyncRead + AsyncWrite + Unpin>(
     mut stream: S,
     credentials: &Credentials,
     transcript: &[u8],
+    rest: Rest,
 ) -> Result<S, Error> {
     let Keys { secrets, .. } = &*credentials.keys();
+    let transcript = &[transcript, &rest].concat()[..];
     let proofs =
         secrets.each_ref().map(|secret| hmac::sign(secret, &[b"caller", transcript].concat()));
-    stream.write_all(&[proofs[0].as_ref(), proofs[1].as_ref()].concat()).await?;
+    stream.write_all(&[&rest, proofs[0].as_ref(), proofs[1].as_ref()].concat()).await?;
     stream.flush().await?;
 
     let mut answer = [0; 1 + PROOF_BYTES];
@@ -290,10 +298,12 @@ async fn prove_as_callee<S: AsyncRead + AsyncWrite + Unpin>(
     credentials: &Credentials,
     transcript: &[u8],
 ) -> Result<S, Error> {
-    let mut proofs = [0; 2 * PROOF_BYTES];
-    stream.read_exact(&mut proofs).await?;
+    let mut message = [0; size_of::<Rest>() + 2 * PROOF_BYTES];
+    stream.read_exact(&mut message).await?;
+    let (rest, proofs) = message.split_at(size_of::<Rest>());
+    let transcript = &[transcript, rest].concat()[..];
     let keys = credentials.keys();
-    let shared = secret_behind(&keys.secrets, &[b"caller", transcript].concat(), &proofs);
+    let shared = secret_behind(&keys.secrets, &[b"caller", transcript].concat(), proofs);
 
     let mut answer = [0; 1 + PROOF_BYTES];
     if let Some(secret) = shared {
@@ -320,6 +330,29 @@ fn secret_behind<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_callees_proof_is_good_for_only_one_rest_of_the_nonce() {
+        Runtime::run(1, async |_| {
+            let credentials = Credentials::new(ClusterId(7), [1; 32]);
+            let (caller, callee) = tokio::io::duplex(256);
+            let (caller, callee) = tokio::join!(
+                prove_as_caller(caller, &credentials, b"same", [1; 8]),
+                prove_as_callee(callee, &credentials, b"same")
+            );
+            assert!(caller.is_ok() && callee.is_ok());
+
+            let overheard =
+                hmac::sign(&credentials.keys().secrets[0], &[&b"calleesame"[..], &[1; 8]].concat());
+            for (rest, is_believed) in [([1; 8], true), ([2; 8], false)] {
+                let (caller, mut stranger) = tokio::io::duplex(256);
+                stranger.write_all(&[&[WELCOME], overheard.as_ref()].concat()).await.unwrap();
+                let outcome = prove_as_caller(caller, &credentials, b"same", rest).await;
+                assert_eq!(outcome.is_ok(), is_believed);
+            }
+        })
+        .unwrap();
+    }
 
     #[test]
     fn fuzz_greetings() {
