@@ -10,4 +10,6 @@ While a disk is still away the command says so and ends with 0, as `check` does.
 
 **Test.** `a_scrub_that_missed_a_disk_reads_it_when_it_is_back` in `crates/conclave/tests/settlement.rs`. It failed without the fix.
 
+An independent review found that the command then told only of its last pass's repairs. It adds them up (`a_scrub_that_is_repeated_tells_of_all_its_repairs`).
+
 **Cost.** A scrub during which a disk restarts takes twice as long.

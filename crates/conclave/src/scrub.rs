@@ -70,7 +70,10 @@ async fn follow_until_whole(control: &mut Control<'_>, number: u64, run: Order) 
         let erase = if stderr().is_terminal() { ERASE_LINE } else { "" };
         eprintln!("{erase}A disk was away for a part of that pass, so another follows.");
         let next = control.order(run).await?.running.map_or(pass.number + 1, |it| it.number);
+        // What could not be repaired is found again, but what was is not.
+        let repaired = pass.repaired;
         pass = follow(control, next, run).await?;
+        pass.repaired += repaired;
     }
     Ok(pass)
 }

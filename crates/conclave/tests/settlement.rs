@@ -206,6 +206,38 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
 }
 
 #[test]
+fn a_scrub_that_is_repeated_tells_of_all_its_repairs() {
+    use std::os::unix::fs::FileExt;
+
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    cluster.succeed(["fs", "create", "z", "4MiB"]);
+    assert!(cluster.run(["fs", "write", "z", "0"], &[7; 4096]).status.success());
+    let files: serde_json::Value =
+        serde_json::from_str(&cluster.succeed(["fs", "ls", "--json"])).unwrap();
+    let file = files.as_array().unwrap().iter().find(|file| file["name"] == "z").unwrap();
+    let [disk, extent] = ["disk", "extent"].map(|it| file["extents"][0][1][it].as_u64().unwrap());
+    let await_disk = |state| {
+        let has_it = |status: &Status| status.disks[disk as usize - 1].state == state;
+        cluster.await_status("the disk has come or gone", has_it);
+    };
+    cluster.kill(Process::Disk(disk as u16));
+    await_disk(DiskState::Offline);
+    cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
+    cluster.await_status("the disk has been missed", |status| {
+        status.scrub.iter().flat_map(|it| &it.running).any(|pass| pass.missed_copies)
+    });
+    cluster.launch(Process::Disk(disk as u16));
+    await_disk(DiskState::Online);
+    let device = std::fs::File::options().write(true).open(cluster.disk_path(disk as u16));
+    let extent_size = conclave_storage::Settings::default().extent_size;
+    let start = conclave_disk::RESERVED_BYTES + extent * extent_size;
+    device.unwrap().write_all_at(&[0xa5; 4096], start).unwrap();
+    let pass: serde_json::Value =
+        serde_json::from_str(&cluster.succeed(["scrub", "--rate", "1GiB", "--json"])).unwrap();
+    assert!(pass["repaired"].as_u64() > Some(0), "{pass}");
+}
+
+#[test]
 fn a_scrub_mends_a_rotten_disk_beside_payments_and_outlives_its_control_node() {
     use std::os::unix::fs::FileExt;
 
