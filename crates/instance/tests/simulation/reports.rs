@@ -154,3 +154,73 @@ fn the_last_row_of_a_growing_table_is_found() {
         assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
     });
 }
+
+/// A pursuit's guesses may by then be free, or parts of another table, or with a member that has died.
+#[test]
+fn a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again() {
+    const READS: [&str; 4] = [
+        "SELECT count(*), sum(id) FROM notes WHERE length(body) > 0",
+        "SELECT count(*), sum(id) FROM (SELECT id FROM notes ORDER BY id DESC LIMIT 1000000) AS s",
+        "SELECT count(*), sum(id) FROM notes WHERE bank >= 0",
+        "SELECT count(*), sum(id) FROM (SELECT id FROM notes ORDER BY id LIMIT 1000000) AS s",
+    ];
+    simulate(0..2, |world| async move {
+        let (cluster, mut reader) = start(&world, 20).await;
+        let total = "CREATE TABLE total AS SELECT count(*) AS n, sum(id)::bigint AS s FROM notes";
+        assert_eq!(ask(&mut reader, total).await.error, None);
+        let write = async {
+            let mut writer = None;
+            for turn in 0.. {
+                let first = ROWS + 40 * turn;
+                let text = match turn % 12 {
+                    5 | 9 => format!(
+                        "WITH d AS (DELETE FROM notes WHERE id BETWEEN {first} - 110 AND {first} - 3 RETURNING id) \
+                         UPDATE total SET n = n - (SELECT count(*) FROM d), s = s - (SELECT coalesce(sum(id), 0) FROM d)"
+                    ),
+                    11 if turn % 48 == 47 => "DROP TABLE IF EXISTS other; CREATE TABLE other AS \
+                         SELECT i, repeat('y', 1500) FROM generate_series(1, 60) i"
+                        .to_owned(),
+                    _ => format!(
+                        "INSERT INTO notes SELECT i, i, repeat('x', 1500) FROM generate_series({first}, {first} + 39) i; \
+                         UPDATE total SET n = n + 40, s = s + 40 * {first} + 780"
+                    ),
+                };
+                let Some(connection) = &mut writer else {
+                    world.sleep(50 * MILLISECOND).await;
+                    writer = connect(&cluster, 3).await.ok();
+                    continue;
+                };
+                if connection.query(&[text.into()]).await.is_err() {
+                    writer = None;
+                }
+            }
+        };
+        let crash = async {
+            world.sleep(world.random_duration(SECOND / 2..2 * SECOND)).await;
+            drop(cluster.node(3).restart());
+        };
+        let read = async {
+            let mut answered = 0;
+            for read in READS.iter().cycle().take(12) {
+                let text = format!("BEGIN READ ONLY; {read}; SELECT n, s FROM total; COMMIT");
+                let reply = ask(&mut reader, &text).await;
+                match &reply.results[..] {
+                    [.., found, total, _] if reply.error.is_none() => {
+                        assert_eq!((found, total.len()), (total, 1), "{read}");
+                        answered += 1;
+                    }
+                    _ => drop(ask(&mut reader, "ROLLBACK").await),
+                }
+            }
+            assert!(answered >= 8, "only {answered} were answered");
+            let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
+            assert!(session.unwrap().check(false).await.unwrap().sound);
+        };
+        tokio::select! {
+            biased;
+            _ = async { tokio::join!(biased; crash, read) } => {}
+            () = write => unreachable!("the keys never end"),
+        }
+    })
+    .assert_reached(&["tree: a reader pursued a row of splits"]);
+}
