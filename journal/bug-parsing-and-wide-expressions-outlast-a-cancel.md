@@ -23,4 +23,5 @@ variables, and the functions of the catalog. If the parsing of a text that begin
 **Cost.** A text of over some 20,000 tokens is begun twice, and is not run on a hub. One text has at most 131,072 statements. An addition for each
 expression that is evaluated, which was not measured.
 
-**Left.** An instance that is not serving still parses unwatched, since it must find a `BEGIN` in what it refuses.
+**Later.** An instance that is not serving parsed unwatched, since it must find a `BEGIN` in what it refuses. It now stops for a cancel, a timeout or the end
+of the session, or after a role's ration of work, and answers 57P03. Test: `rights::an_instance_that_is_not_serving_stops_parsing_for_a_session_that_is_to_end`.

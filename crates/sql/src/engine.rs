@@ -150,7 +150,7 @@ impl Engine {
         let batch_turns = BatchTurns::new(runtime.parallelism().div_ceil(2).max(2));
         let engine = Self(
             Arc::new(Shared {
-                spill_budget: Budget::new(settings.spill_bytes, MemoryAlarm::default()),
+                spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
@@ -209,6 +209,11 @@ impl Engine {
     /// whom `start` serves.
     pub fn for_role(self, role: Option<u32>) -> Self {
         Self(self.0, role)
+    }
+
+    /// As far as this instance knows.
+    pub fn role_count(&self) -> usize {
+        self.latest_catalog().role_count()
     }
 
     /// For a role made by `CREATE ROLE`, if it exists and may log in. The administrator's password

@@ -3,7 +3,8 @@
 //! Sorts and hash tables, variables, prepared statements, open transactions, and messages and
 //! results on their way each have a [`Charge`]. A role may hold no more than it leaves free, so
 //! one role takes at most half. Many together could still leave next to nothing, so beside the budget
-//! lies a reserve, of which every role has an equal part whatever the others hold.
+//! lies a reserve, of which every role has an equal part whatever the others hold. The space for
+//! spilling is shared out in the same way, but its reserve lies within its limit, which is a promise.
 //!
 //! Some sizes are guesses, and some memory is taken before it is charged for. So whoever watches the
 //! process can sound a [`MemoryAlarm`], and nothing more is then given but those parts.
@@ -55,6 +56,8 @@ type Owner = Option<Oid>;
 pub(crate) struct Budget {
     limit: usize,
     alarm: MemoryAlarm,
+    /// Whether the reserve is the last part of the limit, rather than beside it.
+    includes_reserve: bool,
     taken: Mutex<Taken>,
 }
 
@@ -84,23 +87,40 @@ pub struct Charge {
 
 impl Budget {
     pub fn new(limit: usize, alarm: MemoryAlarm) -> Arc<Self> {
-        Arc::new(Self { limit, alarm, taken: Mutex::default() })
+        Arc::new(Self { limit, alarm, includes_reserve: false, taken: Mutex::default() })
+    }
+
+    pub fn of_disks(limit: usize) -> Arc<Self> {
+        let (alarm, taken) = Default::default();
+        Arc::new(Self { limit, alarm, includes_reserve: true, taken })
+    }
+
+    /// How far all together may go when one takes more than its part of the reserve, and when it does not.
+    fn ceilings(&self, owner: Owner) -> (usize, usize) {
+        match (self.includes_reserve, owner) {
+            (false, _) => (usize::MAX, usize::MAX),
+            (true, None) => (self.limit, self.limit),
+            (true, Some(_)) => (self.limit - self.limit / RESERVE_DIVISOR, self.limit),
+        }
     }
 }
 
 impl Reservation {
     pub fn new(engine: &Engine) -> Self {
-        let (budget, owner) = (engine.budget().clone(), engine.role());
+        Self::within(engine.budget(), engine)
+    }
+
+    fn within(budget: &Arc<Budget>, engine: &Engine) -> Self {
+        let (budget, owner) = (budget.clone(), engine.role());
         let reserve = budget.limit / RESERVE_DIVISOR;
-        let part = owner.map_or(0, |_| reserve / engine.latest_catalog().role_count().max(1));
+        let part = owner.map_or(0, |_| reserve / engine.role_count().max(1));
         Self { budget, owner, bytes: 0, room: usize::MAX, part }
     }
 
     /// Of the disks' space, which is shared out in the same way.
     pub fn on_disk(bytes: usize, engine: &Engine) -> Result<Self> {
         let budget = engine.spill_budget();
-        let mut reservation =
-            Self { budget: budget.clone(), owner: engine.role(), bytes: 0, room: 0, part: 0 };
+        let mut reservation = Self::within(budget, engine);
         reservation.resize(bytes).map(|()| reservation).map_err(|_| {
             error!(CONFIGURATION_LIMIT_EXCEEDED, "the query spills too much to disk").with_detail(format!(
                 "The queries of an instance share {} MiB, and a role may hold as much as it leaves free.",
@@ -133,7 +153,9 @@ impl Reservation {
         let limit = if self.budget.alarm.sounds() { 0 } else { self.budget.limit };
         self.room = limit.saturating_sub(needed) >> u32::from(self.owner.is_some());
         self.room = self.room.max(self.part.saturating_sub(own));
-        if bytes <= before || needed <= limit || own <= self.part {
+        let (shared, whole) = self.budget.ceilings(self.owner);
+        let is_within_share = needed <= limit && taken.total <= shared;
+        if bytes <= before || is_within_share || (own <= self.part && taken.total <= whole) {
             return Ok(());
         }
         self.budget.alarm.refusal().map_or(Ok(()), Err)?;

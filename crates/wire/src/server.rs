@@ -31,6 +31,9 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 /// The same in a drain that has a grace. Every commit has its answer by then, even if it first waits for a row.
 const PATIENT_LAST_CALL: Duration = Duration::from_secs(13);
 
+/// The last eighth of the connections is divided equally among the roles and the administrator.
+const RESERVE_DIVISOR: usize = 8;
+
 /// Which clients may stay.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Welcome {
@@ -308,7 +311,10 @@ impl Registration {
         let free = self.shared.settings.connections_max - state.sessions.len();
         let role = login.map(|login| login.oid);
         let held = state.shares.get(&role).map_or(0, |(held, _)| *held);
-        if free == 0 || (held >= free && role.is_some()) {
+        let reserve = self.shared.settings.connections_max / RESERVE_DIVISOR;
+        let part = reserve / (state.engine.as_ref().map_or(0, Engine::role_count) + 1);
+        let has_its_share = held >= part.max(1) && (held >= free || free <= reserve);
+        if free == 0 || (has_its_share && role.is_some()) {
             return Err(SqlError::new(
                 SqlState::TOO_MANY_CONNECTIONS,
                 "sorry, too many clients already",

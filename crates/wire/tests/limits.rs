@@ -27,6 +27,15 @@ async fn start_with(
     batch_bytes_max: usize,
     client_memory_bytes: usize,
 ) -> (Server, Runtime) {
+    start_for(world, 2, batch_bytes_max, client_memory_bytes).await
+}
+
+async fn start_for(
+    world: &World,
+    connections_max: usize,
+    batch_bytes_max: usize,
+    client_memory_bytes: usize,
+) -> (Server, Runtime) {
     let open = move |runtime, database| async move {
         let settings = conclave_sql::Settings { client_memory_bytes, ..Default::default() };
         Engine::start(runtime, Router::small(&database), settings)
@@ -36,7 +45,7 @@ async fn start_with(
         .next_life(1)
         .await;
     let settings = Settings {
-        connections_max: 2,
+        connections_max,
         logins_max: 3,
         login_timeout: STALL,
         stall_timeout: STALL,
@@ -172,6 +181,27 @@ fn one_role_cannot_take_every_connection() {
             assert_eq!(log_in_as(&runtime, "greedy").await.err().unwrap(), "53300");
             log_in_as(&runtime, "other").await.unwrap();
         }
+    });
+}
+
+#[test]
+fn many_roles_together_leave_the_others_their_connections() {
+    simulate(0..1, async |world| {
+        let (_server, runtime) = start_for(&world, 88, 1000, 384 << 20).await;
+        let mut held = vec![log_in(&runtime).await.unwrap()];
+        let users = Vec::from_iter((0..10).map(|n| format!("u{n}")));
+        for user in &users {
+            let create = format!("create user {user} password 'secret'\0");
+            ask(&mut held[0], &message(b"Q", create.as_bytes()), b'Z').await.unwrap();
+        }
+        for user in &users {
+            held.push(log_in_as(&runtime, user).await.expect(user));
+            while let Ok(stream) = log_in_as(&runtime, user).await {
+                held.push(stream);
+            }
+            assert!(user != "u0" || held.len() == 45, "one role has {}", held.len() - 1);
+        }
+        log_in(&runtime).await.unwrap();
     });
 }
 

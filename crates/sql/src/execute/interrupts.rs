@@ -6,18 +6,18 @@
 use std::cell::Cell;
 use std::sync::{Arc, Weak};
 
-use conclave_runtime::Instant;
+use conclave_runtime::{Instant, Runtime};
 use conclave_value::{Value, fuel};
 use futures::FutureExt;
 
 use super::{EFFORT_PER_PAUSE, Executor, timed_out};
-use crate::Engine;
 use crate::catalog::{Catalog, RoutineId};
 use crate::plan::Expression;
 use crate::plan::effort::COMPILING_FUEL;
 use crate::routine::Program;
 use crate::session::Identity;
-use crate::stop::{Flow, Stop, error};
+use crate::stop::{Flow, Stop, error, not_serving};
+use crate::{Canceller, Engine};
 
 /// Some seconds of work. A role's place at the gate and a worker's thread are wanted by others.
 const LOOKS_MAX: usize = 4096;
@@ -30,6 +30,8 @@ pub(crate) enum Interrupts<'a> {
         engine: &'a Engine,
         deadline: Option<Instant>,
     },
+    /// A session whose instance is not serving parses what it will refuse, with a deadline on that clock.
+    Unserved(&'a Canceller, Option<(&'a Runtime, Instant)>),
     /// It runs a part of a query, for as long as that keeps this alive.
     Worker(&'a Weak<()>),
     /// Nothing, so it may do only what is quick.
@@ -121,6 +123,15 @@ impl Interrupts<'_> {
                 let watch = watch(goes_on, !identity.user.is_administrator);
                 runtime.aside(async { fuel::watched(watch, work) }).now_or_never().flatten()
             }
+            Self::Unserved(canceller, deadline) => {
+                let (canceller, deadline) =
+                    (canceller.clone(), deadline.map(|(clock, at)| (clock.clone(), at)));
+                let goes_on = move || {
+                    canceller.reason().is_none()
+                        && deadline.as_ref().is_none_or(|(clock, at)| clock.now() < *at)
+                };
+                fuel::watched(watch(goes_on, true), work)
+            }
             Self::Worker(query) => {
                 let query = query.clone();
                 fuel::watched(watch(move || query.strong_count() > 0, true), work)
@@ -141,6 +152,10 @@ impl Interrupts<'_> {
                 let runtime = engine.runtime();
                 let timeout = || deadline.filter(|&at| runtime.now() >= at).map(|_| timed_out());
                 identity.canceller.reason().or_else(timeout).map(Stop::Interrupted)
+            }
+            Self::Unserved(canceller, deadline) => {
+                let is_late = deadline.is_some_and(|(clock, at)| clock.now() >= at);
+                (is_late || canceller.reason().is_some()).then(|| Stop::Interrupted(not_serving()))
             }
             Self::Worker(query) => {
                 (query.strong_count() == 0).then(|| Stop::Interrupted(timed_out()))

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_profile::Stopwatch;
+use conclave_runtime::Runtime;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
 use conclave_transaction::AccessSet;
 use conclave_value::{SqlError, fuel, timestamp_of};
@@ -111,6 +112,8 @@ pub struct Session {
     /// Messages are passed over until the next `Sync`.
     is_skipping: bool,
     was_blocked: bool,
+    /// That of the last engine, for the time without one.
+    clock: Option<Runtime>,
 
     // Kept only to be used again.
     steps: Vec<Step>,
@@ -169,6 +172,7 @@ impl Session {
             state: State::Idle,
             is_skipping: false,
             was_blocked: false,
+            clock: None,
             steps: Vec::new(),
             access_set: AccessSet::default(),
         })
@@ -205,6 +209,7 @@ impl Session {
         if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
             self.forfeit_belongings();
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
+            self.clock = Some(engine.runtime().clone());
         }
         self.identity.pid()
     }
@@ -310,12 +315,13 @@ impl Session {
                 break;
             }
             query_start = matches!(request, Request::Query(_)).then_some(steps.len());
-            let reader = engine.map(|engine| {
-                let runtime = engine.runtime();
-                let deadline = timeout.map(|limit| runtime.now() + limit);
-                Reader { engine, interrupts: Interrupts::Session { identity, engine, deadline } }
-            });
-            self.names.resolve(request, reader, steps);
+            let clock = engine.map(Engine::runtime).or(self.clock.as_ref());
+            let deadline = clock.zip(timeout).map(|(clock, limit)| clock.now() + limit);
+            let interrupts = match engine {
+                Some(engine) => Interrupts::Session { identity, engine, deadline },
+                None => Interrupts::Unserved(&identity.canceller, clock.zip(deadline)),
+            };
+            self.names.resolve(request, Reader { engine, interrupts }, steps);
         }
         query_start
     }

@@ -62,28 +62,26 @@ fn shown(name: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(name)
 }
 
-/// What parses the texts of a batch. There is none while the instance is not serving.
+/// What parses the texts of a batch.
 #[derive(Clone, Copy)]
 pub(super) struct Reader<'a> {
-    pub engine: &'a Engine,
+    /// Absent while the instance is not serving.
+    pub engine: Option<&'a Engine>,
     pub interrupts: Interrupts<'a>,
 }
 
-fn watch<T>(reader: Option<Reader>, mut parse: impl FnMut() -> Result<T>) -> Result<T> {
-    match reader {
-        Some(reader) => reader.interrupts.run(parse).map_err(Stop::into_error)?,
-        None => parse(),
-    }
+fn watch<T>(reader: Reader, parse: impl FnMut() -> Result<T>) -> Result<T> {
+    reader.interrupts.run(parse).map_err(Stop::into_error)?
 }
 
 /// Keys begin with the kind of message, so that a text is never taken for a shape.
 fn look_up(
-    reader: Option<Reader>,
+    reader: Reader,
     key: &[&[u8]],
     template: impl Fn() -> Template,
 ) -> Result<Arc<Prepared>> {
-    let find = || match reader {
-        Some(reader) => reader.engine.statements().get(&key.concat(), &template),
+    let find = || match reader.engine {
+        Some(engine) => engine.statements().get(&key.concat(), &template),
         None => Statement::parse(template()),
     };
     watch(reader, find).map(Prepared::new)
@@ -101,7 +99,7 @@ fn leading_begin(source: &str) -> Option<Step> {
 
 impl Names {
     /// Adds the steps for one message. If the last is a failure, no more may follow.
-    pub fn resolve(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
+    pub fn resolve(&mut self, request: Request, reader: Reader, steps: &mut Vec<Step>) {
         let position = steps.len();
         self.add_steps(request, reader, steps);
         if steps.get(position).is_some_and(|it| !it.is_framing() && !it.is_way_out()) {
@@ -128,7 +126,7 @@ impl Names {
         }
     }
 
-    fn add_steps(&mut self, request: Request, reader: Option<Reader>, steps: &mut Vec<Step>) {
+    fn add_steps(&mut self, request: Request, reader: Reader, steps: &mut Vec<Step>) {
         let position = steps.len();
         match &request {
             Request::Query(_) => self.drop_unnamed(position),
@@ -266,7 +264,7 @@ impl Names {
         name: &[u8],
         text: &[u8],
         oids: &[u32],
-        reader: Option<Reader>,
+        reader: Reader,
         position: usize,
     ) -> Result<Step> {
         let of_oid = |&oid| {
@@ -321,7 +319,7 @@ impl Names {
         self.name_statements(run, position).map(Step::Run)
     }
 
-    fn query(&mut self, text: &Bytes, reader: Option<Reader>, steps: &mut Vec<Step>) -> Result<()> {
+    fn query(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
         let first = steps.len();
         self.statements(text, reader, steps)?;
         if let several @ [_, _, ..] = &mut steps[first..] {
@@ -333,12 +331,7 @@ impl Names {
         Ok(())
     }
 
-    fn statements(
-        &mut self,
-        text: &Bytes,
-        reader: Option<Reader>,
-        steps: &mut Vec<Step>,
-    ) -> Result<()> {
+    fn statements(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
         let (source, first) = (client_text(text)?, steps.len());
         if self.lifter.lift(source)
             && self.lifted(text, reader, steps).is_ok()
@@ -358,7 +351,7 @@ impl Names {
             statements.push(Statement::parse(Template { text: String::new(), types: Vec::new() })?);
         }
         for (count, statement) in (1_usize..).zip(statements) {
-            if let Some(reader) = reader.filter(|_| count.is_multiple_of(STATEMENTS_PER_LOOK)) {
+            if count.is_multiple_of(STATEMENTS_PER_LOOK) {
                 reader.interrupts.check().map_err(Stop::into_error)?;
             }
             let run = Run::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
@@ -368,12 +361,7 @@ impl Names {
         Ok(())
     }
 
-    fn lifted(
-        &mut self,
-        text: &Bytes,
-        reader: Option<Reader>,
-        steps: &mut Vec<Step>,
-    ) -> Result<()> {
+    fn lifted(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
         const SHAPE_LENGTH_MAX: usize = 1024;
         for (position, lifted) in self.lifter.statements().enumerate() {
             let prepared = match self.shapes.get(lifted.shape) {

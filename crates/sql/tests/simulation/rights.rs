@@ -376,6 +376,65 @@ fn many_roles_together_leave_another_its_part_of_the_memory() {
 }
 
 #[test]
+fn many_roles_together_leave_another_its_part_of_the_space_for_spilling() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database| {
+            let settings = conclave_sql::Settings {
+                operator_memory_bytes: 64 << 10,
+                spill_bytes: 6 << 20,
+                ..Default::default()
+            };
+            Engine::start(runtime, conclave_routing::Router::small(&database), settings)
+        };
+        let cluster =
+            conclave_transaction::testing::start(&world, 1, Default::default(), open).await;
+        let users = String::from_iter((0..7).map(|n| format!("CREATE USER u{n};")));
+        connect(&cluster, 1).await.run(&users).await;
+        let sort = |rows: usize| {
+            format!(
+                "BEGIN; DECLARE c CURSOR FOR SELECT repeat(md5(g::text), 31) \
+                 FROM generate_series(1, {rows}) g ORDER BY 1; FETCH c"
+            )
+        };
+        let (engine, mut hoarders) = (cluster.next_life(1).await.layers, Vec::new());
+        for user in 1..7 {
+            for rows in [1000, 300, 80] {
+                loop {
+                    let mut hoarder = Connection::new(engine.clone(), &format!("u{user}"), false);
+                    if let Err(code) = hoarder.query(&sort(rows)).await {
+                        assert_eq!(code, "53400");
+                        break;
+                    }
+                    hoarders.push(hoarder);
+                    assert!(hoarders.len() < 200, "they keep nothing");
+                }
+            }
+        }
+        Connection::new(engine, "u0", false).run(&sort(80)).await;
+    });
+}
+
+#[test]
+fn an_instance_that_is_not_serving_stops_parsing_for_a_session_that_is_to_end() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let wide = format!("BEGIN; SELECT 1 IN ({}1); COMMIT", "1,".repeat(100_000));
+        // Only a parser that has been stopped misses the `COMMIT`.
+        for (first, status) in [
+            ("SELECT 1", conclave_sql::TransactionStatus::Idle),
+            ("SELECT pg_advisory_lock(1)", conclave_sql::TransactionStatus::Failed),
+        ] {
+            let mut client = connect(&cluster, 1).await;
+            client.run(first).await;
+            client.session.release_engine();
+            client.engine = None;
+            assert_eq!(client.refusal(&wide).await, "57P03");
+            assert_eq!(client.inbox.status, Some(status));
+        }
+    });
+}
+
+#[test]
 fn an_instance_that_is_short_of_memory_does_only_small_work() {
     simulate(0..1, |world| async move {
         let alarm = conclave_sql::MemoryAlarm::default();
