@@ -19,7 +19,14 @@
 **Tests.** `bounds::a_blocked_request_is_answered_in_time_though_it_has_locks_to_release` and `a_long_request_is_not_blocked_for_longer_by_two_failures_than_by_one`
 failed before the fix. `a_long_request_outlasts_a_failure_that_does_not_block_it` guards the other side.
 
-**Cost.** A request that waits for a row, or for its workers, through 9 s of some failure gets 57P03 even if that failure is not what it waits for.
-A lock whose release is blocked can be seen as held after its holder's answer; that used to begin 9 s later.
+**An independent review** found two faults in this, whose tests failed before they were mended.
 
-**Afterwards.** The audit with the same seed and trades, through three such pauses at a load of 120, had every answer within 9.3 s.
+| fault | fix | test in `bounds` |
+|---|---|---|
+| An unlock, `COMMIT` or `ROLLBACK` succeeded while its release was blocked, so others could be refused a lock that was known to be free. | The request ends with 08007, and an open block fails. 57P03 would tell the client that it still has the lock. | `a_release_that_is_blocked_is_not_acknowledged` |
+| A report on several threads got 57P03 beside a failure that did not block it. Only its workers got on. | Their progress counts for it. | `a_report_on_several_threads_outlasts…` |
+
+It found no untrue answer. `early_answers` blocks ten forms of commit in five ways, for about as long as their deadline, and looks for every row that was refused; 60 seeds passed.
+
+**Cost.** A request that waits for a row through 9 s of some failure gets 57P03 even if that failure is not what it waits for. A commit can be followed by 08007 for
+the sake of its locks. A request that has an error of its own keeps that, and its locks may then be released after its answer.

@@ -355,13 +355,17 @@ impl Engine {
     }
 
     /// Waits for what a request has left to another task, but not much past its deadline.
-    pub(crate) async fn see_out(&self, deadline: &Deadline, duty: impl Future) {
+    pub(crate) async fn see_out<T>(
+        &self,
+        deadline: &Deadline,
+        duty: impl Future<Output = T>,
+    ) -> Option<T> {
         let end = async {
             self.0.pulse.verdict(Some(deadline)).await;
             self.runtime().sleep(LAST_DUTY).await;
             self.runtime().probe("sql: answered a request before its last duties were done");
         };
-        tokio::select! { biased; _ = duty => {}, () = end => {} }
+        tokio::select! { biased; outcome = duty => Some(outcome), () = end => None }
     }
 
     async fn serving<T>(&self, work: impl Future<Output = Flow<T>>) -> Result<T, SqlError> {

@@ -312,3 +312,62 @@ fn a_hub_that_is_slow_but_alive_leaves_no_outcome_unknown() {
     })
     .assert_reached(&["sql: a hub gave up a request in time"]);
 }
+
+/// P8 and P54. Once a release has been acknowledged, nobody may be refused that lock.
+#[test]
+fn a_release_that_is_blocked_is_not_acknowledged() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut client = connect(&cluster, 2).await.unwrap();
+        let (lock, xact_lock, unlock) = (
+            "SELECT 1 FROM pg_advisory_lock(1)",
+            "BEGIN; SELECT 1 FROM pg_advisory_xact_lock(1)",
+            "SELECT pg_advisory_unlock(1)::int",
+        );
+        let (take, release) = match world.seed() {
+            0 => (lock.to_owned(), unlock),
+            1 => (format!("BEGIN; {lock}"), unlock),
+            2 => (xact_lock.to_owned(), "COMMIT"),
+            _ => (xact_lock.to_owned(), "ROLLBACK"),
+        };
+        assert_eq!(code(&ask(&mut client, &take).await), None);
+        freeze_disks(&cluster);
+        let reply = world.within(BOUND, ask(&mut client, release)).await;
+        assert_eq!(code(&reply), Some("08007"), "{reply:?}");
+        assert_eq!(client.in_transaction, world.seed() == 1);
+        (1..=4).for_each(|id| cluster.drive(id).repair());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        let mut other = connect(&cluster, 1).await.unwrap();
+        assert_eq!(code(&world.within(PATIENCE, ask(&mut other, lock)).await), None);
+    });
+}
+
+/// It only waits for its workers, which find all their rows in the cache.
+#[test]
+fn a_report_on_several_threads_outlasts_a_failure_that_does_not_block_it() {
+    simulate(0..1, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start_with(&world, 2, |it| {
+            it.pages.cache_bytes = conclave_pages::Settings::cache_bytes_for(2048);
+            (it.sql.parallel_rows, it.transaction.long_read_leaves) = (50, 3);
+        })
+        .await;
+        let [mut client, mut payer] =
+            [connect(&cluster, 1).await.unwrap(), connect(&cluster, 1).await.unwrap()];
+        let report = "SELECT count(*) FROM counts a, counts b, counts c WHERE a.id + b.id > c.id AND c.id < 100";
+        cluster.nodes().iter().for_each(|node| node.overload(10 * MILLISECOND));
+        let fail = async {
+            world.until(PATIENCE, || world.probe_count("sql: started a worker") > 0).await;
+            world.sleep(SECOND).await;
+            freeze_disks(&cluster);
+            ask(&mut payer, "CREATE SEQUENCE blocked").await;
+            world.sleep(3 * SECOND).await;
+            (1..=4).for_each(|id| cluster.drive(id).repair());
+            world.elapsed()
+        };
+        let reporting = async { (ask(&mut client, report).await, world.elapsed()) };
+        let ((reply, ended), repaired) = tokio::join!(biased; reporting, fail);
+        assert_eq!(code(&reply), None);
+        assert!(ended > repaired, "it was too short to tell: {ended:?}");
+    });
+}

@@ -22,6 +22,7 @@ mod coverage;
 mod disk_waits;
 mod disks;
 mod drains;
+mod early_answers;
 mod faults;
 mod files;
 mod full_disks;

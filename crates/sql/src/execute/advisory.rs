@@ -7,7 +7,8 @@
 //!
 //! What a run takes the session to have are its [`Claims`], and every run begins with the same. A lock is
 //! granted before it is claimed. One that the client knows of is released only when the answers of a run that
-//! does not claim it leave, and so are those that lost runs have left.
+//! does not claim it leave, and so are those that lost runs have left. A request succeeds only once others can
+//! have what it has released.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +17,9 @@ use std::time::Duration;
 use conclave_runtime::Bug;
 use conclave_transaction::{Cursor, Direction, Error, Intent, TreeId};
 use conclave_types::{Member, codec};
-use conclave_value::{Type, Value};
-use futures::future::OptionFuture;
+use conclave_value::{SqlError, Type, Value};
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::Mutex;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
@@ -125,6 +127,15 @@ struct Belongings {
     at_start: Claims,
     /// Those of the last run whose answers have left.
     told: Claims,
+}
+
+/// Says whether the locks have been released. If not, they will be later, and no answer may say that they are.
+type Release = BoxFuture<'static, bool>;
+
+/// In place of such an answer. It must not be 57P03, whose client may believe that it still has the lock.
+pub(crate) fn release_is_blocked() -> SqlError {
+    error!(TRANSACTION_RESOLUTION_UNKNOWN, "a failure holds up the release of an advisory lock")
+        .with_hint("The lock will be released. The transaction may have committed.")
 }
 
 /// Who keeps a session from a lock.
@@ -250,8 +261,8 @@ pub(crate) async fn advisory_locks(executor: &mut Executor<'_>) -> Flow<BTreeSet
 }
 
 impl Grant {
-    /// In a task of its own, which goes on trying whatever becomes of the session.
-    fn release(self) -> impl Future<Output = ()> {
+    /// In a task of its own, which goes on trying whatever becomes of the session. Says whether it was done in time.
+    fn release(self) -> impl Future<Output = bool> {
         let (done, is_done) = tokio::sync::oneshot::channel::<()>();
         let (runtime, limit) =
             (self.engine.runtime().clone(), self.engine.settings().request_limit);
@@ -265,7 +276,7 @@ impl Grant {
                 engine.runtime().sleep(POLL_INTERVAL_MAX).await;
             }
         });
-        async move { drop(runtime.timeout(limit, is_done).await) }
+        async move { runtime.timeout(limit, is_done).await.is_ok() }
     }
 }
 
@@ -304,13 +315,12 @@ impl Holder {
 
 impl Belongings {
     /// There is nothing to await if all are kept.
-    fn release_unless<F: Fn(&Lock, &Claims) -> bool>(
-        &mut self,
-        is_kept: F,
-    ) -> Option<futures::future::BoxFuture<'static, Vec<()>>> {
+    fn release_unless<F: Fn(&Lock, &Claims) -> bool>(&mut self, is_kept: F) -> Option<Release> {
         let released = self.grants.extract_if(.., |lock, _| !is_kept(lock, &self.told));
         let waits: Vec<_> = released.map(|(_, grant)| grant.release()).collect();
-        (!waits.is_empty()).then(|| Box::pin(futures::future::join_all(waits)) as _)
+        let count = waits.len();
+        let are_done = || join_all(waits).map(|each| !each.contains(&false)).boxed();
+        (count > 0).then(are_done)
     }
 }
 
@@ -320,7 +330,7 @@ impl AdvisoryLocks {
     }
 
     /// Makes the session have just what a run claims, whose answers are about to leave.
-    pub fn settle(&self, claims: &Option<Claims>) -> Option<impl Future + use<>> {
+    pub fn settle(&self, claims: &Option<Claims>) -> Option<Release> {
         let own = &mut *self.0.lock();
         if own.grants.is_empty() {
             return None;
@@ -335,7 +345,7 @@ impl AdvisoryLocks {
     }
 
     /// Leaves the session what its client knows that it has.
-    pub fn end_transaction(&self) -> Option<impl Future + use<>> {
+    pub fn end_transaction(&self) -> Option<Release> {
         let own = &mut *self.0.lock();
         if own.grants.is_empty() && own.at_start.of_session.is_empty() {
             return None;
@@ -518,7 +528,9 @@ impl Executor<'_> {
             let locks = &self.identity()?.locks;
             let released =
                 locks.0.lock().release_unless(|it, told| it != lock || told.contains(it));
-            OptionFuture::from(released).await;
+            if OptionFuture::from(released).await == Some(false) {
+                return Err(Error::Unavailable.into());
+            }
         }
         Ok(had_it)
     }

@@ -45,7 +45,7 @@ use conclave_value::{SqlError, SqlState, Value, fuel};
 use futures::future::{BoxFuture, Either};
 
 pub(crate) use self::access::Patience;
-pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks};
+pub(crate) use self::advisory::{AdvisoryLocks, LockRequest, advisory_locks, release_is_blocked};
 pub(crate) use self::analysis::Analysis;
 use self::analysis::Counts;
 pub(crate) use self::authority::{Authority, Principal};
@@ -65,6 +65,7 @@ pub(crate) use self::temporary::{Tenancies, Tenancy};
 pub(crate) use self::work::{Mark, Work};
 use crate::activity::{Blockage, Meter, Report, Stage};
 use crate::catalog::{Catalog, RoutineId};
+use crate::deadline::Deadline;
 use crate::memory::{Charge, GRAIN, size_of_values};
 use crate::plan::effort::{Effort, PART_FUEL};
 use crate::plan::{Evaluator, Expression, Halt, Query, Slot, Task, Uses};
@@ -137,6 +138,7 @@ pub(crate) struct Executor<'a> {
     query: Option<&'a Weak<()>>,
     /// That query's.
     worker_meter: Option<Arc<Meter>>,
+    worker_deadline: Option<&'a Arc<Deadline>>,
     counts: Option<Box<Counts>>,
     ticks: u32,
     effort_since_tick: usize,
@@ -265,6 +267,7 @@ impl<'a> Executor<'a> {
             survey_charge: Charge::default(),
             query: None,
             worker_meter: None,
+            worker_deadline: None,
             counts: None,
             ticks: 0,
             effort_since_tick: 0,
@@ -602,8 +605,13 @@ impl<'a> Executor<'a> {
         is_plain
     }
 
+    /// That of the request which this runs, or runs a part of.
+    fn request_deadline(&self) -> Option<&'a Arc<Deadline>> {
+        self.origin.as_ref().map(|origin| &origin.identity.deadline).or(self.worker_deadline)
+    }
+
     pub async fn pause(&mut self) -> Flow<()> {
-        self.origin.iter().for_each(|origin| origin.identity.deadline.note_progress());
+        self.request_deadline().inspect(|deadline| deadline.note_progress());
         self.look_around().await
     }
 

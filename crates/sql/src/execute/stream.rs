@@ -173,7 +173,10 @@ impl Executor<'_> {
         self.secure_values(true).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
-        OptionFuture::from(origin.identity.locks.settle(&self.work.effects.locks)).await;
+        let released = origin.identity.locks.settle(&self.work.effects.locks);
+        if OptionFuture::from(released).await == Some(false) {
+            return Err(Stop::Lost(super::release_is_blocked()));
+        }
         self.work.make_promises(self.engine);
         self.work.deliver(origin.client, true);
         self.work.answered_steps = self.work.step;

@@ -37,6 +37,7 @@ use crate::configuration::Configuration;
 use crate::deadline::{Deadline, Pace};
 use crate::execute::{
     AdvisoryLocks, Drawn, Excuses, HeldCursors, Interrupts, Origin, Tenancy, Work,
+    release_is_blocked,
 };
 use crate::plan::effort::PREDICTING_FUEL;
 use crate::stop::{Stop, blames_a_failure, not_serving};
@@ -404,6 +405,13 @@ impl Session {
         Ok(Progress { has_copied, ..Progress::default() })
     }
 
+    fn new_script(&self, engine: &Engine) -> Box<Script> {
+        let (now, catalog) = (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
+        let mut transaction = engine.database().begin();
+        transaction.set_session(self.identity.pid().0.cast_unsigned());
+        Box::new(Script::new(Work::new(transaction, catalog, self.configuration.clone(), now)))
+    }
+
     /// Adds steps to the open transaction, or to a new one, and runs them.
     async fn advance(
         &mut self,
@@ -414,18 +422,7 @@ impl Session {
     ) -> Result<Progress, Disconnected> {
         let mut script = match replace(&mut self.state, State::Idle) {
             State::Open(_, script) => script,
-            _ => {
-                let (now, catalog) =
-                    (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
-                let mut transaction = engine.database().begin();
-                transaction.set_session(self.identity.pid().0.cast_unsigned());
-                Box::new(Script::new(Work::new(
-                    transaction,
-                    catalog,
-                    self.configuration.clone(),
-                    now,
-                )))
-            }
+            _ => self.new_script(engine),
         };
         script.extend(steps, closes);
         let began = engine.runtime().now();
@@ -442,11 +439,12 @@ impl Session {
         script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
         let (has_copied, mut is_refusal) = (take(&mut script.work.has_copied), false);
-        let (ending, failed) = match result {
+        let mut is_released = true;
+        let (mut ending, mut failed) = match result {
             Ok(ended) => {
                 script.work.drop_promises();
                 if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
-                    Box::pin(engine.see_out(&self.identity.deadline, released)).await;
+                    is_released = self.await_release(engine, released).await;
                 }
                 ended
             }
@@ -471,23 +469,46 @@ impl Session {
         if ending == Ending::Committed && !script.work.catalog.changes.is_empty() {
             engine.runtime().probe("sql: committed a change of schema");
         }
+        if ending == Ending::Stays && !is_released && failed.is_none() {
+            script.work.make_promises(engine);
+            script.work.deliver(client, true);
+            ending = script.ending_when_lost();
+        }
         if ending == Ending::Stays {
             script.keep_for_replay(failed, engine, client);
             self.state = State::Open(engine.clone(), script);
         } else {
-            self.end_transaction(engine, &mut script.work, ending, client).await;
+            is_released &= self.end_transaction(engine, &mut script.work, ending, client).await;
+            if !is_released && failed.is_none() {
+                client.send(Response::Error(release_is_blocked()));
+                (failed, is_refusal) = (Some(script.new_steps().len()), true);
+            }
         }
         Ok(Progress { failed, has_copied, is_refusal })
     }
 
-    /// Delivers the last answers, and leaves the session what outlives its transaction.
+    /// Returns whether advisory locks have been released in time.
+    async fn await_release(
+        &mut self,
+        engine: &Engine,
+        release: impl Future<Output = bool>,
+    ) -> bool {
+        if !self.was_blocked {
+            let is_done = Box::pin(engine.see_out(&self.identity.deadline, release)).await;
+            self.was_blocked = is_done != Some(true);
+        }
+        !self.was_blocked
+    }
+
+    /// Delivers the last answers, and leaves the session what outlives its transaction. Returns whether
+    /// its locks have been released.
     async fn end_transaction(
         &mut self,
         engine: &Engine,
         work: &mut Work,
         ending: Ending,
         client: &mut dyn Client,
-    ) {
+    ) -> bool {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
         if has_committed && work.catalog.is_private {
@@ -500,16 +521,16 @@ impl Session {
         self.identity.keep_cursors(work, has_committed);
         // Its holds may linger, but nobody waits for this session then.
         self.identity.activity.note_hold(None);
-        if let Some(released) = self.identity.locks.end_transaction()
-            && !self.was_blocked
-        {
-            Box::pin(engine.see_out(&self.identity.deadline, released)).await;
-        }
+        let is_released = match self.identity.locks.end_transaction() {
+            Some(released) => self.await_release(engine, released).await,
+            None => true,
+        };
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,
             _ => {}
         }
+        is_released
     }
 
     /// Answers steps that cannot be run, for want of an engine or of a sound transaction.

@@ -27,6 +27,7 @@ use super::rows::Replay;
 use super::{Cursor, group, hash_join, join, scan, window};
 use crate::Engine;
 use crate::activity::Meter;
+use crate::deadline::Deadline;
 use crate::execute::analysis::{Analysis, PlanCopy};
 use crate::execute::{Caller, Executor, Frame, Work};
 use crate::plan::{Method, Node, Slot};
@@ -197,6 +198,8 @@ struct Worker {
     authority: crate::execute::Authority,
     analysis: Option<Arc<Analysis>>,
     meter: Option<Arc<Meter>>,
+    /// While a worker gets on, no failure has blocked its request.
+    deadline: Option<Arc<Deadline>>,
     /// Dropping a task does not end a call of a function in it, but the end of this does.
     query: Weak<()>,
 }
@@ -210,13 +213,15 @@ impl Worker {
         let (engine, analysis) = (executor.engine.clone(), executor.analysis());
         let (meter, authority) = (executor.meter().cloned(), executor.authority.clone());
         let (caller, query) = (executor.caller, Arc::downgrade(query));
-        Self { engine, work, frame: frame.fork(), caller, authority, analysis, meter, query }
+        let (frame, deadline) = (frame.fork(), executor.request_deadline().cloned());
+        Self { engine, work, frame, caller, authority, analysis, meter, deadline, query }
     }
 
     fn executor(&mut self) -> (Executor<'_>, &mut Frame) {
         let mut executor = Executor::new(&self.engine, &mut self.work, None, self.caller);
         (executor.query, executor.authority) = (Some(&self.query), self.authority.clone());
         executor.worker_meter = self.meter.clone();
+        executor.worker_deadline = self.deadline.as_ref();
         executor.analyze(self.analysis.clone());
         (executor, &mut self.frame)
     }
