@@ -6,6 +6,6 @@
 extent each, so nearly every extent was a move of its own, with four records of metadata on disks that take up to 8 ms, beside ten changes of files a second. Moves ended
 steadily, about three in two seconds. With only that wait lengthened, the two changes ended after 106 s, and the rest of the seed's checks held.
 
-**Fix.** None: nothing hung, and no promise gives a change of disks a least speed. The simulator's wait is as it was, so a sweep can meet such a seed again.
+**Fix.** None: nothing hung, and no promise gives a change of disks a least speed. A sweep met [such a seed again](bug-seed-3000700.md), and the wait was then replaced.
 
 **Test.** `disks::a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan` judges what would have been a bug: 5 s without progress, or twice the planned bytes.

@@ -25,3 +25,13 @@ Changed with [the later fixes](bug-a-sick-instance-stayed-too-long.md):
 |---|---|
 | `stalls::known_issue_an_instance_is_back_ten_seconds_after_its_crash_loop` became `an_instance_rests_for_longer_after_each_crash_and_for_half_a_minute_at_most`. | **The test was wrong.** P31's 10 s are for the side that has lost a cut, once that is repaired. Nothing repairs a crash loop in the cluster's sight, and the customer wants such an instance to rest for longer each time. The new test demands each rest to within a second, from both sides. |
 | Four `known_issue_` tests became plain, in the cluster's `links`, the storage's `lanes`, the pages' `churn` and the instance's `lanes`. | Each has its old case as a seed, and the same limit or a shorter one. Three new ones show what is left. |
+
+An independent review checked both. The crash-loop test **was wrong**: P22 lets a sick instance rest for up to 4 min, the customer asks for rests that grow, and P31 speaks of cuts.
+Its successor is **stricter**, with a bound on both sides. The four are **as strict**: each keeps its fault, and its limit or a shorter one.
+
+Changed with [seed 3000700](bug-seed-3000700.md) and the known issues that were mended beside it:
+
+| change | why |
+|---|---|
+| The wait for the operator who changes disks was 90 s, in every simulation that has one. It is 45 s, plus the planned bytes at the drawn rate, plus 1 s for each move that has ended, up to one for each planned extent (`disks::await_operator`). Clients keep their 90 s. | **The test was wrong:** a seed draws rates and sizes that alone need over a minute. The new wait is longer only for work that was planned and done. It is shorter for small changes, and a standstill now fails after 30 s. |
+| The known issues of a disk behind late heartbeats, and of a mesh beside a node that hardly runs, became plain. | Each has its old case as seed 0, and the same limit. The first now holds every payment of 20 s to it. |

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug_by, simulate};
-use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::client::{Client, Form, Outcome};
@@ -392,15 +391,14 @@ async fn batches_are_struck_in(world: World, mut shape: Shape) {
     let batches = Arc::default();
     let clients =
         [(); CLIENTS].map(|()| run.runtime.spawn_owned(work(run.clone(), Arc::clone(&batches))));
-    let operator =
-        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone())));
+    let _operator = disks::start_operator(&run);
     match world.chance(0.5) {
         true => Faults::new(&ledger).strike().await,
         false => world.sleep(10 * SECOND).await,
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     run.stop();
-    world.within(PATIENCE, join_all(clients.into_iter().chain(operator))).await;
+    disks::await_all(&run, clients).await;
     let batches = std::mem::take(&mut *batches.lock());
     world.within(PATIENCE, verify(&run, &batches)).await;
     if run.expects(Trouble::Corruption) {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
-use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::client::{Client, Form, Outcome};
@@ -330,9 +329,7 @@ async fn the_day_is_struck(world: World) {
         clients
             .push(run.runtime.spawn_owned(Teller::new(&run, &books, "receipts", 2 + number).pay()));
     }
-    clients.extend(
-        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone()))),
-    );
+    let _operator = disks::start_operator(&run);
     world.sleep(3 * SECOND).await;
     match world.chance(0.5) {
         true => Faults::new(&ledger).strike().await,
@@ -340,7 +337,7 @@ async fn the_day_is_struck(world: World) {
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     run.stop();
-    world.within(PATIENCE, join_all(clients)).await;
+    disks::await_all(&run, clients).await;
     let books = std::mem::take(&mut *books.lock());
     world.within(PATIENCE, verify(&run, &books)).await;
     if run.expects(Trouble::Corruption) {

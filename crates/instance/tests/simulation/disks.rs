@@ -1,17 +1,64 @@
 //! An operator who adds, replaces and removes disks, whatever else is going on.
 
+use std::time::Duration;
+
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::config::Layout;
+use conclave_runtime::Task;
 use conclave_simulator::simulate;
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
+use futures::future::join_all;
 
 use crate::faults::Faults;
-use crate::run::{Run, SECOND, scenario_with};
+use crate::run::{PATIENCE, Run, SECOND, scenario_with};
 use crate::shape::Shape;
 
+/// What a change of disks may take besides its bytes and its moves, and how long it may stand still.
+const SLACK: Duration = Duration::from_secs(45);
+const STANDSTILL_MAX: Duration = Duration::from_secs(30);
+
+/// A move is four records of metadata. On slow disks each waits behind those of the load's files.
+const MOVE_TIME: Duration = SECOND;
+
+/// What the operator's changes were planned to take, when each began.
+#[derive(Clone, Copy, Default)]
+pub struct Plan {
+    copying: Duration,
+    extents: u64,
+}
+
+pub fn start_operator(run: &Run) -> Option<Task<()>> {
+    run.is_reshaping.get().then(|| run.runtime.spawn_owned(operate(run.clone())))
+}
+
+/// Waits until the operator is done. No fixed limit suits every seed, which draws the rate, the extents and
+/// the disks. So the changes get time for their planned bytes and for each move, up to one for each extent.
+pub async fn await_operator(run: &Run) {
+    let world = &run.world;
+    let count = |step| world.probe_count(&format!("storage: step {step}"));
+    let steps = || ["move copied some", "move switched", "metadata moved", "reshaped"].map(count);
+    let (began, earlier_moves) = (world.elapsed(), count("move switched"));
+    let (mut last, mut stepped_at) = (steps(), began);
+    while run.runtime.timeout(SECOND, run.is_reshaping.wait_until(|it| !it)).await.is_err() {
+        let (now, Plan { copying, extents }) = (world.elapsed(), run.reshaping_plan.get());
+        if steps() != last {
+            (last, stepped_at) = (steps(), now);
+        }
+        assert!(now - stepped_at < STANDSTILL_MAX, "the change of disks stands still");
+        let moves = (count("move switched") - earlier_moves).min(extents) as u32;
+        let limit = SLACK + copying + moves * MOVE_TIME;
+        assert!(now - began < limit, "the change of disks takes over {limit:?} with {moves} moves");
+    }
+}
+
+/// For clients that have been told to stop.
+pub async fn await_all(run: &Run, clients: impl IntoIterator<Item = Task<()>>) {
+    tokio::join!(biased; run.world.within(PATIENCE, join_all(clients)), await_operator(run));
+}
+
 /// The cluster never ends up with fewer disks than it began with, so its data goes on fitting.
-pub async fn operate(run: Run) {
+async fn operate(run: Run) {
     run.sleep_up_to(6 * SECOND).await;
     let config = &run.cluster.deployment.config;
     let (old, id) = (run.world.choose(&config.disks).id, DiskId(run.shape.layout.disks + 1));
@@ -47,7 +94,19 @@ async fn carry_out(run: &Run, request: Reshape) {
         }
         run.runtime.sleep(SECOND).await;
     }
-    while async { attach().await?.rebalancing().await }.await != Ok(None) {
+    let mut is_planned = false;
+    loop {
+        match async { attach().await?.rebalancing().await }.await {
+            Ok(None) => return,
+            Ok(Some(it)) if !std::mem::replace(&mut is_planned, true) => {
+                run.reshaping_plan.update(|plan| {
+                    plan.copying +=
+                        SECOND.mul_f64(it.total_bytes as f64 / it.bytes_per_second as f64);
+                    plan.extents += it.total_bytes / run.shape.settings.storage.extent_size;
+                });
+            }
+            _ => {}
+        }
         run.runtime.sleep(SECOND).await;
     }
 }

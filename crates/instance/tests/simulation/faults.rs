@@ -651,7 +651,7 @@ impl Faults {
     /// Flips bits all over one disk. Only the final check mends them all, so no disk may fail later.
     async fn corrupt_a_disk(&self) {
         // A move would take the damage to another disk, and so to a second failure group.
-        self.world.within(PATIENCE, self.run.is_reshaping.wait_until(|it| !it)).await;
+        crate::disks::await_operator(&self.run).await;
         self.await_sound_disks().await;
         self.run.expect(Trouble::Corruption);
         let drive = self.drive_of(&self.any_disk());

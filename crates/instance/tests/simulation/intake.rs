@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Task};
 use conclave_simulator::{World, catch_bug_by, simulate};
-use futures::future::join_all;
 
 use crate::client::{Client, Form, Outcome};
 use crate::connection::{Row, Statement};
@@ -369,15 +368,14 @@ async fn jobs_meet_rivals(world: World) {
     let driver =
         Driver { run: run.clone(), client: client(&run), model: Model::default(), block: 1 };
     let work = run.runtime.spawn_owned(driver.work());
-    let operator =
-        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone())));
+    let _operator = disks::start_operator(&run);
     if world.chance(0.4) {
         Faults::new(&ledger).strike().await;
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     world.within(4 * PATIENCE, work).await.expect("nothing ends it");
     run.stop();
-    world.within(PATIENCE, join_all(operator)).await;
+    disks::await_operator(&run).await;
     if run.expects(Trouble::Corruption) {
         world.within(PATIENCE, run.check(true)).await;
     }

@@ -8,7 +8,6 @@ use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, catch_bug_by, simulate};
-use futures::future::join_all;
 
 use crate::client::{Client, Form, Outcome};
 use crate::connection::Statement;
@@ -164,16 +163,14 @@ async fn the_office_is_struck(world: World) {
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND, large_work)));
         clients.push(run.runtime.spawn_owned(work(run.clone(), SECOND / 20, small_work)));
     }
-    clients.extend(
-        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone()))),
-    );
+    let _operator = disks::start_operator(&run);
     match world.chance(0.5) {
         true => Faults::new(&ledger).strike().await,
         false => world.sleep(10 * SECOND).await,
     }
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     run.stop();
-    world.within(PATIENCE, join_all(clients)).await;
+    disks::await_all(&run, clients).await;
     world.within(PATIENCE, verify(&run)).await;
     if run.expects(Trouble::Corruption) {
         world.within(PATIENCE, run.check(true)).await;

@@ -51,13 +51,14 @@ pub async fn scenario_with(world: World, shape: Shape, strike: impl AsyncFnOnce(
     let mut clients = start_clients(&ledger, &shelves, &board, &lamps);
     clients
         .extend(chronicle.map(|it| run.runtime.spawn_owned(keep_backing_up(ledger.clone(), it))));
+    let _operator = disks::start_operator(&run);
 
     let faults = Faults::new(&ledger);
     strike(&faults).await;
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     world.within(PATIENCE, ledger.pay_through_every_instance()).await;
     run.stop();
-    world.within(PATIENCE, join_all(clients)).await;
+    disks::await_all(&run, clients).await;
     if world.chance(0.3) {
         faults.cut_all_power();
         world.heal_and_demand(PATIENCE, run.settle_down()).await;
@@ -92,8 +93,6 @@ fn start_clients(
         runtime.spawn_owned(files::resize(run.clone())),
         runtime.spawn_owned(run.clone().keep_checking()),
     ];
-    clients
-        .extend(run.is_reshaping.get().then(|| runtime.spawn_owned(disks::operate(run.clone()))));
     for bank in 0..run.shape.banks {
         clients.push(runtime.spawn_owned(ledger.clone().pay(bank)));
     }
@@ -131,6 +130,7 @@ pub struct Run {
     pub shape: Arc<Shape>,
     /// Whether disks are yet to be added or removed.
     pub is_reshaping: Watched<bool>,
+    pub reshaping_plan: Watched<disks::Plan>,
     /// Whether no fault has come, and none will while this lasts.
     pub is_calm: Watched<bool>,
     pace: Watched<Pace>,
@@ -150,7 +150,18 @@ impl Run {
         let (shape, pace) = (Arc::new(shape), Watched::new(Pace::default()));
         let is_reshaping = Watched::new(world.seed() % 3 == 1);
         let (is_calm, troubles) = (Watched::new(false), Arc::default());
-        Self { world, runtime, cluster, shape, is_reshaping, is_calm, pace, troubles }
+        let reshaping_plan = Watched::default();
+        Self {
+            world,
+            runtime,
+            cluster,
+            shape,
+            is_reshaping,
+            reshaping_plan,
+            is_calm,
+            pace,
+            troubles,
+        }
     }
 
     pub fn instances(&self) -> impl Iterator<Item = u16> + use<> {

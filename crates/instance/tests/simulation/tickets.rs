@@ -9,7 +9,6 @@ use std::time::Duration;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug_by, simulate};
-use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::client::{Client, Form, Outcome};
@@ -221,13 +220,11 @@ async fn the_counter_is_struck(world: World) {
         clients.push(run.runtime.spawn_owned(counter.clone().pay()));
         clients.push(run.runtime.spawn_owned(counter.clone().claim()));
     }
-    clients.extend(
-        run.is_reshaping.get().then(|| run.runtime.spawn_owned(disks::operate(run.clone()))),
-    );
+    let _operator = disks::start_operator(&run);
     Faults::new(&ledger).strike().await;
     world.heal_and_demand(PATIENCE, run.settle_down()).await;
     run.stop();
-    world.within(PATIENCE, join_all(clients)).await;
+    disks::await_all(&run, clients).await;
     world.within(PATIENCE, counter.verify()).await;
 }
 
