@@ -16,10 +16,17 @@ The first four tests were expected to fail before. The last two cases failed in 
 
 **Left,** each with a row in the README and a test.
 
-- A mesh that is cut looks like one that waits for a processor, if the node has no quick mesh to anyone. With three members, a cut between the two others
-  does not say which of them is at fault, so going by that alone would evict the sound one half of the time.
-- The late instance's work that no hub takes. Evicting it would be the customer's first failure: heartbeats that queue behind data.
+- A mesh that is cut looks like one that waits for a processor, if the node itself hardly runs. ([Beside such a node](bug-a-lost-mesh-beside-a-laggard.md) it no longer does.)
+- The late instance's work that no hub takes. Evicting it would be the customer's first failure: heartbeats that queue behind data. Two more ways were tried in code,
+  in the simulator with 4 to 24 disks, and dropped:
+  - *Export its commit to the hub, as a batch is.* The hub must first recall the leaves, which the late instance has locked and is still reading from its slow disks. Three
+    of four such inserts then got 57P03 after 6.4 s where they had succeeded in 4.9, and a reader once waited 8.5 s for 4.8. Scans and changes of schema cannot be exported at all.
+  - *Refuse its commits with 57P03.* Readers then mostly wait 3 ms, but still 8.5 s behind its advisory locks. And it refuses payments that no hub takes, for as long as
+    the queue lasts, which "late is not silent" forbids.
 - A deadlock elsewhere than at the log. "No commit for seconds, and no failure in sight" is true of the sick member and of all who wait for it, so a rule of that kind evicts the healthy.
-- A disk that pauses behind late heartbeats. It went after up to 15 s, and now goes after 5 to 7. Its silence cannot count sooner, as the queue may have grown.
+
+**An independent review** found that [the end of a queue could cost a seat](bug-the-end-of-a-queue-costs-a-seat.md). The rule for a single disk cannot put all instances out,
+since it needs a witness that stays (`lanes::a_disk_that_loses_its_instances_one_by_one_cannot_put_them_all_out`). But a disk that loses them a few seconds apart costs all others their seats
+before it goes itself.
 
 **Cost.** An instance that alone is cut from one disk for 3 s loses its seat; that took 7. Heartbeats have one more flag for each link, so the protocol is 35.

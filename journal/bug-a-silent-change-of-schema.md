@@ -6,10 +6,10 @@ If its instance falls silent then, all work waits for the eviction, 2 to 4 s. P2
 **Why the wait is needed.** The silent instance may have committed and answered: a `REVOKE`, a new constraint, a dropped table. Its log ends only with its fence, so until then
 no survivor can know that, or which table it was about. To serve any table could break P8.
 
-| option (reasoned) | why not |
+| option | why not |
 |---|---|
 | Call the roll before the page is recalled | [Done](26-answering-in-time.md). It covers an instance that was silent already. |
-| Hand the page back before the answer | It leaves the time between the recall and that. Under load the next reader fetches it as soon. |
+| Hand the page back before the answer | Tried in code: the changer had every member load the catalog, and waited up to 0.5 s for that. Paused at a random moment among changes 20 ms apart, it then stalled a nearly idle reader in 1 run of 20, against all 20. But it stalled a busy one in 3 of 20, against 2, since that fetches the page as soon by itself. And no test could any longer count on an instance with a stale catalog, which is where wrong answers hide. Dropped. |
 | Evict after 0.6 s, as a busy hub is | The stall stays, and any instance that has made a temporary table loses its seat for a hiccup. |
 | A version for each table, and a private catalog for temporary ones | It would mend this. But invariant 3 of `sql`, on which plans, holds, drafts and forwarding rest, would have to be proved again. That risks wrong answers, to shorten a bounded wait. |
 

@@ -51,13 +51,15 @@
 //!
 //! - *Late is not silent.* A disk's silence counts only from when its answer is overdue, going by how
 //!   late answers have been, and by whether it still answers on its data lane (`knowledge::lateness`).
-//!   While only heartbeats are late, ballots, fences, stamps and confirmations go by the data lane.
+//!   While only heartbeats are late, ballots, fences, stamps and confirmations go by the data lane, and
+//!   it is silence on that lane which puts a disk out.
 //! - *Each lane is proved.* Heartbeats say nothing of the way that blocks and pages take. Those lanes
 //!   are tried before a node is admitted, and by all as soon as one member's work stalls
 //!   (`knowledge::trials`). A disk goes only if most members lack it; otherwise the member does.
 //! - *A slow node or link goes only beside a quick one* (`verdict::slow`, `verdict::links`). A link is
 //!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
-//!   its mesh to some other is quick. So a machine that is merely full costs nobody a seat.
+//!   its mesh to some other is quick. So a machine that is merely full costs nobody a seat. Beside one that
+//!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]).
 //! - *A node whose lives are short rests,* for longer each time (`knowledge::relapses`). The layers above
 //!   can also keep all newcomers out for a while ([`Membership::hold_newcomers`]).

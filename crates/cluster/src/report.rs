@@ -82,6 +82,7 @@ pub(crate) struct Contact {
     /// It has lately lost several packets.
     pub lossy: bool,
     /// A disk's answers have lately been late, or the next one is, and blocks may wait in the same queue.
+    /// A peer's mesh is not quick, but has lately brought an answer.
     pub queued: bool,
     /// The way that work takes: the mesh to a peer, and the data lane to a disk.
     pub lane: Lane,

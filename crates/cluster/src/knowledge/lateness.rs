@@ -44,9 +44,15 @@ pub(super) struct Lateness {
     last_at: Instant,
     /// What to reckon with. One late answer is a hiccup, which the next quick one makes up for.
     expected: Duration,
+    /// By then a trial that has waited beside the late answers has shown that their queue is gone.
+    drained_at: Instant,
 }
 
 impl Lateness {
+    pub fn may_linger(&self, now: Instant) -> bool {
+        now < self.drained_at
+    }
+
     pub fn add(&mut self, Exchange { asked, ended }: Exchange) {
         let late = Some((ended - asked).min(LATENESS_MAX)).filter(|&delay| delay >= LATE);
         if let Some(delay) = late {
@@ -57,6 +63,9 @@ impl Lateness {
             self.samples.clear();
         }
         self.expected = second_longest(self.samples.iter().copied()).max(late.unwrap_or_default());
+        if late.is_some() && self.expected >= LAGGING {
+            self.drained_at = self.drained_at.max(ended + self.expected + LAGGING);
+        }
     }
 }
 

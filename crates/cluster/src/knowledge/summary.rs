@@ -211,7 +211,9 @@ impl Knowledge {
 
     fn disk_contact(&self, watch: &DiskWatch) -> Contact {
         let contact = watch.link.contact(self.now, self.awake_since, &self.settings);
-        let is_late = !watch.link.allowance.is_zero() || !self.lag(watch).is_zero();
+        let is_late = !watch.link.allowance.is_zero()
+            || !self.lag(watch).is_zero()
+            || watch.lateness.may_linger(self.now);
         let queued = is_late && !self.blocks_pass_the_queue();
         Contact { lane: self.data_lane(watch), flow: self.data_flow(watch), queued, ..contact }
     }
@@ -229,6 +231,7 @@ impl Knowledge {
         }
         // An idle link never breaks, but if it would it must be judged together with those that have.
         (contact.lane, contact.flow) = (self.mesh_lane(life), self.mesh_flow(life, contact));
+        contact.queued = contact.flow != Flow::Quick && self.mesh_carries(life);
         if !is_excused && contact.lane >= Lane::Lost {
             contact.silence = contact.silence.max(self.settings.suspicion);
         }

@@ -228,7 +228,27 @@ impl Knowledge {
     pub(super) fn data_lane(&self, watch: &DiskWatch) -> Lane {
         let allowance = Some(ROUND_TRIPS * self.expected_allowance(watch))
             .filter(|it| !it.is_zero() && !self.blocks_pass_the_queue());
-        self.lane(watch.trial.as_ref(), &watch.link, allowance.unwrap_or_default())
+        let lane = self.lane(watch.trial.as_ref(), &watch.link, allowance.unwrap_or_default());
+        if self.has_stopped_behind_late_heartbeats(watch) { lane.max(Lane::Lost) } else { lane }
+    }
+
+    /// Late heartbeats say nothing of the last seconds. Where blocks pass them, the trial is what beats instead.
+    fn has_stopped_behind_late_heartbeats(&self, watch: &DiskWatch) -> bool {
+        let Settings { suspicion, disk_timeout, .. } = self.settings;
+        let since = |moment: Instant| self.now - moment.max(self.awake_since);
+        let has_stopped = |trial: &Trial| {
+            trial.asked.is_some_and(|at| since(at) >= suspicion)
+                && trial.answered_at().is_some_and(|at| since(at) >= disk_timeout)
+        };
+        watch.trial.as_ref().is_some_and(has_stopped)
+            && !watch.link.allowance.is_zero()
+            && self.blocks_pass_the_queue()
+    }
+
+    /// Whether the mesh to a peer has lately brought an answer, however late.
+    pub(super) fn mesh_carries(&self, life: &Life) -> bool {
+        let answered_at = life.trial.as_ref().and_then(Trial::answered_at);
+        answered_at.is_some_and(|at| self.now - at < self.settings.node_timeout)
     }
 
     pub(super) fn mesh_lane(&self, life: &Life) -> Lane {

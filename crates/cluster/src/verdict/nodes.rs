@@ -40,6 +40,7 @@ pub(super) fn call_roll<'a>(
     roll.evict_where(|node| court.plain_case(node));
     court.evict_the_silent_pivot(&mut roll);
     court.settle_split(&mut roll);
+    court.evict_the_meshless(&mut roll);
     roll.evict_where(|node| court.cut_from_disk(node).filter(|_| court.has_votes(node)));
     court.evict_the_clogged(&mut roll);
     court.evict_those_that_miss_a_disk(&mut roll);
@@ -75,7 +76,9 @@ fn is_alone_with(
     view: &View,
 ) -> bool {
     let clear = members.iter().filter(|it| it.disk(disk).lane == Lane::Clear);
-    let is_queued = view.disks[&disk].vote && node.disk(disk).delay >= UNQUEUED;
+    // When a queue ends, the heartbeats show that sooner than the trial does.
+    let Contact { delay, queued, .. } = node.disk(disk);
+    let is_queued = view.disks[&disk].vote && (queued || delay >= UNQUEUED);
     2 * clear.count() >= members.len() && (!is_queued || is_pivotal(node))
 }
 
@@ -106,6 +109,14 @@ fn keeps_up(node: &NodeEvidence, members: &[&NodeEvidence]) -> bool {
 
 fn mesh_between(a: &NodeEvidence, b: &NodeEvidence) -> Flow {
     a.peer(b).flow.max(b.peer(a).flow)
+}
+
+fn mesh_carries(a: &NodeEvidence, b: &NodeEvidence) -> bool {
+    [a.peer(b), b.peer(a)].iter().any(|it| it.queued || it.flow == Flow::Quick)
+}
+
+fn is_overloaded(node: &NodeEvidence) -> bool {
+    node.report.as_ref().is_none_or(|report| report.overloaded)
 }
 
 fn is_clear_for_any(members: &[&NodeEvidence], disk: DiskId) -> bool {
@@ -207,6 +218,29 @@ impl Court<'_> {
             let survives = survivors.iter().any(|other| other.seat.token == node.seat.token);
             let reason = if self.has_votes(node) { Reason::Partitioned } else { Reason::Silent };
             (!survives && !self.has_a_hiccup(node)).then(|| (reason, worst_link(node)))
+        });
+    }
+
+    /// Beside a member that lags, a slow mesh proves little. But one that is clogged between two which do run
+    /// costs either its seat, and the rest can say which: the one whose mesh brings them nothing, while the
+    /// other's does. That is true of one member at most.
+    fn evict_the_meshless(&self, roll: &mut Roll<'_>) {
+        let (members, waited) = (roll.staying.clone(), self.settings.node_timeout);
+        if members.len() < 3 || self.believed(waited) < waited {
+            return;
+        }
+        roll.evict_where(|node| {
+            let others = || members.iter().filter(|it| it.seat.token != node.seat.token);
+            let is_witness = |witness: &&NodeEvidence| {
+                keeps_up(witness, &members)
+                    && mesh_between(node, witness) == Flow::Clogged
+                    && others()
+                        .all(|it| it.seat.token == witness.seat.token || mesh_carries(witness, it))
+            };
+            (!is_overloaded(node)
+                && !others().any(|it| mesh_carries(node, it))
+                && others().any(is_witness))
+            .then_some((Reason::Partitioned, waited))
         });
     }
 

@@ -156,11 +156,38 @@ fn beside_an_overloaded_node_one_without_a_mesh_is_out_within_four_seconds() {
     });
 }
 
+#[test]
+fn beside_a_node_that_hardly_runs_one_without_a_mesh_is_out_within_four_seconds() {
+    simulate(0..8, |world| async move {
+        lose_a_mesh_beside_an_overloaded_node(&world, millis(500)).await;
+    });
+}
+
+async fn lose_the_mesh_of_an_overloaded_node(world: &World, lag: Duration) {
+    let cluster = start(world, Shape::new(3, 4)).await;
+    settle_in(&cluster).await;
+    cluster.node(1).overload(lag);
+    for other in [2, 3] {
+        world.cut_lane(&cluster.node(1), &cluster.node(other), Lane::Mesh);
+    }
+    let (caller, callee) = (membership(&cluster, 2), membership(&cluster, 1).me());
+    let _ = world.runtime().timeout(seconds(4), echo(&caller, callee)).await;
+    assert!(!caller.view().contains(callee), "the others still wait for it");
+    assert_eq!(caller.view().members.len(), 2);
+}
+
+#[test]
+fn an_overloaded_node_without_a_mesh_is_out_within_four_seconds() {
+    simulate(0..4, |world| async move {
+        lose_the_mesh_of_an_overloaded_node(&world, millis(50)).await;
+    });
+}
+
 /// Until the slower trial ends, a mesh that is cut looks like one that waits for a processor.
 #[test]
 #[should_panic(expected = "the others still wait for it")]
-fn known_issue_beside_a_node_that_hardly_runs_one_without_a_mesh_is_out_within_four_seconds() {
+fn known_issue_a_node_that_hardly_runs_and_has_no_mesh_is_out_within_four_seconds() {
     simulate(0..1, |world| async move {
-        lose_a_mesh_beside_an_overloaded_node(&world, millis(500)).await;
+        lose_the_mesh_of_an_overloaded_node(&world, millis(500)).await;
     });
 }

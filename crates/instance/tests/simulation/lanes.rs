@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
-use conclave_simulator::{Lane, Process, World, simulate};
+use conclave_simulator::{DeviceSpeed, Lane, Process, World, simulate};
 use futures::future::join_all;
 
 use crate::drains::{Clients, ask, code, connect, increment, start_on};
@@ -168,16 +168,36 @@ fn a_drain_keeps_its_bound_while_all_heartbeats_are_late() {
     });
 }
 
-/// P31. Its silence is taken for more of the same lateness, until its blocks have been missed for long.
+/// P31. By the seed it votes or not, and pauses or dies. It must stay out, although its heartbeats are not yet missed.
 #[test]
-#[should_panic(expected = "payments still wait for it")]
-fn known_issue_a_disk_that_pauses_behind_late_heartbeats_is_out_within_three_seconds() {
-    simulate(0..1, |world| async move {
+fn payments_go_on_while_a_disk_is_silent_behind_late_heartbeats() {
+    simulate(0..3, |world| async move {
         let stage = Stage::set(&world).await;
         stage.delay_all_heartbeats(4700 * MILLISECOND).await;
-        stage.cluster.disk(1).pause();
-        let payment = world.runtime().timeout(3 * SECOND, pay(&stage.cluster, stage.victim)).await;
-        assert!(payment.is_ok(), "payments still wait for it");
+        let disk = stage.cluster.disk([1, 4][world.seed() as usize % 2]);
+        match world.seed() / 2 % 2 {
+            0 => disk.pause(),
+            _ => disk.kill(),
+        }
+        stage.demand_payments(&[1, 2, 3], 3 * SECOND).await;
+    });
+}
+
+/// Each in turn seems to be the one at fault, and goes. But the last stays, and then it is the disk that goes.
+#[test]
+fn a_disk_that_loses_its_instances_one_by_one_cannot_put_them_all_out() {
+    simulate(0..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        let (cluster, disk) = (&stage.cluster, stage.cluster.disk(world.random_in(1..5) as u16));
+        let members = [1, 2, 3].map(|it| cluster.stack(it).unwrap().membership.clone());
+        for instance in [vec![stage.victim], stage.others()].concat() {
+            world.cut_lane(&cluster.node(instance), &disk, Lane::DiskData);
+            world.sleep(world.random_duration(2 * SECOND..4 * SECOND)).await;
+        }
+        world.within(10 * SECOND, join_all([1, 2, 3].map(|it| pay(cluster, it)))).await;
+        assert!(members.iter().any(|it| !it.is_evicted()));
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        stage.clients.finish(cluster).await;
     });
 }
 
@@ -257,6 +277,59 @@ fn queues_before_the_vote_disks_cost_no_seat_and_no_disk() {
             world.sleep(world.random_duration(SECOND / 10..4 * SECOND)).await;
         }
         assert!(!membership.is_evicted());
-        assert_eq!(membership.view().epoch, epoch, "{:?}", membership.history().last());
+        assert_eq!(membership.view().epoch, epoch, "{:?}", membership.history());
+    });
+}
+
+/// P18. The heartbeats are quick again a moment before a trial can show that the blocks are.
+#[test]
+fn the_end_of_a_queue_before_a_vote_disk_costs_no_seat() {
+    simulate([1, 3, 5, 19], |world| async move {
+        let stage = Stage::set(&world).await;
+        let membership = stage.cluster.stack(stage.victim).unwrap().membership.clone();
+        for (delay, length) in [(2200, 8), (1, 4)].repeat(2) {
+            for lane in [Lane::DiskData, Lane::DiskControl] {
+                stage.harm(&[stage.cluster.disk(2)], lane, Some(delay * MILLISECOND));
+            }
+            world.sleep(length * SECOND + world.random_duration(Duration::ZERO..SECOND)).await;
+        }
+        assert!(!membership.is_evicted(), "{:?}", membership.history());
+    });
+}
+
+/// P18. Full machines, late heartbeats and one bad disk come and go together. The disk may be taken out.
+#[test]
+fn troubles_that_are_no_instances_own_cost_no_seat() {
+    simulate(0..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        let (cluster, disk) = (&stage.cluster, world.random_in(1..5) as u16);
+        let members = [1, 2, 3].map(|it| cluster.stack(it).unwrap().membership.clone());
+        let (are_late, is_bad) = (world.chance(0.7), world.chance(0.7));
+        for _ in 0..10 {
+            let lag = *world.choose(&[0, 0, 20, 150, 400]) * MILLISECOND;
+            cluster.nodes().iter().for_each(|node| node.overload(lag));
+            for node in cluster.nodes().iter().filter(|_| are_late) {
+                let longest = *world.choose(&[2, 1000, 4700]) * MILLISECOND;
+                for disk in cluster.disks() {
+                    let delay = world.random_duration(MILLISECOND..longest);
+                    world.delay_lane(node, &disk, Lane::DiskControl, delay..delay * 21 / 20);
+                }
+            }
+            let latency = *world.choose(&[1, 1, 100, 1500]) * MILLISECOND;
+            match world.random_in(0..3) {
+                _ if !is_bad => {}
+                0 => cluster.disk(disk).pause(),
+                1 => {
+                    let speed =
+                        DeviceSpeed { service: MILLISECOND / 10, latency: latency / 2..latency };
+                    cluster.drive(disk).set_speed(speed);
+                }
+                _ => {}
+            }
+            world.sleep(world.random_duration(SECOND / 10..4 * SECOND)).await;
+            cluster.disk(disk).resume();
+        }
+        let history = members.each_ref().map(|it| it.history());
+        assert!(members.iter().all(|it| !it.is_evicted()), "{history:?}");
     });
 }
