@@ -23,7 +23,6 @@ Random checks ran for 15 minutes each on 49c9f45, with nothing avoided. Sessions
 
 What still differs, beside what docs/sql.md lists:
 
-- We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type, a composite column selected into a row variable
-  (which PostgreSQL takes for its first field), `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
-- `RETURN NEXT NULL` of a row gives a null, not a row of nulls.
+- We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type,
+  `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
 - Messages name a table outside `public` with its schema.

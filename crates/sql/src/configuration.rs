@@ -346,6 +346,28 @@ impl Configuration {
         size_of::<Self>() + entries.sum::<usize>() + path * ENTRY_BYTES
     }
 
+    /// The same, with an empty value for each of the application's parameters that only `other` has. Once
+    /// set, such a name stays known to its session, as in PostgreSQL, unless that would crowd out others.
+    pub fn knowing_names_of(self: &Arc<Self>, other: &Arc<Self>) -> Arc<Self> {
+        let mut known = self.clone();
+        if Arc::ptr_eq(self, other) {
+            return known;
+        }
+        let mut room = (CUSTOM_BYTES_MAX / 2).saturating_sub(self.shown_bytes());
+        for name in other.shown.keys().filter(|it| it.contains('.')) {
+            let has_room = name.len() <= room && known.shown.len() < PARAMETERS_MAX / 2;
+            if has_room && !self.shown.contains_key(name) {
+                room -= name.len();
+                Arc::make_mut(&mut known).shown.insert(name.clone(), String::new());
+            }
+        }
+        known
+    }
+
+    fn shown_bytes(&self) -> usize {
+        self.shown.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
     pub fn take_role_of(&mut self, other: &Self) {
         self.role.clone_from(&other.role);
         self.shown.remove("role");
@@ -417,9 +439,8 @@ impl Configuration {
             Kind::Span => self.set_timeout(name, parse_milliseconds(&lower).ok_or_else(invalid)?),
             Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
         };
-        let bytes: usize = self.shown.iter().map(|(name, value)| name.len() + value.len()).sum();
         let is_full = self.shown.len() >= PARAMETERS_MAX && !self.shown.contains_key(name);
-        if is_full || bytes + name.len() + shown.len() > CUSTOM_BYTES_MAX {
+        if is_full || self.shown_bytes() + name.len() + shown.len() > CUSTOM_BYTES_MAX {
             fail!(CONFIGURATION_LIMIT_EXCEEDED, "the session's parameters take too much room");
         }
         self.shown.insert(name.to_owned(), shown);

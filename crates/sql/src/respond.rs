@@ -3,8 +3,8 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use conclave_value::Value;
 use conclave_value::copy::{CopyEncoder, CopyOptions};
+use conclave_value::{Context, Value};
 
 use crate::change::copy_format;
 use crate::execute::{Cursor, Executor, Frame, HeldCursor, HeldCursors, Outcome, Portal, RowStore};
@@ -201,6 +201,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         let (statement, plan, formats) =
             (self.executor.work.statement, plan.clone(), formats.clone());
         let catalog = self.executor.work.catalog.clone();
+        let bound_to = self.context_of_literals(&plan).filter(|_| stored.is_none());
         self.executor.work.portals.push(Portal {
             id,
             name: None,
@@ -213,9 +214,14 @@ impl<'e, 'a> Responder<'e, 'a> {
             stored,
             catalog,
             failure: None,
-            drained_in: None,
+            bound_to,
         });
         if limit == 0 { Ok(()) } else { self.resume_portal(id, limit).await }
+    }
+
+    /// PostgreSQL has read a cursor's literals when it is opened, and we read them for each row.
+    fn context_of_literals(&self, plan: &Plan) -> Option<Context> {
+        plan.uses.has_moments.then(|| self.executor.work.context.clone())
     }
 
     /// Answers with up to `limit` more rows, or with all that are left if it is zero.
@@ -296,7 +302,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         }
         let uses = &portal.plan.uses;
         let may_write = self.executor.may_write(&uses.routines);
-        portal.drained_in = (uses.reads_context || !uses.routines.is_empty())
+        portal.bound_to = (uses.reads_context || !uses.routines.is_empty())
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
         let reading = async {
@@ -364,6 +370,7 @@ impl Responder<'_, '_> {
             }
             let (statement, name) = (self.executor.work.statement, Some(name.to_owned()));
             let (formats, cursor) = Default::default();
+            let bound_to = self.context_of_literals(&plan);
             let portal = Portal {
                 id: u64::MAX,
                 name,
@@ -376,7 +383,7 @@ impl Responder<'_, '_> {
                 stored: None,
                 catalog: self.executor.work.catalog.clone(),
                 failure: None,
-                drained_in: None,
+                bound_to,
             };
             self.executor.work.portals.push(portal);
         }

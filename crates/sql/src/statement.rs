@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_syntax::ast;
 use conclave_types::{HashMap, codec};
-use conclave_value::{Result, Type, fuel};
+use conclave_value::{Result, TimeZone, Type, fuel};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub(crate) struct Template {
     pub text: String,
     /// Those of its first parameters. They may be unknown.
     pub types: Vec<Type>,
+    /// That in which its literals are read, if not the one in which it runs.
+    pub zone: Option<TimeZone>,
 }
 
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
@@ -52,6 +54,10 @@ pub(crate) struct Statement {
 }
 
 impl Template {
+    pub fn new(text: String, types: Vec<Type>) -> Self {
+        Self { text, types, zone: None }
+    }
+
     fn fingerprint(&self) -> Hash {
         let mut hasher = Hasher::default();
         hasher.add(&codec::encode(self));
@@ -69,11 +75,15 @@ impl Statement {
     }
 
     pub fn of(parsed: ast::Sourced<ast::Statement>, types: Vec<Type>) -> Arc<Self> {
-        Self::new(Template { text: parsed.text, types }, Some(parsed.tree))
+        Self::new(Template::new(parsed.text, types), Some(parsed.tree))
     }
 
     pub fn with_types(&self, types: Vec<Type>) -> Arc<Self> {
-        Self::new(Template { text: self.template.text.clone(), types }, self.tree.clone())
+        Self::new(Template { types, ..self.template.clone() }, self.tree.clone())
+    }
+
+    pub fn with_zone(&self, zone: TimeZone) -> Arc<Self> {
+        Self::new(Template { zone: Some(zone), ..self.template.clone() }, self.tree.clone())
     }
 
     fn new(template: Template, tree: Option<ast::Statement>) -> Arc<Self> {
@@ -157,7 +167,8 @@ impl Statement {
             Type::Unknown,
         );
         fuel::burn(BINDING_FUEL * 8 + PART_FUEL * types.len())?;
-        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types));
+        let zone = self.template.zone.as_ref();
+        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types, zone));
         // What was stopped must not be kept.
         fuel::burn(0)?;
         let plan = Arc::new(plan?.based_on(basis));

@@ -111,6 +111,21 @@ fn loops() {
 }
 
 #[test]
+fn variables() {
+    compare(include_str!("cases/variables.sql"));
+}
+
+#[test]
+fn settings() {
+    compare(include_str!("cases/settings.sql"));
+}
+
+#[test]
+fn schemas_of_columns() {
+    compare(include_str!("cases/schemas_of_columns.sql"));
+}
+
+#[test]
 fn pending() {
     compare(include_str!("cases/pending.sql"));
 }
@@ -209,6 +224,23 @@ fn known_issue_all_of_postgresqls_regression_sql_gives_its_answers() {
         "SELECT '2202020-10-05'::date > localtimestamp",
         "CALL random()",
     ];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_a_literal_time_is_read_only_when_postgresql_reads_it() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "SET timezone = 'UTC'; PREPARE is_now AS SELECT 'now' = now();
+        PREPARE start AS SELECT '2020-01-01'::timestamptz;
+        CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
+            AS 'BEGIN RETURN ''2020-01-01''; END'",
+    );
+    comparison.statement("SELECT start(); SET timezone = 'Asia/Tokyo'");
+    let statements = ["SELECT start()", "EXECUTE is_now", "CREATE SCHEMA other; EXECUTE start"];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");

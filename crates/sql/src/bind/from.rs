@@ -185,6 +185,7 @@ impl Binder<'_> {
         self.trace_item(item, &node, &relation, alias);
         if let Some(alias) = alias {
             relation.schema.take_if(|_| relation.alias != alias.name);
+            relation.is_aliased = true;
             relation.alias.clone_from(&alias.name);
             rename(&mut relation, &alias.columns)?;
         }
@@ -255,7 +256,8 @@ impl Binder<'_> {
                     unreachable!("it gives rows")
                 };
                 let (names, outputs) = columns.into_iter().unzip();
-                self.derived(Query { node, outputs }, names, name)
+                let (node, relation) = self.derived(Query { node, outputs }, names, name)?;
+                Ok((node, Relation { schema: Some(schema_name(&key).to_owned()), ..relation }))
             }
             other => fail!(WRONG_OBJECT_TYPE, "{} cannot be read", other.title()),
         }

@@ -20,7 +20,7 @@ use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
 use conclave_value::fuel::{self, Ration};
-use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
+use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, TimeZone, Type};
 
 pub(crate) use self::call::is_built_in;
 use self::locks::Locks;
@@ -66,6 +66,8 @@ pub(crate) struct Binder<'a> {
     view_owner: Option<String>,
     /// The literals of stored text whose meaning could depend on the time or the time zone.
     moments: Vec<Expression>,
+    /// See [`crate::statement::Template::zone`].
+    zone: Option<&'a TimeZone>,
     /// The sequences that stored text names.
     sequences: Vec<String>,
     /// Notes what the names and literals of stored text come to, if anyone asks.
@@ -82,19 +84,25 @@ pub(crate) struct Binder<'a> {
 }
 
 /// Binds a client's statement. `parameters` has one type for each, which may be unknown.
-pub(crate) fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Type]) -> Result<Plan> {
+pub(crate) fn bind(
+    catalog: &Catalog,
+    statement: &Statement,
+    parameters: &[Type],
+    zone: Option<&TimeZone>,
+) -> Result<Plan> {
     if parameters.len() > PARAMETERS_MAX {
         fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
     }
     if let Statement::Declare { name, is_held, query } = statement {
-        let inner = Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters)?);
+        let inner =
+            Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters, zone)?);
         let parameters = inner.parameters.clone();
         let mut plan =
             Plan::new(Body::Declare { name: name.clone(), is_held: *is_held, inner }, None);
         (plan.slot_count, plan.parameters) = (parameters.len(), parameters);
         return Ok(plan);
     }
-    Binder::new(catalog, parameters.to_vec()).plan(statement)
+    Binder { zone, ..Binder::new(catalog, parameters.to_vec()) }.plan(statement)
 }
 
 /// Binds a query whose transaction may run other statements between its rows.
@@ -102,8 +110,9 @@ pub(crate) fn bind_cursor(
     catalog: &Catalog,
     statement: &Statement,
     parameters: &[Type],
+    zone: Option<&TimeZone>,
 ) -> Result<Plan> {
-    Binder { locks: Locks::of_cursor(), ..Binder::new(catalog, parameters.to_vec()) }
+    Binder { zone, locks: Locks::of_cursor(), ..Binder::new(catalog, parameters.to_vec()) }
         .plan(statement)
 }
 
@@ -195,6 +204,7 @@ impl<'a> Binder<'a> {
             is_in_view: false,
             view_owner: None,
             moments: Vec::new(),
+            zone: None,
             sequences: Vec::new(),
             trace: None,
             is_loop: false,
@@ -219,8 +229,10 @@ impl<'a> Binder<'a> {
         Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
     }
 
-    pub fn plan_loop(self, statement: &Statement) -> Result<Plan> {
-        Self { is_loop: matches!(statement, Statement::Query(_)), ..self }.plan(statement)
+    /// The query of one that `is_cursor` may be overtaken by its turns.
+    pub fn plan_loop(self, statement: &Statement, is_cursor: bool) -> Result<Plan> {
+        let locks = if is_cursor { Locks::of_cursor() } else { Locks::default() };
+        Self { is_loop: matches!(statement, Statement::Query(_)), locks, ..self }.plan(statement)
     }
 
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
@@ -345,7 +357,8 @@ impl<'a> Binder<'a> {
                 (Body::Define(Box::new(statement.clone()), Some(source)), None)
             }
             definition => {
-                if let Statement::Set { name, .. } = definition {
+                if let Statement::Set { name, .. } | Statement::Reset(Some(name)) = definition {
+                    self.uses.acts = true;
                     self.note_setting(Some(name));
                 }
                 (Body::Define(Box::new(definition.clone()), None), None)

@@ -255,9 +255,27 @@ impl Binder<'_> {
                 self.moments.push(converted);
                 folded
             }
+            Some(Ok(_)) if is_literal => self.moment(converted),
             Some(Err(error)) if is_literal => return Err(error),
             _ => converted,
         }))
+    }
+
+    /// A literal is read as its statement runs, unless that has a zone of its own.
+    fn moment(&mut self, literal: Expression) -> Expression {
+        const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
+        self.uses.has_moments = true;
+        let Some(zone) = self.zone.filter(|_| literal.base() != Type::Interval) else {
+            return literal;
+        };
+        let read =
+            |now| literal.evaluate(&[], &Context { zone: zone.clone(), now, ..Context::default() });
+        match (read(0), read(YEAR_MICROSECONDS)) {
+            (Ok(value), Ok(later)) if value == later => {
+                Expression::constant(value, literal.declared)
+            }
+            _ => literal,
+        }
     }
 
     pub fn convert(
@@ -533,7 +551,7 @@ impl Binder<'_> {
     ) -> Result<(Bound, Vec<Expression>, Vec<Field>)> {
         let (first_slot, first_reference) = (self.slot_count, self.references.len());
         let (Query { node: logical, outputs }, fields) = self.logical(query)?;
-        self.uses.has_subqueries = true;
+        (self.uses.has_subqueries, self.uses.has_written_subqueries) = (true, true);
         let outside = self.outer_references(first_slot, first_reference);
         let node = self.optimize(logical.clone(), Some(&outputs), &outside)?;
         let logical = (logical, self.allocate(outputs.len().max(2)).start);

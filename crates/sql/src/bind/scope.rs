@@ -26,6 +26,8 @@ pub(super) struct Relation {
     pub alias: String,
     /// That of a table or a view which goes by its own name.
     pub schema: Option<String>,
+    /// That name is also written as its alias, as a view's text comes to have it.
+    pub is_aliased: bool,
     pub columns: Vec<Name>,
     /// The slots of its primary key, which determine all its other columns.
     pub key: Vec<Slot>,
@@ -136,6 +138,7 @@ impl Names {
             alias: ast::unqualified(alias).to_owned(),
             schema: (ast::unqualified(alias) == ast::unqualified(&table.name))
                 .then(|| schema_name(&table.name).to_owned()),
+            is_aliased: false,
             columns: columns.collect(),
             key,
             witness: Some(base + table.key.first().unwrap_or(&table.columns.len())),
@@ -281,21 +284,37 @@ impl Binder<'_> {
 
     /// The first name reaches past whatever has the second at an inner level, but another schema or label.
     pub(super) fn column_in(&mut self, [outer, table, name]: &[String; 3]) -> Result<Expression> {
-        let mut named = self.scopes.iter().rev().filter_map(|it| it.names.relation(table));
-        if let Some(relation) = named.find(|it| it.schema.as_ref() == Some(outer)) {
+        if let Some(relation) = self.find_relation_in(outer, table) {
             return match find_name(&relation.columns, name)?.cloned() {
                 Some(column) => Ok(self.read(&column)),
                 None => fail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist"),
             };
         }
         let labeled = self.variables.and_then(|it| it.read_field(Some(outer), table, name));
-        labeled.unwrap_or_else(|| self.column(Some(table), name))
+        // The relations of the catalog have no schema here.
+        let is_catalogs = matches!(&**outer, "pg_catalog" | "information_schema" | "conclave");
+        match labeled {
+            Some(value) => value,
+            None if is_catalogs => self.column(Some(table), name),
+            None => fail!(
+                UNDEFINED_TABLE,
+                "invalid reference to FROM-clause entry for table \"{table}\""
+            ),
+        }
+    }
+
+    fn find_relation_in(&self, schema: &str, table: &str) -> Option<&Relation> {
+        let named = self.scopes.iter().rev().filter_map(|it| it.names.relation(table));
+        let schema = Some(self.catalog.unaliased(schema));
+        named.filter(|it| it.schema.as_deref() == schema).min_by_key(|it| it.is_aliased)
     }
 
     /// For `schema.table.*`, which is looked up by its table alone.
     pub(super) fn refuse_if_hidden(&self, schema: &str, table: &str) -> Result<()> {
-        let mut named = self.scopes.iter().rev().filter_map(|it| it.names.relation(table));
-        if named.position(|it| it.schema.as_deref() == Some(schema)).is_some_and(|at| at > 0) {
+        if let Some((meant, found)) =
+            self.find_relation_in(schema, table).zip(self.find_relation(table))
+            && !std::ptr::eq(meant, found)
+        {
             unsupported!("{schema}.{table}.* where another relation has that name");
         }
         Ok(())

@@ -151,7 +151,7 @@ impl Catalog {
         self.path.as_deref()?.iter().map(String::as_str).find(|schema| is_temporary(schema))
     }
 
-    fn unaliased<'n>(&'n self, schema: &'n str) -> &'n str {
+    pub fn unaliased<'n>(&'n self, schema: &'n str) -> &'n str {
         self.temporary_schema().filter(|_| schema == TEMPORARY).unwrap_or(schema)
     }
 

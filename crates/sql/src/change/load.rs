@@ -156,7 +156,7 @@ impl Changer<'_, '_> {
         let may_load = is_alone
             && plan.preludes.is_empty()
             && self.is_loadable(modify)
-            && !self.executor.in_use.is_looped_over(&modify.table);
+            && !self.executor.is_looped_over(&modify.table);
         let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
         if !may_load && !may_patch {

@@ -77,6 +77,12 @@ impl Definer<'_, '_> {
                     .set_parameter(name, value.as_deref(), *local)
                     .map(|()| Outcome::of("SET"));
             }
+            Statement::Reset(Some(name)) => {
+                return self
+                    .executor
+                    .set_parameter(name, None, false)
+                    .map(|()| Outcome::of("RESET"));
+            }
             Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
             _ => self.require_administrator()?,
         }

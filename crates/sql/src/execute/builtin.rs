@@ -63,7 +63,10 @@ impl Executor<'_> {
     }
 
     async fn builtin(&mut self, builtin: Builtin, arguments: &[Value]) -> Flow<Value> {
-        if arguments.iter().any(Value::is_null) {
+        // `set_config` takes a null for `RESET`.
+        if builtin == Builtin::SetSetting && arguments[0].is_null() {
+            fail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        } else if builtin != Builtin::SetSetting && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
         let text = |position: usize| match &arguments[position] {
@@ -109,7 +112,7 @@ impl Executor<'_> {
                 if builtin == Builtin::SetSetting {
                     self.set_parameter(
                         &text(0).to_lowercase(),
-                        Some(text(1)),
+                        arguments[1].as_str(),
                         arguments[2].is_true(),
                     )?;
                 }

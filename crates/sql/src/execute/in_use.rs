@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Duty, Executor};
 use crate::catalog::{Object, Oid, Table};
+use crate::plan::Uses;
 use crate::stop::{Flow, fail};
 
 #[derive(Default)]
@@ -14,21 +15,18 @@ pub(crate) struct TablesInUse {
     firing: SmallVec<[Oid; 4]>,
     /// This one is being written anew from what it had, so whatever is written to it would be lost.
     pub rewritten: Option<Oid>,
-    /// Loops have yet to read the rest of these, which must therefore keep their trees.
-    looped: Vec<Weak<[Oid]>>,
+    /// Loops have yet to read the rest of these queries, whose tables must therefore keep their trees.
+    looped: Vec<Weak<Uses>>,
 }
 
 impl TablesInUse {
     /// It holds until the result is dropped.
-    pub fn begin_loop(&mut self, tables: &[Arc<Table>]) -> Arc<[Oid]> {
-        let tables = Arc::from_iter(tables.iter().map(|table| table.oid));
+    pub fn begin_loop(&mut self, uses: &Uses) -> Arc<Uses> {
+        let (tables, routines) = (uses.tables.clone(), uses.routines.clone());
+        let uses = Arc::new(Uses { tables, routines, ..Uses::default() });
         self.looped.retain(|it| it.strong_count() > 0);
-        self.looped.push(Arc::downgrade(&tables));
-        tables
-    }
-
-    pub fn is_looped_over(&self, table: &Table) -> bool {
-        self.looped.iter().filter_map(Weak::upgrade).any(|it| it.contains(&table.oid))
+        self.looped.push(Arc::downgrade(&uses));
+        uses
     }
 
     pub fn is_firing(&self, table: &Table) -> bool {
@@ -49,6 +47,14 @@ impl TablesInUse {
 }
 
 impl Executor<'_> {
+    /// Whether a loop, or a stable routine of its query, may yet read the table as of its start.
+    pub(crate) fn is_looped_over(&self, table: &Table) -> bool {
+        self.in_use.looped.iter().filter_map(Weak::upgrade).any(|uses| {
+            uses.tables.iter().any(|it| it.oid == table.oid)
+                || self.may_use(&self.stable_routines(&uses), table)
+        })
+    }
+
     /// Returns the mark for [`TablesInUse::end_firing`], which must follow whatever comes of the duties.
     pub(crate) fn begin_firing<'d>(&mut self, duties: impl IntoIterator<Item = &'d Duty>) -> usize {
         let (firing, mut last) = (&mut self.in_use.firing, None);

@@ -172,6 +172,8 @@ pub(crate) struct Frame {
     pub is_disturbed: bool,
     /// Where it began, if there may be changes since then that it must not see.
     pub as_of: Option<Savepoint>,
+    /// For a cursor, the schema that the catalog's tables show it.
+    described: Option<Arc<Catalog>>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
     /// Its statement says `FOR UPDATE` or `FOR SHARE`.
@@ -226,6 +228,7 @@ impl Frame {
         Self {
             shared: Some(self.shared()),
             memos: self.memos.clone(),
+            described: self.described.clone(),
             ..Self::new(&self.slots, self.slots.len())
         }
     }
@@ -379,6 +382,7 @@ impl<'a> Executor<'a> {
     pub fn enter_cursor(&mut self, uses: &Uses, frame: &mut Frame) -> Flow<()> {
         self.enter(uses, frame)?;
         frame.pay(self.engine)?;
+        frame.described = Some(self.work.catalog.clone());
         // Even one that will be drained before the next statement: another cursor's functions may write.
         frame.as_of.get_or_insert_with(|| self.work.transaction.savepoint());
         Ok(())

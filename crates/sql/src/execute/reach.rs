@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Executor;
 use crate::catalog::{Catalog, RoutineId, Table};
-use crate::plan::{Body, Node, Plan};
+use crate::plan::{Body, Plan, Uses};
 use crate::routine::Program;
 
 impl Executor<'_> {
@@ -44,8 +44,8 @@ impl Executor<'_> {
     }
 
     /// Whether a routine's loop could tell that its query has been run to its end before the first turn.
-    pub fn loop_could_tell(&self, plan: &Plan) -> bool {
-        let (Body::Query(query), [], uses) = (&plan.body, &plan.preludes[..], &plan.uses) else {
+    pub fn loop_could_tell(&self, plan: &Plan, routine: &Program) -> bool {
+        let (Body::Query(_), [], uses) = (&plan.body, &plan.preludes[..], &plan.uses) else {
             return false;
         };
         let is_sensitive = |it: &Program, _: &Catalog| {
@@ -53,11 +53,33 @@ impl Executor<'_> {
         };
         let calls_volatile =
             || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.is_volatile());
-        (uses.minds_order()
+        (uses.minds_order() || self.may_be_reconfigured(uses, routine)
             || (calls_volatile() && self.may_reach(self.catalog(), &uses.routines, &is_sensitive)))
-            // Neither of these could be read as of the loop's start.
+            // Otherwise its locks could not tell which rows the loop has changed.
             && (uses.skips_changed || !uses.locks_rows)
-            && !query.node.any(&Node::reads_catalog)
+    }
+
+    /// Whether a query, or one of its routines, may read a setting that `routine` may set.
+    fn may_be_reconfigured(&self, query: &Uses, routine: &Program) -> bool {
+        let reaches = |routines, test: fn(&Program) -> bool| {
+            self.may_reach(self.catalog(), routines, &|it, _| test(it))
+        };
+        let may_set = || routine.acts || reaches(&routine.callees, |it| it.acts);
+        if query.reads_session || reaches(&query.routines, |it| it.involves_session) {
+            routine.is_dynamic || may_set() || reaches(&routine.callees, |it| it.is_dynamic)
+        } else {
+            (query.reads_context || !query.routines.is_empty()) && may_set()
+        }
+    }
+
+    /// Those that read as of the start of their statement.
+    pub fn stable_routines(&self, uses: &Uses) -> Vec<RoutineId> {
+        let is_volatile = |id| self.program_in(self.catalog(), id).is_ok_and(|it| it.is_volatile());
+        uses.routines.iter().copied().filter(|&id| !is_volatile(id)).collect()
+    }
+
+    pub fn may_use(&self, routines: &[RoutineId], table: &Table) -> bool {
+        self.may_reach(self.catalog(), routines, &|program, _| program.may_use(table))
     }
 
     /// Whether one of the routines may use a table that was not the same in an `earlier` catalog.

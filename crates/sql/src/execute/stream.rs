@@ -31,8 +31,8 @@ pub(crate) struct Portal {
     pub stored: Option<(RowStore, usize, Outcome)>,
     /// The error that comes after those rows.
     pub failure: Option<SqlError>,
-    /// What those rows were worked out in ahead of need, if they may depend on it.
-    pub drained_in: Option<Context>,
+    /// What it has read its literals in, or worked those rows out in, if they may depend on it.
+    pub bound_to: Option<Context>,
     /// The schema that it was opened in.
     pub catalog: Arc<Catalog>,
 }
@@ -41,7 +41,7 @@ impl Portal {
     /// Must precede reading on.
     pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
         let now = &executor.work.context;
-        if let Some(then) = &self.drained_in
+        if let Some(then) = &self.bound_to
             && (then.zone != now.zone || then.interval_style != now.interval_style)
         {
             unsupported!("reading on in this cursor under another TimeZone or IntervalStyle");
@@ -61,10 +61,8 @@ impl Executor<'_> {
         if earlier.version == catalog.version {
             return Ok(());
         }
-        let mut stable = uses.routines.clone();
-        stable.retain(|&id| !self.program_in(catalog, id).is_ok_and(|it| it.is_volatile()));
         if !uses.tables.iter().all(|table| catalog.has_table(table))
-            || self.may_use_changes(&stable, earlier)
+            || self.may_use_changes(&self.stable_routines(uses), earlier)
         {
             self.check_interrupts()?;
             unsupported!(

@@ -465,7 +465,8 @@ impl Work {
             self.catalog = mark.catalog.clone();
             self.catalog_changes = self.catalog_changes.wrapping_add(1);
         }
-        self.configure(mark.configuration.clone(), mark.lasting.clone());
+        let configuration = mark.configuration.knowing_names_of(&self.configuration);
+        self.configure(configuration, mark.lasting.clone());
         self.deferred = mark.deferred.clone();
         self.unlock_since(mark);
         self.portals.retain(|portal| portal.statement <= mark.statement);

@@ -97,6 +97,8 @@ pub(crate) struct Uses {
     /// It reads a range of keys, and so may run long.
     pub scans: bool,
     pub has_subqueries: bool,
+    /// One of those is written as a query, and is not the binder's way of searching an array.
+    pub has_written_subqueries: bool,
     /// It has `FOR UPDATE` or `FOR SHARE` on a table.
     pub locks_rows: bool,
     /// Some task of it is not [`Task::is_reproducible`].
@@ -110,6 +112,8 @@ pub(crate) struct Uses {
     pub reads_session: bool,
     /// It computes something that may depend on the time zone or the style of intervals.
     pub reads_context: bool,
+    /// So may one of its literals.
+    pub has_moments: bool,
     /// The sequences that it draws from, once for each place. One without a name may be any.
     pub sequences: Vec<Option<String>>,
     /// Those whose latest values it asks for, in the same way.
@@ -178,6 +182,7 @@ impl Uses {
         self.acts |= other.acts;
         self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;
+        self.has_written_subqueries |= other.has_written_subqueries;
     }
 }
 

@@ -93,11 +93,6 @@ impl Node {
         test(self) || self.inputs().into_iter().any(|input| input.any(test))
     }
 
-    pub fn reads_catalog(&self) -> bool {
-        let is_system = |list: &List| matches!(list.source, ListSource::System(_));
-        matches!(self, Self::Unnest(unnest) if unnest.lists.iter().any(is_system))
-    }
-
     pub fn any_scan(&self, test: &dyn Fn(&Scan) -> bool) -> bool {
         self.any(&|node| matches!(node, Self::Scan(scan) if test(scan)))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ExprKind, Statement, Variable, VariableType};
-use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Type, Value, fuel};
+use conclave_value::{Cast, Coercion, DeclaredType, Result, SqlError, Text, Type, Value, fuel};
 
 use super::control::Enclosure;
 use super::reshape::Findings;
@@ -67,6 +67,7 @@ pub(super) fn compile(
         records: Vec::new(),
         involves_session: false,
         minds_order: false,
+        acts: false,
         heeds_others: false,
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
@@ -115,6 +116,7 @@ impl Compiler<'_> {
         program.is_dynamic |= uses.may_set_path;
         program.involves_session |= uses.involves_session();
         program.minds_order |= uses.minds_order();
+        program.acts |= uses.acts;
         program.heeds_others |= uses.heeds_others();
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
@@ -123,6 +125,7 @@ impl Compiler<'_> {
             program.is_dynamic |= plan.uses.may_set_path;
             program.involves_session |= plan.uses.involves_session();
             program.minds_order |= plan.uses.minds_order();
+            program.acts |= plan.uses.acts;
             program.heeds_others |= plan.uses.heeds_others();
             program.writes |= plan.writes();
             program.memory_bytes += plan.memory_bytes;
@@ -185,8 +188,25 @@ impl Compiler<'_> {
     }
 
     pub fn assign(&mut self, scalar: Scalar, expr: &ast::Expr) {
-        let value = self.value(expr, scalar.declared);
+        let value = match self.fields_for(scalar, expr) {
+            Some(values) => self.bind(|binder| {
+                binder.convert_row(values, scalar.declared.base, Coercion::Procedural)
+            }),
+            None => self.value(expr, scalar.declared),
+        };
         self.push(Instruction::Assign(scalar.slot, checked(scalar, value)));
+    }
+
+    /// If a record is assigned to a row variable, its fields are, one by one. Any that it lacks are null.
+    fn fields_for(&self, row: Scalar, expr: &ast::Expr) -> Option<Vec<Expression>> {
+        let ExprKind::Column { table: None, name } = &expr.kind else { return None };
+        let width = row.declared.base.fields()?.len();
+        let Kind::Record(_) = self.variables.find(None, name)? else { return None };
+        let mut values = Vec::from_iter(self.variables.fields(name)?.into_iter().map(|it| it.0));
+        (!values.is_empty()).then(|| {
+            values.resize_with(width, Expression::default);
+            values
+        })
     }
 
     pub fn found(&self) -> Scalar {
@@ -325,6 +345,16 @@ impl Compiler<'_> {
         Ok(filled)
     }
 
+    /// Where the elements of `FOREACH` go. A row variable takes one whole.
+    pub fn element_targets(&mut self, targets: &[Variable], fields: &[Field]) -> Result<Targets> {
+        match targets {
+            [only] if let Kind::Scalar(scalar) = self.target(only)? => {
+                fill_each(self.catalog, &[scalar], fields)
+            }
+            _ => self.targets(targets, fields),
+        }
+    }
+
     fn fill_record(&self, record: Record, fields: &[Field]) -> Result<Targets> {
         let mut targets = fill_each(self.catalog, &record.scalars()?, fields)?;
         targets.push(Target::whole(record.slot, record.shape()));
@@ -358,12 +388,26 @@ impl Compiler<'_> {
             unsupported!("transaction control in a routine");
         }
         self.require_room()?;
-        let binder = Binder::in_routine(self.catalog, &self.variables);
-        let plan = if is_loop { binder.plan_loop(statement) } else { binder.plan(statement) }?;
+        let binder = || Binder::in_routine(self.catalog, &self.variables);
+        let plan = match is_loop {
+            true => match binder().plan_loop(statement, false)? {
+                plan if self.needs_locks_of_cursor(&plan) => binder().plan_loop(statement, true)?,
+                plan => plan,
+            },
+            false => binder().plan(statement)?,
+        };
         if plan.writes() && !self.routine.volatile {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
         }
         Ok(Arc::new(plan))
+    }
+
+    /// Whether a loop's query may have to be read turn by turn, which its locks do not allow for.
+    fn needs_locks_of_cursor(&self, Plan { uses, body, .. }: &Plan) -> bool {
+        let is_volatile = |&id| self.catalog.routine(id).is_some_and(|it| it.volatile);
+        matches!(body, plan::Body::Query(_))
+            && uses.locks_rows
+            && (uses.minds_order() || uses.reads_session || uses.routines.iter().any(is_volatile))
     }
 
     pub fn statement(
@@ -403,7 +447,7 @@ impl Compiler<'_> {
                 self.scalar_target(&Variable { qualifier: table.clone(), name: name.clone() })?,
             );
         }
-        self.fill(&scalars, fields)
+        fill_each(self.catalog, &scalars, fields)
     }
 
     /// Variables for one row of the routine's result.
@@ -419,9 +463,19 @@ impl Compiler<'_> {
     /// For a statement whose rows are the routine's.
     pub fn fill_result(&self, row: &[Scalar], fields: Option<&[Field]>) -> Result<Targets> {
         match fields {
-            Some(fields) if fields.len() == width(row, fields) => self.fill(row, fields),
-            _ => fail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
+            Some(fields) => fill_result(self.catalog, self.routine, row, fields),
+            None => Err(wrong_structure()),
         }
+    }
+
+    /// Whether `RETURN` would have to narrow a field of this row to make it a `result`.
+    pub fn is_too_wide(&self, row: &ast::Expr, result: Type) -> bool {
+        let Some(own) = result.fields() else { return false };
+        let row = Binder::in_routine(self.catalog, &self.variables).value(row, None);
+        let Ok(Expression { operation: Operation::Row(_), operands, .. }) = row else {
+            return false;
+        };
+        operands.iter().zip(own).any(|(value, field)| narrows(value.base(), field.1.base))
     }
 
     fn sql_body(&mut self, statements: &[Statement]) {
@@ -482,7 +536,7 @@ impl Compiler<'_> {
             (plan.fields.as_deref().unwrap_or_default(), self.routine.results());
         if let [(_, only)] = results[..]
             && let Some(own) = only.fields()
-            && !matches!(fields, [it] if it.declared.base.is_row())
+            && !is_whole(own, fields)
         {
             results = own.iter().map(|(name, it)| (name.to_string(), it.base)).collect();
         }
@@ -502,7 +556,9 @@ impl Compiler<'_> {
 
     /// The result of a routine whose `RETURN` has no value.
     pub fn emit_implicit_result(&mut self) {
-        if !self.outputs.is_empty() {
+        if let ([only], true) = (&self.outputs[..], self.routine.returns_set) {
+            self.push(Instruction::Emit(vec![as_next_row(only.value())]));
+        } else if !self.outputs.is_empty() {
             self.push(Instruction::Emit(
                 self.outputs.iter().map(|output| output.value()).collect(),
             ));
@@ -527,25 +583,52 @@ fn converted(
     )
 }
 
-/// The fields of the one variable, if the columns go to those.
-fn spread(
-    scalars: &[Scalar],
+/// The fields of the variable, if there is only one and it is a row.
+fn spread(scalars: &[Scalar]) -> Option<&'static [(Text, DeclaredType)]> {
+    if let [only] = scalars { only.declared.base.fields() } else { None }
+}
+
+/// Whether a result with `own` fields is the lone column itself, and does not have that as its field.
+fn is_whole(own: &[(Text, DeclaredType)], fields: &[Field]) -> bool {
+    let [Field { declared: column, .. }] = fields else { return false };
+    column.base.is_row() && !matches!(own, [(_, only)] if only.base == column.base)
+}
+
+fn wrong_structure() -> SqlError {
+    error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+}
+
+/// For the variables of one row of a routine's result, which takes no other number of columns.
+pub(super) fn fill_result(
+    catalog: &Catalog,
+    routine: &Routine,
+    row: &[Scalar],
     fields: &[Field],
-) -> Option<&'static [(conclave_value::Text, DeclaredType)]> {
-    let ([only], false) = (scalars, matches!(fields, [it] if it.declared.base.is_row())) else {
-        return None;
+) -> Result<Targets> {
+    let own = spread(row).filter(|own| !is_whole(own, fields));
+    let types: Vec<_> = match own {
+        Some(own) => own.iter().map(|it| it.1.base).collect(),
+        None => row.iter().map(|it| it.declared.base).collect(),
     };
-    only.declared.base.fields()
+    let is_narrowed = fields.iter().zip(&types).any(|(it, &to)| narrows(it.declared.base, to));
+    match own {
+        _ if types.len() != fields.len() || (is_narrowed && !routine.is_sql) => {
+            Err(wrong_structure())
+        }
+        Some(_) => fill(catalog, row, fields),
+        None => fill_each(catalog, row, fields),
+    }
 }
 
-/// How many columns the variables take.
-pub(super) fn width(scalars: &[Scalar], fields: &[Field]) -> usize {
-    spread(scalars, fields).map_or(scalars.len(), <[_]>::len)
+/// Whether a conversion may round a number or cut a time, which PL/pgSQL does to no column of a result.
+fn narrows(from: Type, to: Type) -> bool {
+    let is_implicit = |from, to| Cast::find(from, to, Coercion::Implicit).is_some();
+    is_implicit(to, from) && !is_implicit(from, to)
 }
 
-/// Targets beyond the row's columns get nulls.
+/// Targets beyond the row's columns get nulls. A row variable takes a column for each field, even a lone row.
 pub(super) fn fill(catalog: &Catalog, scalars: &[Scalar], fields: &[Field]) -> Result<Targets> {
-    let Some(own) = spread(scalars, fields) else { return fill_each(catalog, scalars, fields) };
+    let Some(own) = spread(scalars) else { return fill_each(catalog, scalars, fields) };
     let values = own.iter().enumerate().map(|(at, field)| converted(catalog, fields, at, field.1));
     let (base, values) = (scalars[0].declared.base, values.collect::<Result<_>>()?);
     let row = Binder::new(catalog, Vec::new()).convert_row(values, base, Coercion::Procedural)?;
@@ -573,6 +656,17 @@ pub(super) fn or_fail(value: Expression, error: SqlError) -> Expression {
         vec![value, Expression::failure(error, declared)],
         declared,
     )
+}
+
+/// In a set of rows, a null stands for a row of nulls.
+pub(super) fn as_next_row(value: Expression) -> Expression {
+    let (declared, Some(fields)) = (value.declared, value.base().fields()) else { return value };
+    let names = fields.iter().map(|(name, _)| name.clone()).collect();
+    let nulls = match Value::record(names, vec![Value::Null; fields.len()]) {
+        Ok(nulls) => Expression::constant(nulls, declared),
+        Err(error) => Expression::failure(error, declared),
+    };
+    Expression::new(Operation::Coalesce, vec![value, nulls], declared)
 }
 
 pub(super) fn checked(scalar: Scalar, value: Expression) -> Expression {

@@ -3,13 +3,13 @@
 use conclave_syntax::ast::{self, Expr, LoopKind, RaiseLevel, Statement, Step};
 use conclave_value::{Coercion, Result, SqlState, Type, Value, fuel};
 
-use super::compile::{Compiler, checked, or_fail};
+use super::compile::{Compiler, as_next_row, checked, or_fail};
 use super::variables::{Kind, Scalar};
 use super::{DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::Field;
 use crate::plan::effort::BINDING_FUEL;
 use crate::plan::{Expression, Operation, Slot};
-use crate::stop::error;
+use crate::stop::{error, fail, unsupported};
 
 /// The target of a jump that has yet to be set.
 const LATER: usize = usize::MAX;
@@ -273,14 +273,27 @@ impl Compiler<'_> {
                 };
                 let (scalar, array) = (self.variables.allocate(value.declared), &array);
                 let error = error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
+                let is_spread = match &targets[..] {
+                    [only] => matches!(self.target(only), Ok(Kind::Record(_))),
+                    _ => true,
+                };
+                let element = value.base().element();
                 self.variables.declare(ELEMENTS, None, Kind::Scalar(scalar));
                 self.push(Instruction::Assign(scalar.slot, or_fail(value, error)));
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
-                    this.targets(targets, fields.unwrap_or_default())
+                    if is_spread && element == Some(Type::Record) {
+                        unsupported!("FOREACH over rows that have no named type");
+                    } else if is_spread && element.is_some_and(|it| !it.is_row()) {
+                        fail!(
+                            DATATYPE_MISMATCH,
+                            "cannot assign non-composite value to a row variable"
+                        );
+                    }
+                    this.element_targets(targets, fields.unwrap_or_default())
                 };
                 self.each_row(
                     label,
-                    &elements_of(array, targets.len() > 1),
+                    &elements_of(array, is_spread),
                     RowLoop::Foreach,
                     into,
                     run_body,
@@ -393,14 +406,14 @@ impl Compiler<'_> {
     ) {
         let (is_returned, clears) = (kind == RowLoop::ReturnQuery, kind == RowLoop::For);
         let has_turned = self.variables.allocate(Type::Bool);
-        let (name, plan) = (has_turned.slot, self.plan_for(statement, !is_returned));
+        let plan = self.plan_for(statement, !is_returned);
         let into =
             plan.as_ref().map_err(Clone::clone).and_then(|plan| into(self, plan.fields.as_deref()));
         let shape =
             plan.as_ref().map_or(Vec::new(), |plan| plan.fields.clone().unwrap_or_default());
         let returned = into.clone().ok().filter(|_| is_returned);
-        self.push_or_fail(plan.map(|plan| Instruction::Open { plan, name, returned }));
-        let fetch = into.map(|into| Instruction::Fetch { name, shape, into, clears, exit: LATER });
+        self.push_or_fail(plan.map(|plan| Instruction::Open { plan, returned }));
+        let fetch = into.map(|into| Instruction::Fetch { shape, into, clears, exit: LATER });
         self.noted_turns(has_turned, label, fetch, body, None);
     }
 
@@ -420,12 +433,22 @@ impl Compiler<'_> {
     fn give(&mut self, value: Option<&Expr>, is_next: bool) {
         let needs_value = self.returns_values() && is_next == self.routine.returns_set;
         match (value, self.routine.returns) {
+            (Some(value), Some(base)) if needs_value && self.is_too_wide(value, base) => {
+                self.push(Instruction::Fail(error!(
+                    DATATYPE_MISMATCH,
+                    "returned record type does not match expected record type"
+                )));
+            }
             (Some(value), Some(base)) if needs_value => {
                 let value = match !is_next && self.enclosures.iter().any(|it| it.has_handlers) {
                     true => self.result_beyond_handlers(value, base),
                     false => self.value(value, base),
                 };
-                self.push(Instruction::Emit(vec![value]));
+                self.push(Instruction::Emit(vec![if is_next {
+                    as_next_row(value)
+                } else {
+                    value
+                }]));
             }
             (Some(_), _) if self.routine.is_procedure => {
                 self.reject(error!(SYNTAX_ERROR, "RETURN cannot have a parameter in a procedure"))
@@ -575,7 +598,7 @@ impl Compiler<'_> {
     }
 }
 
-/// `FOREACH` is a loop over this query. With several targets, each element is taken apart.
+/// `FOREACH` is a loop over this query. For a record or several targets, each element is taken apart.
 fn elements_of(array: &Expr, is_spread: bool) -> Statement {
     let call = Box::new(ast::FunctionCall {
         name: "unnest".to_owned(),

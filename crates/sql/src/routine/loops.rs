@@ -1,14 +1,15 @@
 //! The rows of a routine's loop over a statement. They are all worked out before its first turn, unless
 //! that could be told. Then they are read as a cursor's are, and as far ahead as in PostgreSQL.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_transaction::{Intent, Savepoint};
-use conclave_value::Value;
+use conclave_value::{Context, SqlError, Value};
 
-use crate::catalog::{Catalog, Oid, Table};
+use crate::catalog::{Catalog, Table};
 use crate::execute::{Cursor, Executor, Frame, RowStore};
-use crate::plan::{Body, Plan, Slot};
+use crate::plan::{Body, Plan, Uses};
 use crate::stop::{Flow, unsupported};
 use crate::{Charge, Field};
 
@@ -16,13 +17,18 @@ const FIRST_BATCH: usize = 10;
 const LATER_BATCH: usize = 50;
 
 pub(super) struct Loop {
-    pub name: Slot,
+    /// The positions of its instructions. Its end is known from its first turn on.
+    pub turns: Range<usize>,
     pub shape: Vec<Field>,
     pub has_turned: bool,
     rows: RowStore,
     next: usize,
+    /// That of the row after `rows`, and how many of those PostgreSQL gives before it reads so far.
+    failure: Option<(usize, Box<SqlError>)>,
     /// See [`Plan::locked`]; and the point at which the rows were read.
     locked: Option<(Vec<Arc<Table>>, Savepoint)>,
+    /// That in which its literals or all its rows were worked out, if another could give others.
+    context: Option<Box<Context>>,
     rest: Option<Box<Unread>>,
 }
 
@@ -34,21 +40,50 @@ struct Unread {
     cursor: Cursor,
     /// The schema that it began in.
     catalog: Arc<Catalog>,
-    _tables: Arc<[Oid]>,
+    _tables: Arc<Uses>,
     _charge: Charge,
 }
 
+/// The first of the rows that PostgreSQL reads together with this one.
+fn batch_start(executor: &Executor, row: usize) -> usize {
+    match row.checked_sub(FIRST_BATCH) {
+        _ if executor.runs_alone => row,
+        Some(later) => row - later % LATER_BATCH,
+        None => 0,
+    }
+}
+
 impl Loop {
-    pub fn over_rows(executor: &mut Executor, name: Slot, plan: &Plan, rows: RowStore) -> Self {
+    pub fn over_rows(
+        executor: &mut Executor,
+        start: usize,
+        plan: &Plan,
+        mut rows: RowStore,
+        failure: Option<SqlError>,
+    ) -> Self {
+        rows.drop_unfinished();
+        let failure = failure.map(|error| (batch_start(executor, rows.len()), Box::new(error)));
+        let context = (plan.uses.reads_context && rows.len() > 1)
+            .then(|| Box::new(executor.work.context.clone()));
         let locked = (!plan.locked.is_empty())
             .then(|| (plan.locked.clone(), executor.work.transaction.savepoint()));
         let shape = plan.fields.clone().unwrap_or_default();
-        Self { name, shape, has_turned: false, rows, next: 0, locked, rest: None }
+        Self {
+            turns: start..usize::MAX,
+            shape,
+            has_turned: false,
+            rows,
+            next: 0,
+            failure,
+            context,
+            locked,
+            rest: None,
+        }
     }
 
     pub fn over_cursor(
         executor: &mut Executor,
-        name: Slot,
+        start: usize,
         plan: &Arc<Plan>,
         variables: &Frame,
     ) -> Flow<Self> {
@@ -58,13 +93,17 @@ impl Loop {
         let mut frame = Frame::new(&variables.slots[..plan.parameters.len()], plan.slot_count);
         executor.enter_cursor(&plan.uses, &mut frame)?;
         let (plan, catalog) = (plan.clone(), executor.work.catalog.clone());
-        let empty = Self::over_rows(executor, name, &plan, RowStore::default());
-        let _tables = executor.in_use.begin_loop(&plan.uses.tables);
+        let empty = Self::over_rows(executor, start, &plan, RowStore::default(), None);
+        let _tables = executor.in_use.begin_loop(&plan.uses);
         let rest = Unread { plan, frame, cursor: Cursor::Fresh, catalog, _tables, _charge: charge };
-        Ok(Self { rest: Some(Box::new(rest)), ..empty })
+        let context = rest.plan.uses.has_moments.then(|| Box::new(executor.work.context.clone()));
+        Ok(Self { rest: Some(Box::new(rest)), context, ..empty })
     }
 
     pub async fn next_row(&mut self, executor: &mut Executor<'_>) -> Flow<Option<&[Value]>> {
+        if let Some((_, error)) = self.failure.take_if(|(given, _)| *given == self.next) {
+            return Err((*error).into());
+        }
         if self.next == self.rows.len() {
             (self.rows, self.next) = (RowStore::default(), 0);
             if let Some(rest) = self.rest.take() {
@@ -73,6 +112,12 @@ impl Loop {
             if self.rows.len() == 0 {
                 return Ok(None);
             }
+        }
+        if let (Some(then), now) = (&self.context, &executor.work.context)
+            && (then.zone != now.zone || then.interval_style != now.interval_style)
+            && batch_start(executor, self.next) == self.next
+        {
+            unsupported!("going on with this loop under another TimeZone or IntervalStyle");
         }
         (self.next, self.has_turned) = (self.next + 1, true);
         if self.locked.is_some() {

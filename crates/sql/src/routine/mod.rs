@@ -75,6 +75,8 @@ pub(crate) struct Program {
     pub involves_session: bool,
     /// See [`Uses::minds_order`].
     pub minds_order: bool,
+    /// See [`Uses::acts`].
+    pub acts: bool,
     /// See [`Uses::heeds_others`].
     pub heeds_others: bool,
 }
@@ -124,15 +126,13 @@ pub(crate) enum Instruction {
         into: Option<Targets>,
         strict: bool,
     },
-    /// Runs a statement, and keeps its rows for a loop, which the slot of its own flag names.
+    /// Runs a statement, and keeps its rows for the loop that follows.
     Open {
         plan: Arc<Plan>,
-        name: Slot,
         /// For `RETURN QUERY`, how a row becomes one of the result.
         returned: Option<Targets>,
     },
     Fetch {
-        name: Slot,
         shape: Vec<Field>,
         into: Targets,
         /// If there are no rows at all, the targets are made null.

@@ -31,6 +31,7 @@ const FAILED_CONVERSION_BYTES: usize = 64 << 10;
 #[derive(Default)]
 struct Activation {
     position: usize,
+    /// Those over rows that are around `position`, the innermost last.
     loops: Vec<Loop>,
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Protection, Mark)>,
@@ -49,6 +50,17 @@ impl Activation {
         // The message is in `SQLERRM` too.
         let errors = self.caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
         self.charge.resize(marks.chain(errors).sum(), engine).map_err(Stop::Lost)
+    }
+
+    /// Whether a procedure that this instruction calls could not commit in PostgreSQL.
+    fn confines(&self, program: &Program, position: usize) -> bool {
+        match program.instructions[position] {
+            Instruction::Execute(_) => true,
+            Instruction::Run { .. } => {
+                self.guards.iter().any(|(it, _)| it.body.contains(&position))
+            }
+            _ => false,
+        }
     }
 
     fn error(&self, state: Slot) -> &SqlError {
@@ -226,7 +238,12 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 program = new;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
-            match self.execute(&program, position, frame, rows).await {
+            while self.activation.loops.pop_if(|it| !it.turns.contains(&position)).is_some() {}
+            let runs_alone = self.executor.runs_alone;
+            self.executor.runs_alone = runs_alone && !self.activation.confines(&program, position);
+            let outcome = self.execute(&program, position, frame, rows).await;
+            self.executor.runs_alone = runs_alone;
+            match outcome {
                 Ok(()) => {}
                 Err(Stop::Error(mut error)) => {
                     self.executor.redact(&mut error);
@@ -256,6 +273,10 @@ impl<'e, 'a> Interpreter<'e, 'a> {
     ) -> Flow<()> {
         if let Some(uses) = &program.uses[position] {
             self.executor.enter(uses, frame)?;
+            // PostgreSQL runs such an expression as a query of one row, which `ROW_COUNT` shows.
+            if uses.has_written_subqueries {
+                frame.slots[program.found + 1] = Value::Int(1);
+            }
         }
         match &program.instructions[position] {
             Instruction::Assign(slot, value) => {
@@ -277,6 +298,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 {
                     frame.slots[program.found] = Value::Bool(count > 0);
                 }
+                if !matches!(plan.body, Body::Call(_) | Body::Block(_)) {
+                    frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
+                }
                 if let Some(targets) = into {
                     let is_change = matches!(plan.body, Body::Modify(_));
                     if result.len() > 1 && (*strict || is_change && !program.source.routine.is_sql)
@@ -285,19 +309,17 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                     }
                     self.take_result(plan, &result, targets, *strict, frame)?;
                 }
-                if !matches!(plan.body, Body::Call(_)) {
-                    frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
-                }
             }
-            Instruction::Open { plan, name, returned } => {
+            Instruction::Open { plan, returned } => {
                 let count =
-                    Box::pin(self.open_loop(plan, *name, returned.as_ref(), frame, rows)).await?;
+                    Box::pin(self.open_loop((program, plan), returned.as_ref(), frame, rows))
+                        .await?;
                 if returned.is_some() {
                     frame.slots[program.found + 1] = Value::Int(count as i64);
                 }
             }
-            Instruction::Fetch { name, shape, into, clears, exit } => {
-                if !self.fetch(*name, shape, (into, *clears), frame).await? {
+            Instruction::Fetch { shape, into, clears, exit } => {
+                if !self.fetch(*exit, shape, (into, *clears), frame).await? {
                     self.activation.position = *exit;
                 }
             }
@@ -348,21 +370,31 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         let types: Vec<_> = command.using.iter().map(Expression::base).collect();
         let (mut result, mut fields, routine) =
             (RowStore::default(), Vec::new(), &program.source.routine);
+        let mut has_rows = false;
+        frame.slots[program.found + 1] = Value::Int(0);
         for statement in self.executor.interrupts().run(|| conclave_syntax::parse_paced(text))?? {
             self.executor.tick().await?;
-            let bind = || crate::bind::bind(self.executor.catalog(), &statement.tree, &types);
+            let bind = || crate::bind::bind(self.executor.catalog(), &statement.tree, &types, None);
             let plan = self.executor.interrupts().run(bind)??;
             plan.pay(self.executor.engine)?;
             if plan.writes() && !routine.volatile {
                 fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
             }
             (result, fields) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
+            has_rows = plan.fields.is_some();
             let mut own = Frame::new(&arguments, plan.slot_count);
             let outcome =
                 dispatch::run(self.executor, &plan, &mut own, &mut result, usize::MAX).await?;
             frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
         }
-        let fill = || compile::fill(self.executor.catalog(), &command.into, &fields);
+        if !has_rows && !command.into.is_empty() {
+            fail!(SYNTAX_ERROR, "INTO used with a command that cannot return data");
+        }
+        let (catalog, into) = (self.executor.catalog(), &command.into);
+        let fill = || match command.mode {
+            DynamicMode::Return => compile::fill_result(catalog, routine, into, &fields),
+            DynamicMode::First { .. } => compile::fill(catalog, into, &fields),
+        };
         let targets = self.executor.interrupts().run(fill)??;
         match (command.mode, result.len()) {
             (DynamicMode::First { strict: true }, 0) => {
@@ -377,9 +409,6 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 result.get(0).unwrap_or(&vec![Value::Null; fields.len()]),
                 frame,
             ),
-            _ if fields.len() != compile::width(&command.into, &fields) => {
-                fail!(DATATYPE_MISMATCH, "structure of query does not match function result type")
-            }
             (DynamicMode::Return, count) => {
                 frame.slots[program.found] = Value::Bool(count > 0);
                 for row in (0..count).filter_map(|position| result.get(position)) {
@@ -398,15 +427,14 @@ impl<'e, 'a> Interpreter<'e, 'a> {
     /// Returns how many of the loop's rows have been worked out.
     async fn open_loop(
         &mut self,
-        plan: &Arc<Plan>,
-        name: Slot,
+        (program, plan): (&Program, &Arc<Plan>),
         returned: Option<&Targets>,
         frame: &mut Frame,
         result: &mut RowStore,
     ) -> Flow<usize> {
-        self.activation.loops.retain(|state| state.name < name);
-        if returned.is_none() && self.executor.loop_could_tell(plan) {
-            self.activation.loops.push(Loop::over_cursor(self.executor, name, plan, frame)?);
+        let start = self.activation.position;
+        if returned.is_none() && self.executor.loop_could_tell(plan, program) {
+            self.activation.loops.push(Loop::over_cursor(self.executor, start, plan, frame)?);
             return Ok(0);
         }
         let mut rows = RowStore::default();
@@ -419,26 +447,37 @@ impl<'e, 'a> Interpreter<'e, 'a> {
                 result.push(values.collect::<Flow<Vec<_>>>()?, self.executor.engine)?;
             }
         }
-        outcome?;
+        let failure = match outcome {
+            Err(Stop::Error(error)) if returned.is_none() && self.may_put_off(&error, plan) => {
+                Some(error)
+            }
+            outcome => outcome.map(|_| None)?,
+        };
         let count = rows.len();
-        self.activation.loops.push(Loop::over_rows(self.executor, name, plan, rows));
+        self.activation.loops.push(Loop::over_rows(self.executor, start, plan, rows, failure));
         Ok(count)
+    }
+
+    /// Whether the error is that of one row, which the loop may never reach, and has left nothing behind.
+    fn may_put_off(&self, error: &SqlError, plan: &Plan) -> bool {
+        let is_of_row = [SqlState::DATA_EXCEPTION, SqlState::CARDINALITY_VIOLATION]
+            .iter()
+            .any(|it| it.covers(error.state));
+        (is_of_row || error.is_raised)
+            && !plan.writes()
+            && !self.executor.may_write(&plan.uses.routines)
     }
 
     /// Stores a loop's next row, if it has one.
     async fn fetch(
         &mut self,
-        name: Slot,
+        exit: usize,
         shape: &[Field],
         (into, clears): (&Targets, bool),
         frame: &mut Frame,
     ) -> Flow<bool> {
-        let state = self
-            .activation
-            .loops
-            .iter_mut()
-            .find(|state| state.name == name)
-            .expect("it was opened");
+        let state = self.activation.loops.last_mut().expect("it was opened");
+        state.turns.end = exit;
         if state.shape != shape {
             unsupported!("changing the columns of a query within a loop over it");
         }
@@ -537,7 +576,8 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             .as_ref()
             .map(|code| SqlState::parse(code).ok_or_else(|| unknown(code)))
             .transpose()?;
-        let state = state.or(raise.state).unwrap_or(match raise.level {
+        let state = state.or(raise.state).filter(|it| *it != SqlState::SUCCESSFUL_COMPLETION);
+        let state = state.unwrap_or(match raise.level {
             RaiseLevel::Exception => SqlState::RAISE_EXCEPTION,
             RaiseLevel::Warning => SqlState::WARNING,
             _ => SqlState::SUCCESSFUL_COMPLETION,

@@ -164,7 +164,7 @@ impl Block {
                     prepared.pay(executor)?;
                 }
                 framing
-                    .frame(executor.catalog())?
+                    .frame(executor.catalog(), &executor.work.context)?
                     .try_for_each(|response| executor.work.answers.put(&response))
             }
         }
@@ -218,7 +218,8 @@ impl Block {
             Some(Prepare { .. }) if let Arguments::Naming(prepared) = &run.arguments => {
                 executor.work.read_catalog(executor.engine).await?;
                 prepared.pay(executor)?;
-                Step::Parse(prepared.clone()).frame(executor.catalog()).map(|_| "PREPARE")?
+                let parse = Step::Parse(prepared.clone());
+                parse.frame(executor.catalog(), &executor.work.context).map(|_| "PREPARE")?
             }
             Some(Deallocate(None)) => "DEALLOCATE ALL",
             Some(Deallocate(Some(_))) => "DEALLOCATE",
@@ -351,7 +352,8 @@ fn reset_all(executor: &mut Executor, keeps_role: bool) -> Flow<()> {
         current.take_role_of(&work.configuration);
         lasting.take_role_of(work.lasting.as_ref().unwrap_or(&work.configuration));
     }
-    work.configure(Arc::new(current), Some(Arc::new(lasting)));
+    let current = Arc::new(current).knowing_names_of(&work.configuration);
+    work.configure(current, Some(Arc::new(lasting)));
     Ok(())
 }
 
@@ -452,7 +454,14 @@ fn plan_of_portal(
     if !plan.uses.locks_rows || query.node.is_single() || query.node.is_limited_to_one() {
         return Ok(None);
     }
-    let bind = || crate::bind::bind_cursor(executor.catalog(), tree, &plan.parameters);
+    let bind = || {
+        crate::bind::bind_cursor(
+            executor.catalog(),
+            tree,
+            &plan.parameters,
+            statement.template.zone.as_ref(),
+        )
+    };
     let own = executor.interrupts().run(bind)??;
     own.pay(executor.engine)?;
     Ok(Some(Arc::new(own)))

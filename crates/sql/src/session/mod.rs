@@ -530,6 +530,9 @@ impl Session {
             (Ending::Failed, _) => self.state = State::Failed,
             _ => {}
         }
+        if !Arc::ptr_eq(&self.configuration, &work.configuration) {
+            self.configuration = self.configuration.knowing_names_of(&work.configuration);
+        }
         is_released
     }
 

@@ -151,7 +151,7 @@ impl Names {
                 if !name.is_empty() && self.portal(&name).is_err() =>
             {
                 let text = format!("FETCH {}", conclave_syntax::quote_identifier(&shown(&name)));
-                let fetch = Statement::parse(Template { text, types: Vec::new() });
+                let fetch = Statement::parse(Template::new(text, Vec::new()));
                 fetch.map(|fetch| Step::Describe(Prepared::new(fetch), Some(Formats::default())))
             }
             Request::Describe(Target::Portal(name)) => self.portal(&name).map(|portal| {
@@ -275,7 +275,7 @@ impl Names {
         let (types, source): (Vec<_>, _) =
             (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
         let key = [b"P", &codec::encode(&types)[..], text];
-        let template = || Template { text: source.to_owned(), types: types.clone() };
+        let template = || Template::new(source.to_owned(), types.clone());
         let prepared = look_up(reader, &key, template)?;
         let prepared =
             if name.is_empty() { prepared } else { Prepared::named(prepared.statement.clone()) };
@@ -348,7 +348,7 @@ impl Names {
             .map(|one| Statement::of(one, Vec::new()))
             .collect();
         if statements.is_empty() {
-            statements.push(Statement::parse(Template { text: String::new(), types: Vec::new() })?);
+            statements.push(Statement::parse(Template::new(String::new(), Vec::new()))?);
         }
         for (count, statement) in (1_usize..).zip(statements) {
             if count.is_multiple_of(STATEMENTS_PER_LOOK) {
@@ -369,7 +369,7 @@ impl Names {
                 None => {
                     let template = || {
                         let (text, types) = lifted.template();
-                        Template { text, types }
+                        Template::new(text, types)
                     };
                     let prepared = look_up(reader, &[b"Q", lifted.shape], template)?;
                     if self.shapes.len() == SHAPES_MAX {

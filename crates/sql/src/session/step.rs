@@ -1,12 +1,13 @@
 //! What a client asked for, in a form that can be run again.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use conclave_syntax::ast::{self, CopyDirection, TransactionControl};
 use conclave_value::{
     Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text, fuel,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::bind::Binder;
@@ -49,6 +50,25 @@ pub(super) struct Prepared {
     pinned: OnceLock<Arc<Self>>,
     /// A named statement keeps the columns that it had when it was prepared.
     is_named: bool,
+    reading: Mutex<Option<Box<Reading>>>,
+    /// That whose [`Reading::fixed`] this is.
+    original: Weak<Self>,
+}
+
+/// As in PostgreSQL, a prepared statement's literals keep the time zone in which they were read, until a
+/// change of schema has them read again.
+struct Reading {
+    plan: Arc<Plan>,
+    zone: TimeZone,
+    /// The same statement with that zone, once it has been run in another.
+    fixed: Option<Arc<Prepared>>,
+}
+
+impl Reading {
+    fn of(plan: &Arc<Plan>, context: &Context) -> Option<Box<Self>> {
+        let new = || Self { plan: plan.clone(), zone: context.zone.clone(), fixed: None };
+        plan.uses.has_moments.then(|| Box::new(new()))
+    }
 }
 
 pub(super) struct Run {
@@ -204,12 +224,16 @@ impl Step {
     pub fn frame(
         &self,
         catalog: &Catalog,
+        context: &Context,
     ) -> Result<impl Iterator<Item = Response<'static>> + use<>> {
         let plan = self.to_be_planned().map(|prepared| prepared.plan(catalog)).transpose()?;
         if let (Self::Parse(prepared) | Self::Describe(prepared, _), Some(plan)) = (self, &plan)
             && (prepared.is_named || matches!(self, Self::Describe(_, None)))
         {
             prepared.announced.get_or_init(|| plan.clone());
+        }
+        if let (Self::Parse(prepared), Some(plan)) = (self, &plan) {
+            *prepared.reading.lock() = Reading::of(plan, context);
         }
         let answers = match self {
             Self::Parse(_) => [Some(Response::ParseComplete), None],
@@ -255,7 +279,7 @@ impl Step {
         match self {
             Self::Run(_) => client.send(Response::Complete("ROLLBACK")),
             _ => self
-                .frame(&Catalog::default())
+                .frame(&Catalog::default(), &Context::default())
                 .into_iter()
                 .flatten()
                 .for_each(|response| client.send(response)),
@@ -290,22 +314,17 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 }
 
 impl Prepared {
+    fn of(statement: Arc<Statement>, is_named: bool) -> Self {
+        let (announced, pinned, reading, original) = Default::default();
+        Self { statement, announced, pinned, is_named, reading, original }
+    }
+
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self {
-            statement,
-            announced: OnceLock::new(),
-            pinned: OnceLock::new(),
-            is_named: false,
-        })
+        Arc::new(Self::of(statement, false))
     }
 
     pub fn named(statement: Arc<Statement>) -> Arc<Self> {
-        Arc::new(Self {
-            statement,
-            announced: OnceLock::new(),
-            pinned: OnceLock::new(),
-            is_named: true,
-        })
+        Arc::new(Self::of(statement, true))
     }
 
     /// Whether the statement can be prepared and described by this catalog, with no more to pay.
@@ -339,16 +358,32 @@ impl Prepared {
         if types == self.statement.template.types {
             return None;
         }
-        Some(self.pinned.get_or_init(|| {
-            let statement = self.statement.with_types(types);
-            let announced = OnceLock::from(told.clone());
-            Arc::new(Self {
-                statement,
-                announced,
-                pinned: OnceLock::new(),
-                is_named: self.is_named,
-            })
-        }))
+        Some(
+            self.pinned
+                .get_or_init(|| Arc::new(self.with_statement(self.statement.with_types(types)))),
+        )
+    }
+
+    /// What stands for it in this context, if its literals were read in another zone.
+    fn as_read(self: &Arc<Self>, catalog: &Catalog, context: &Context) -> Option<Arc<Self>> {
+        if let Some(original) = self.original.upgrade() {
+            return Some(original.as_read(catalog, context).unwrap_or(original));
+        }
+        let mut guard = self.reading.lock();
+        let Reading { plan, zone, fixed } = guard.as_deref_mut()?;
+        if !plan.is_for(catalog) {
+            *guard = Reading::of(&self.statement.plan(catalog).ok()?, context);
+            return None;
+        }
+        let new = || {
+            let fixed = self.with_statement(self.statement.with_zone(zone.clone()));
+            Arc::new(Self { original: Arc::downgrade(self), ..fixed })
+        };
+        (zone.name() != context.zone.name()).then(|| fixed.get_or_insert_with(new).clone())
+    }
+
+    fn with_statement(&self, statement: Arc<Statement>) -> Self {
+        Self { announced: self.announced.clone(), ..Self::of(statement, self.is_named) }
     }
 
     fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
@@ -391,6 +426,9 @@ impl Run {
         let may_keep = self.zone.name() == context.zone.name();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
+            if let Some(fixed) = interrupts.run(|| self.prepared.as_read(catalog, context))? {
+                self.prepared = fixed;
+            }
             if let Some(pinned) = interrupts.run(|| self.prepared.stand_in(catalog).cloned())? {
                 self.prepared = pinned;
             }

@@ -22,6 +22,7 @@ pub(crate) use self::deparse::{default as default_text, formula as formula_text}
 use self::describe::Describer;
 pub(crate) use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub(crate) use self::parts::constraints;
+use crate::catalog::Catalog;
 use crate::catalog::Oid;
 use crate::execute::Executor;
 use crate::stop::Flow;
@@ -128,7 +129,11 @@ impl SystemTable {
     }
 
     /// An array with an array for each row.
-    pub async fn read(&self, executor: &mut Executor<'_>) -> Flow<Value> {
+    pub async fn read(
+        &self,
+        executor: &mut Executor<'_>,
+        earlier: Option<&Catalog>,
+    ) -> Flow<Value> {
         let mut rows = Rows { table: self, rows: Vec::new() };
         match self.name {
             "pg_stat_activity" => sessions::activity(executor, &mut rows).await?,
@@ -141,15 +146,14 @@ impl SystemTable {
                     add!(rows, name: name, setting: setting);
                 }
             }
-            _ => return self.describe(executor, rows),
+            _ => return self.describe(executor, earlier.unwrap_or(executor.catalog()), rows),
         }
         let (rows, is_fleeting) =
             (Value::list(rows.rows), matches!(self.name, "pg_stat_activity" | "pg_locks"));
         Ok(if is_fleeting { executor.work.sight(rows) } else { rows })
     }
 
-    fn describe(&self, executor: &Executor, rows: Rows) -> Flow<Value> {
-        let catalog = executor.catalog();
+    fn describe(&self, executor: &Executor, catalog: &Catalog, rows: Rows) -> Flow<Value> {
         let made = || catalog.description().0.lock().expect("nothing panics while it is held");
         if let Some(rows) = made().get(self.name) {
             return Ok(rows.clone());

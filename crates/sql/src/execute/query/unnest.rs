@@ -27,7 +27,9 @@ pub(super) async fn next(
                         Value::Bool(place.is_called),
                     ])])
                 }
-                ListSource::System(table) => table.read(executor).await?,
+                ListSource::System(table) => {
+                    table.read(executor, frame.described.as_deref()).await?
+                }
             });
             if !matches!(list.source, ListSource::System(table) if !table.is_of_sessions()) {
                 let bytes = charge.used() + arrays.last().map_or(0, Value::memory_size);

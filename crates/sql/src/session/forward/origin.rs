@@ -232,8 +232,9 @@ impl Script {
         let mut responses = responses(answers);
         for (position, step) in self.steps[self.first..].iter().enumerate() {
             if step.is_framing() {
-                let framing =
-                    step.frame(&self.work.catalog).expect("it was predicted with this catalog");
+                let framing = step
+                    .frame(&self.work.catalog, &self.work.context)
+                    .expect("it was predicted with this catalog");
                 framing
                     .for_each(|response| self.work.answers.put_encoded(&codec::encode(&response)));
                 continue;
