@@ -126,6 +126,11 @@ fn schemas_of_columns() {
 }
 
 #[test]
+fn changed_meanwhile() {
+    compare(include_str!("cases/changed_meanwhile.sql"));
+}
+
+#[test]
 fn pending() {
     compare(include_str!("cases/pending.sql"));
 }
@@ -237,7 +242,7 @@ fn known_issue_a_literal_time_is_read_only_when_postgresql_reads_it() {
         "SET timezone = 'UTC'; PREPARE is_now AS SELECT 'now' = now();
         PREPARE start AS SELECT '2020-01-01'::timestamptz;
         CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
-            AS 'BEGIN RETURN ''2020-01-01''; END'",
+            AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END'",
     );
     comparison.statement("SELECT start(); SET timezone = 'Asia/Tokyo'");
     let statements = ["SELECT start()", "EXECUTE is_now", "CREATE SCHEMA other; EXECUTE start"];

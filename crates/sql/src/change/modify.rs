@@ -437,25 +437,33 @@ impl Changer<'_, '_> {
             Action::Update { .. } => (true, true),
             Action::Delete { .. } => (true, false),
         };
+        if has_old && modify.triggers().any(|it| it.is_before && it.is_for_each_row) {
+            // No trigger is shown a row that has been replaced, even if it would call the change off.
+            Box::pin(self.verify_found(modify, frame)).await?;
+        }
         if has_triggers
             && has_old
             && !Box::pin(self.fire_before_in(modify, (true, has_new), frame)).await?
         {
             return Ok(false);
         }
+        if has_old && frame.verifies {
+            Box::pin(self.verify_found(modify, frame)).await?;
+        }
         let (old, new) =
             (has_old.then(|| modify.before_image(frame)), has_new.then(|| modify.new_row(frame)));
-        if let (Some(old), true) = (old, frame.verifies) {
-            // An upsert has found its row as it is now.
-            let found_at = frame.as_of.filter(|_| !modify.is_insert());
-            Box::pin(self.verify_unchanged(&modify.table, old, found_at)).await?;
-        }
         self.write_row(&modify.table, old, new).await?;
         if let (Some(upserted), Some(new)) = (&mut self.upserted, new) {
             modify.table.encode_key(new, &mut self.executor.work.key);
             upserted.insert(self.executor.work.key.clone());
         }
         Ok(true)
+    }
+
+    async fn verify_found(&mut self, modify: &Modify, frame: &Frame) -> Flow<()> {
+        // An upsert has found its row as it is now.
+        let found_at = frame.as_of.filter(|_| !modify.is_insert());
+        self.verify_unchanged(&modify.table, modify.before_image(frame), found_at).await
     }
 
     pub(super) async fn verify_unchanged(
@@ -512,7 +520,13 @@ impl Changer<'_, '_> {
             return Ok(Some(false));
         };
         let Some(assignments) = &clause.assignments else { return Ok(None) };
-        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key)) {
+        // So it is if a function or a trigger of this statement has written the row.
+        let is_written = |start| {
+            self.executor.work.transaction.has_written_since(modify.table.tree, &key, start)
+        };
+        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key))
+            || (!self.shares_table && frame.as_of.is_some_and(is_written))
+        {
             fail!(
                 CARDINALITY_VIOLATION,
                 "ON CONFLICT DO UPDATE command cannot affect row a second time"

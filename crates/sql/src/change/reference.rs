@@ -13,7 +13,7 @@ use super::patch::Unchecked;
 use super::write::differ;
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
-use crate::execute::{Concern, Deferred, Duty, Frame, TableReader};
+use crate::execute::{Concern, Deferred, Duty, Frame, Principal, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
 
@@ -214,7 +214,7 @@ impl Changer<'_, '_> {
             Event::Refers(values) => self.require_parent(&referrer.child, key, &values).await?,
             Event::Leaves(old, new) => {
                 let action = if new.is_some() { key.on_update } else { key.on_delete };
-                self.follow_parent(referrer, action, &old, new).await?;
+                self.follow_as_owner(referrer, action, &old, new).await?;
                 // The default may be the very key that is gone.
                 if action == ReferentialAction::SetDefault {
                     let check =
@@ -456,6 +456,24 @@ impl Changer<'_, '_> {
         }
     }
 
+    /// In PostgreSQL that is the work of a trigger, which has the rights of the child's owner. The
+    /// triggers that fire before its changes, and all conditions, can tell both.
+    async fn follow_as_owner(
+        &mut self,
+        referrer: &Referrer,
+        action: ReferentialAction,
+        old: &[Value],
+        new: Option<Vec<Value>>,
+    ) -> Flow<()> {
+        let owner = Principal::Owner(referrer.child.grants.owner().map(Arc::from));
+        let outer = std::mem::replace(&mut self.executor.authority.principal, owner);
+        self.executor.trigger_depth += 1;
+        let outcome = self.follow_parent(referrer, action, old, new).await;
+        self.executor.trigger_depth -= 1;
+        self.executor.authority.principal = outer;
+        outcome
+    }
+
     async fn follow_parent(
         &mut self,
         referrer: &Referrer,
@@ -506,6 +524,8 @@ impl Changer<'_, '_> {
             self.begin_writing(child).await?;
             let mut changed = changed.transpose()?;
             if has_triggers {
+                // The trigger of an earlier row may have changed it, and so may its own.
+                Box::pin(self.verify_unchanged(child, row, None)).await?;
                 let goes_on =
                     Box::pin(self.fire_before(child, Some(row), changed.as_deref_mut())).await?;
                 // A trigger may keep the row from following, but not make an orphan of it.

@@ -27,7 +27,7 @@ pub(crate) enum Principal {
     Nobody,
     /// The session's current role.
     Session,
-    /// The owner of a `SECURITY DEFINER` routine: a role, or else the administrator.
+    /// The owner of a `SECURITY DEFINER` routine, or of a cascade's table: a role, or else the administrator.
     Owner(Option<Arc<str>>),
 }
 

@@ -391,7 +391,9 @@ impl Compiler<'_> {
         let binder = || Binder::in_routine(self.catalog, &self.variables);
         let plan = match is_loop {
             true => match binder().plan_loop(statement, false)? {
-                plan if self.needs_locks_of_cursor(&plan) => binder().plan_loop(statement, true)?,
+                plan if Self::needs_locks_of_cursor(&plan) => {
+                    binder().plan_loop(statement, true)?
+                }
                 plan => plan,
             },
             false => binder().plan(statement)?,
@@ -403,11 +405,10 @@ impl Compiler<'_> {
     }
 
     /// Whether a loop's query may have to be read turn by turn, which its locks do not allow for.
-    fn needs_locks_of_cursor(&self, Plan { uses, body, .. }: &Plan) -> bool {
-        let is_volatile = |&id| self.catalog.routine(id).is_some_and(|it| it.volatile);
+    fn needs_locks_of_cursor(Plan { uses, body, .. }: &Plan) -> bool {
         matches!(body, plan::Body::Query(_))
             && uses.locks_rows
-            && (uses.minds_order() || uses.reads_session || uses.routines.iter().any(is_volatile))
+            && (uses.minds_order() || uses.reads_session || !uses.routines.is_empty())
     }
 
     pub fn statement(

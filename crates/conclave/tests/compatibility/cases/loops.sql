@@ -77,3 +77,5 @@ delete from seen returning *
 create function turn() returns int language sql stable as $$select current_setting('app.turn')::int$$
 do $$declare n int; begin set app.turn = 0; for n in select turn() + g from generate_series(1, 3) g loop perform set_config('app.turn', n::text, true); insert into seen values (n); end loop; end$$
 delete from seen returning *
+do $$declare n int; begin set app.turn = 0; for n in select turn() + 1 from accounts where id > -4 for update loop perform set_config('app.turn', n::text, true); insert into seen values (n); end loop; end$$
+delete from seen returning *
