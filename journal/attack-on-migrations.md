@@ -26,3 +26,15 @@ What still differs, beside what docs/sql.md lists:
 - We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type,
   `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
 - Messages name a table outside `public` with its schema.
+
+## A second review
+
+It attacked those fixes with about 350 written statements, and with 1,700 random sets of routines, triggers, keys, cursors and savepoints, of which 400 were made to run again
+by another instance. It mended [loops](bug-a-loop-saw-the-wrong-moment.md), [variables](bug-variables-took-other-values.md), [triggers](bug-triggers-went-on-from-replaced-rows.md),
+[literal times](bug-a-literal-time-moved-with-the-zone.md), [settings](bug-an-undone-setting-was-forgotten.md) and [schemas of columns](bug-a-column-of-the-wrong-schema.md).
+Second runs, and 791 more migrations beside writers, showed no difference. These are left, and store no other value:
+
+- We accept a variable that has the name of a relation or of a column in `ON CONFLICT`; `TRUNCATE` or `CREATE INDEX` with checks pending; and an upsert whose trigger has written its row unchanged.
+- A cursor that has failed is gone (34000), where PostgreSQL keeps it to give 55000.
+- If a deferred check fails an implicit commit, the notices of its last statement are dropped.
+- `SET CONSTRAINTS` in a block within one that fails is undone, which PostgreSQL forgets to do.
