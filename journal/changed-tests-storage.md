@@ -52,3 +52,14 @@ A third independent review compared these.
 Seeds and limits are the same, and the pass must still repair exactly one block and give up on none. The damage is repeated only after a pass that repaired
 nothing while the block was mended, where the old expectation was wrong: readers mend too. A scrub that overlooks the block fails as soon as no reader comes first.
 The probe also counts the scrub's own mending, so a scrub that mends but never counts goes round until the simulator's limit of 600 s fails it, with a less helpful message.
+
+## With marks that precede their writes
+
+A further independent review read 4970921, 6e85678 and 3c410fb. It planted no bug.
+
+| test | the review found |
+|---|---|
+| `one_bad_disk`: `swap` also excuses a wait if the disks' record has a second disk away | Rightly changed. A second disk that was away in a published view was always an excuse, and this is the same fact from an epoch that no member lived to publish. It is narrower, since it counts only disks in a mirror set, so the wait for a new disk that 6e85678 mended would still fail. Like the older excuse, it does not show that this disk is why the cluster waits. |
+| `a_disk_that_goes_back_brings_back_no_page_without_its_last_changes` | Stricter. It expected an error, and now demands the page at its last version. |
+| `known_issue_a_write_that_has_no_mark_yet_…`, replaced | Stricter. The state that it forged can no longer arise. Its successor kills a real writer, and must pass. |
+| `a_disk_that_goes_back_a_moment_…` looks at the header twice | As strict. It only makes sure of its premise, that no stamp followed the image. |

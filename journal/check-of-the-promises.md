@@ -117,9 +117,9 @@ they were kept for 15.6 and 16.3 s. It also fails if they go early. A short roun
 and the loss of one disk or failure group, which returns blank or old. Others begin with a recovery, a drain, a backup, a move of disks or a scrub of a rotten disk. The seed also chooses
 four or six disks in two to six groups, the size of the logs and how often they are cut. Every claim is judged but the bounds on waits.
 Planted bugs in checkpoints and moves were caught in their first round. About 700 storms ran beside 11 million commits: most on 49c9f45 with this review's fixes, and the last 250 or so on the fixes merged up to 8e312c7.
-No answer was wrong, and the cluster always came back by itself. **One storm lost data (P3), and that is open.** At 5cb85f1 one disk had rotted, and then two other disks, the hub and the control node
+No answer was wrong, and the cluster always came back by itself. **One storm lost data (P3).** At 5cb85f1 one disk had rotted, and then two other disks, the hub and the control node
 failed for two seconds. Both disks were compared in full, and their sound copies of the rotten blocks were set aside as perhaps out of date. The witness vouches for such pages again, but one of its own
-blocks was among those set aside, on both disks. Ten pages were then errors for good, although their bytes were whole. That happened in one of about 70 runs of `storm-in-scrub`; no fix has been tried.
+blocks was among those set aside, on both disks. Ten pages were then errors for good, although their bytes were whole. That happened in one of about 70 runs of `storm-in-scrub`, and [has been mended since](bug-rot-in-a-page-and-its-witness.md).
 
 **The operator's commands** were also killed at random moments under load, while instances and disks died, for 150 s each: `fs` (its exit codes against the files' contents), `instances add` and `remove`,
 all of `secrets`, an encrypted series with `--keep` and `--remove`, and restores that met another backup's remains or a blank disk. All that held. Two other bugs were found, and mended:

@@ -10,7 +10,7 @@ and where nothing shows that a copy is *not* older, to serve it might be a wrong
 - A block can be read on no copy at the time when a move frees it. To wait would let one dead sector stop the replacement of a disk for ever.
 
 **Every disk that took a write silently drops it.** No fix is possible: the disks are then just as if the writer had died before it, and from that state the cluster must go on.
-Telling more disks only raises how many must lie. For a log or the metadata that is at least two, and promise 1 is about one. For a page it is at least two with three failure groups.
+Telling more disks only raises how many must lie. For a log or the metadata that is at least two, and promise 1 is about one. For a page it is at least two with three failure groups, unless disks of two are away.
 
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
 
@@ -19,6 +19,8 @@ Telling more disks only raises how many must lie. For a log or the metadata that
 - To keep the redo until the mirror returns has no bound, and the logs would stop the cluster instead.
 - Where the group that is left has a single disk, no fix is possible. Where it has more, the marks could go to a second one. That needs extents with four copies on two pairs, which neither the allocator
   nor the balancer has, or a tree of editions whose root is noted on all disks, at three more rounds for each write of pages. Neither was built.
+- With three groups the same holds while both other holders of the sheet are away. To refuse then would stop a cluster that has its votes and a copy of everything.
+- A sheet that has turned to *zeros* [no longer passes](bug-rot-in-a-page-and-its-witness.md). Only a disk that keeps a whole earlier edition is believed.
 
 It is in the README's known issues, with `known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
 

@@ -7,12 +7,9 @@ use conclave_types::BLOCK_SIZE;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, PageId, Version};
+use crate::page::{self, DATA_FILE, PageId, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
-
-/// The file of the disk group in which page `n` is block `n`.
-pub const DATA_FILE: &str = "db/pages";
 
 /// How it must be made, so that the storage manager can tell its sound blocks.
 const OPTIONS: Options = Options::database_of(BlockFormat::Versioned { tag: page::FORMAT });
@@ -162,7 +159,7 @@ impl DataFile {
             }
             let size = size.next_multiple_of(self.group.extent_size());
             let extend = async {
-                self.witness.cover(size, purpose).await?;
+                self.witness.cover(self.file.size()..size, purpose).await?;
                 self.group.for_purpose(purpose).extend(DATA_FILE, size).await
             };
             match extend.await {

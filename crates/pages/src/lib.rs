@@ -53,6 +53,9 @@
 //! 9. **No page is served, exported or rebuilt at a version below its mark.** A mark precedes its write, and
 //!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
 //!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.
+//! 10. **Marks are given up only when no copy of their sheet is away,** unless the operator has given that up.
+//!     A new edition would replace the sound one as it returns, so the writes of those pages wait. A sheet is
+//!     written before its pages exist, so zeros in its place are damage like any other.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
@@ -92,11 +95,11 @@ pub use conclave_redo::{
 };
 pub use error::Error;
 pub use event::{Event, Observation};
-pub use file::{DATA_FILE, format};
+pub use file::format;
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay};
-pub use page::{Apply, BODY_SIZE, Body, Mode, PageCopy, PageId, Version};
+pub use page::{Apply, BODY_SIZE, Body, DATA_FILE, Mode, PageCopy, PageId, Version};
 pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;
 pub use settings::Settings;

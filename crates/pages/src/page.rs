@@ -23,6 +23,9 @@ number_type! {
     Version(u64)
 }
 
+/// The file of the disk group in which page `n` is block `n`.
+pub const DATA_FILE: &str = "db/pages";
+
 pub(crate) const FORMAT: u32 = 1;
 const FORMAT_CONDEMNED: u32 = 0;
 

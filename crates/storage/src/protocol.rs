@@ -6,9 +6,10 @@ use std::time::Duration;
 use conclave_types::{DiskId, Epoch, number_type};
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::absences::Absence;
 use crate::metadata::catalog::{Intent, RequestId};
 use crate::metadata::map::{FileId, FileMap, Options, Sequence};
-use crate::mirror::{Bequest, Chunks, Estate};
+use crate::mirror::{Bequest, Blocks, Chunks, Estate};
 use crate::{Purpose, Rebalancing, Reshape};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +43,8 @@ pub(crate) enum ControlRequest {
     EndWrite(RequestId),
     /// `()`.
     Leave(Estate),
+    /// `()`, once the catalog says that a disk has missed these blocks.
+    Miss(Absence, Blocks),
     /// `u64`: about how many bytes are left to move.
     Reshape(Reshape),
 }

@@ -98,6 +98,9 @@ async fn answer_as_control(
         ControlRequest::BeginWrite(intent) => return reply(control.begin_write(intent).await),
         ControlRequest::EndWrite(request) => return reply(control.end_write(request).await),
         ControlRequest::Leave(estate) => return reply(control.leave_estate(estate).await),
+        ControlRequest::Miss(absence, blocks) => {
+            return reply(control.note_miss(absence, blocks).await);
+        }
         ControlRequest::Change { request, name, change } => {
             reply(control.change(request, &name, change).await)
         }

@@ -96,6 +96,15 @@ impl BadDisk {
     /// Damages some blocks, and returns what it has left in those that no other disk had, with what
     /// they should hold.
     fn damage_blocks(&self, damage: Damage, spares_last_copies: bool) -> BTreeMap<u64, [Bytes; 2]> {
+        self.damage_some(damage, spares_last_copies, |_| true)
+    }
+
+    fn damage_some(
+        &self,
+        damage: Damage,
+        spares_last_copies: bool,
+        is_hit: fn(&[u8]) -> bool,
+    ) -> BTreeMap<u64, [Bytes; 2]> {
         let (world, drive) = (&self.run.world, &self.drive);
         let old = world.drive("an earlier image");
         old.restore(world.choose(&self.images.lock()).clone());
@@ -104,7 +113,9 @@ impl BadDisk {
         let others = others.map(|disk| self.run.cluster.drive(disk.0));
         let elsewhere: HashSet<Bytes> = others.flat_map(blocks_of).map(|(_, it)| it).collect();
         let (share, mut last_copies) = (*world.choose(&[0.02, 0.3]), BTreeMap::new());
-        for (offset, block) in blocks_of(drive.clone()).filter(|_| world.chance(share)) {
+        for (offset, block) in
+            blocks_of(drive.clone()).filter(|(_, it)| is_hit(it) && world.chance(share))
+        {
             let is_last = !elsewhere.contains(&block);
             match damage {
                 _ if is_last && spares_last_copies => continue,
@@ -150,6 +161,34 @@ impl BadDisk {
         }
         run.rush(200 * MILLISECOND);
         run.sleep_up_to(6 * SECOND).await;
+    }
+
+    /// What vouches for pages and plain files rots with them. Then other disks leave, and nobody who has seen that lives on.
+    async fn rot_before_outages(&self, damage: Damage) {
+        let (run, world) = (&self.run, &self.run.world);
+        run.rush(200 * MILLISECOND);
+        run.sleep_up_to(4 * SECOND).await;
+        inside(run.any_stack().await, |it| async move { it.pages.checkpoint().await }).await;
+        run.expect(Trouble::Corruption);
+        self.damage_blocks(damage, true);
+        let vouches = |block: &[u8]| [b"wit1", b"sum1"].iter().any(|tag| block[4..8] == **tag);
+        (0..8).for_each(|_| drop(self.damage_some(damage, true, vouches)));
+        let mut others = run.cluster.disks();
+        others.retain(|disk| *disk != run.cluster.disk(self.id) && world.chance(0.6));
+        for machines in [others.clone(), run.cluster.nodes()] {
+            for machine in machines {
+                machine.kill();
+                run.sleep_up_to(*world.choose(&[MILLISECOND, SECOND])).await;
+            }
+            run.sleep_up_to(4 * SECOND).await;
+        }
+        for machine in [run.cluster.nodes(), others].concat() {
+            machine.revive();
+            run.sleep_up_to(*world.choose(&[MILLISECOND, 4 * SECOND])).await;
+        }
+        if world.chance(0.3) {
+            self.restart_machines().await;
+        }
     }
 
     async fn rot(&self, damage: Damage) {
@@ -287,6 +326,20 @@ async fn scenario(world: World) {
 #[test]
 fn nothing_is_lost_and_no_answer_is_wrong() {
     simulate(0..21, scenario);
+}
+
+#[test]
+fn rot_in_what_vouches_loses_nothing_whichever_other_disks_leave() {
+    simulate(0..4, |world| async move {
+        let (damage, mut shape) = (DAMAGES[world.seed() as usize % 4], Shape::draw(&world));
+        (shape.layout.instances, shape.backs_up) = (shape.layout.instances.min(3), false);
+        let strike = async |faults: &Faults| {
+            // The operator would give up a disk that is away.
+            faults.run().is_reshaping.wait_until(|is_reshaping| !is_reshaping).await;
+            BadDisk::choose(faults.run()).await.rot_before_outages(damage).await;
+        };
+        scenario_with(world, shape, strike).await;
+    });
 }
 
 #[test]

@@ -269,6 +269,7 @@ impl Loader {
         // In this order: a file of redo is deleted only after its pages have been written.
         let earlier = self.stranded.find(page).await?;
         let stored = self.file.read_page(page).await?;
+        let is_mark_away = self.file.witness().awaits(page, &stored.testimony);
         let stored = stored.page(page);
         let entries = logged.map(LostRedo::to_entries).unwrap_or_default();
         let redo = LostRedo::merged(earlier.iter().map(|it| &it.entries[..]).chain([&entries[..]]));
@@ -283,6 +284,10 @@ impl Loader {
             return Ok(Ok(copy));
         }
         if let Some(last_version) = logged.map(LostRedo::last_version) {
+            // The mark that is about to be raised may be all that vouches for a copy, so it must be kept too.
+            if is_mark_away {
+                return Err(conclave_storage::Error::Unreadable);
+            }
             self.stranded.keep(Stranded { page, mark: stored.mark, last_version, entries }).await?;
             self.context.runtime.probe("pages: the redo of a stranded page was kept");
             // Otherwise an old copy would pass for the current one, once the logs are cut.

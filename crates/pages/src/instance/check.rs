@@ -222,7 +222,10 @@ impl Pages {
             let is_blank = stored.best().is_some_and(|it| it.0.max(stored.mark.version).0 == 0);
             survey.blank.extend(is_blank.then_some(page));
             survey.suspects.extend(Suspect::among(page, &stored));
-            marks.extend(mending_mark(&stored, all.testimony.is_flawed(page)).map(|it| (page, it)));
+            if !all.testimony.is_awaited(page) {
+                let mark = mending_mark(&stored, all.testimony.is_flawed(page));
+                marks.extend(mark.map(|it| (page, it)));
+            }
         }
         if mend && !marks.is_empty() {
             self.0.context.runtime.probe("pages: the witness was mended");

@@ -11,9 +11,9 @@ use conclave_types::BLOCK_SIZE;
 pub use crate::cache::entry::{Change, FORMAT, changes};
 use crate::cache::{entry, image};
 use crate::error::Error;
-use crate::file::{self, DATA_FILE, join_neighbours, marks_of};
+use crate::file::{self, join_neighbours, marks_of};
 use crate::instance::Pages;
-use crate::page::{self, Apply, BLANK, Body, PageCopy, PageId, Version};
+use crate::page::{self, Apply, BLANK, Body, DATA_FILE, PageCopy, PageId, Version};
 use crate::witness::{self, Book, WITNESS_FILE};
 
 impl Pages {
@@ -121,6 +121,6 @@ impl Import {
         blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
         let (marks, ids) = (marks_of(&blocks), Vec::from_iter(pages.into_iter().map(|it| it.page)));
         self.file.write_many(join_neighbours(&ids, blocks.into()), Priority::Background).await?;
-        self.book.lock().await.record(&marks).await
+        self.book.lock().await.record_all(&marks).await
     }
 }

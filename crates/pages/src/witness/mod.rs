@@ -9,10 +9,12 @@
 mod book;
 mod sheet;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::{Membership, Need};
 use conclave_mesh::Channel;
 use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
@@ -20,7 +22,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::book::Book;
 pub(crate) use self::sheet::Mark;
-use self::sheet::{SHEET_PAGES, Sheet};
+use self::sheet::{SHEET_PAGES, Sheet, Standing};
 use crate::context::Context;
 use crate::error::Error;
 use crate::page::PageId;
@@ -29,7 +31,7 @@ use crate::queue::Queue;
 /// The file of the disk group that holds the marks.
 pub const WITNESS_FILE: &str = "db/witness";
 
-/// The pause before sheets that no disk could read are tried again.
+/// The pause before sheets that no disk could give are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) type Marks = Vec<(PageId, Mark)>;
@@ -44,8 +46,16 @@ pub(crate) async fn create(
     group: &DiskGroup,
     data_bytes: u64,
 ) -> Result<(), conclave_storage::Error> {
-    let options = Options { format: sheet::FORMAT, ..group.log_options() };
-    group.create(WITNESS_FILE, size_for(group, data_bytes), options).await.map(drop)
+    let options = Options { format: sheet::FORMAT, vouches: true, ..group.log_options() };
+    let file = group.create(WITNESS_FILE, size_for(group, data_bytes), options).await?;
+    Book::new(group, file).record_all(&first_marks(0..data_bytes)).await
+}
+
+/// A mark that says nothing, for each sheet that a data file needs as it grows by `bytes`.
+fn first_marks(bytes: Range<u64>) -> Marks {
+    let [first, end] =
+        [bytes.start, bytes.end].map(|it| (it / BLOCK_SIZE as u64).div_ceil(SHEET_PAGES));
+    (first..end).map(|number| (PageId(number * SHEET_PAGES), Mark::default())).collect()
 }
 
 /// What the witness says of some neighbouring pages.
@@ -64,6 +74,11 @@ impl Testimony {
     pub fn is_flawed(&self, page: PageId) -> bool {
         self.sheet_of(page).is_flawed
     }
+
+    /// Whether the last sound copy of that sheet may be on a disk that is away.
+    pub fn is_awaited(&self, page: PageId) -> bool {
+        self.sheet_of(page).standing == Standing::Awaited
+    }
 }
 
 pub(crate) struct Witness {
@@ -72,8 +87,9 @@ pub(crate) struct Witness {
     file: File,
 }
 
+type Request = (Marks, oneshot::Sender<()>);
 /// Each member has only so many writes of pages under way, which bounds this.
-type Requests = Queue<(Marks, oneshot::Sender<()>)>;
+type Requests = Queue<Request>;
 
 impl Witness {
     /// Also answers the others, should this member be or become the control node.
@@ -107,6 +123,11 @@ impl Witness {
         sheet::read(&self.file, numbers, priority).await.map(Testimony)
     }
 
+    /// Whether a mark for `page` would have to wait for a disk, by `testimony`.
+    pub fn awaits(&self, page: PageId, testimony: &Testimony) -> bool {
+        testimony.is_awaited(page) && expects_disks(&self.context.membership)
+    }
+
     /// Returns once the sheets of `marks` are on every copy, with these marks or later ones.
     pub async fn record(&self, marks: &Marks) -> Result<(), Error> {
         let membership = &self.context.membership;
@@ -122,26 +143,37 @@ impl Witness {
         }
     }
 
-    /// Comes before the data file grows to `data_bytes`, so that no write of a page needs space.
+    /// Comes before the data file grows by `bytes`, so that no write of a page needs space.
     pub async fn cover(
         &self,
-        data_bytes: u64,
+        bytes: Range<u64>,
         purpose: Purpose,
     ) -> Result<(), conclave_storage::Error> {
-        let size = size_for(&self.group, data_bytes);
-        if size <= self.file.size() {
-            return Ok(());
+        let size = size_for(&self.group, bytes.end);
+        if size > self.file.size() {
+            match self.group.for_purpose(purpose).extend(WITNESS_FILE, size).await {
+                Ok(()) | Err(conclave_storage::Error::WouldShrink { .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
-        match self.group.for_purpose(purpose).extend(WITNESS_FILE, size).await {
-            Err(conclave_storage::Error::WouldShrink { .. }) => Ok(()),
-            outcome => outcome,
+        let marks = first_marks(bytes);
+        if !marks.is_empty() {
+            self.record(&marks).await.map_err(|_| conclave_storage::Error::Evicted)?;
         }
+        Ok(())
     }
+}
+
+/// Not if the operator has started the cluster without all those that are away.
+fn expects_disks(membership: &Membership) -> bool {
+    let view = membership.view();
+    let mut behind = view.disks.values().filter_map(|disk| disk.behind);
+    !membership.settings().give_up_missing_disks || behind.any(|it| it.since > view.founded)
 }
 
 /// The sender saw in `epoch` that this member is the control node, so any earlier one is fenced.
 async fn answer(
-    membership: &conclave_cluster::Membership,
+    membership: &Membership,
     requests: &Requests,
     epoch: conclave_types::Epoch,
     marks: Marks,
@@ -157,19 +189,43 @@ async fn answer(
 }
 
 /// Records all that has been asked for meanwhile in one go, as a log does its commits.
+/// A request that has to wait for a sheet holds up no other.
 async fn keep(context: Context, mut book: Book, requests: Arc<Requests>) -> Result<(), Error> {
+    let (runtime, membership) = (&context.runtime, &context.membership);
+    let (mut waiting, mut retry_at, mut _wait) = (Vec::new(), runtime.now(), None);
     loop {
-        let (marks, senders): (Vec<Marks>, Vec<_>) = requests.take().await.into_iter().unzip();
-        let marks = marks.concat();
-        while let Err(error) = book.record(&marks).await {
-            if error != conclave_storage::Error::Unreadable {
-                return Err(error.into());
-            }
-            tracing::error!("the witness of the pages cannot be read just now; trying again");
-            context.runtime.sleep(RETRY_PAUSE).await;
+        let mut batch = match waiting.is_empty() {
+            true => requests.take().await,
+            false => runtime.timeout_at(retry_at, requests.take()).await.unwrap_or_default(),
+        };
+        if runtime.now() >= retry_at {
+            batch.append(&mut waiting);
+            retry_at = runtime.now() + RETRY_PAUSE;
         }
-        for sender in senders {
-            sender.send(()).ok();
-        }
+        waiting.extend(record_batch(&mut book, batch, expects_disks(membership)).await?);
+        let note = || membership.note_wait(Need::SoundData, membership.view().disks_away());
+        _wait = (!waiting.is_empty()).then(note);
     }
+}
+
+/// Answers the requests that it can, and returns the others.
+async fn record_batch(
+    book: &mut Book,
+    batch: Vec<Request>,
+    expects_disks: bool,
+) -> Result<Vec<Request>, Error> {
+    let marks = Vec::from_iter(batch.iter().flat_map(|(marks, _)| marks).copied());
+    let is_awaited = |marks: &Marks, awaited: &BTreeSet<u64>| {
+        marks.iter().any(|(page, _)| awaited.contains(&sheet::number_of(*page)))
+    };
+    let (left, done): (Vec<_>, Vec<_>) = match book.record(&marks, expects_disks).await {
+        Ok(awaited) => batch.into_iter().partition(|(marks, _)| is_awaited(marks, &awaited)),
+        Err(conclave_storage::Error::Unreadable) => (batch, Vec::new()),
+        Err(error) => return Err(error.into()),
+    };
+    if !left.is_empty() {
+        tracing::error!("a sheet of the witness is sound on no disk that is online; trying again");
+    }
+    done.into_iter().for_each(|(_, sender)| _ = sender.send(()));
+    Ok(left)
 }

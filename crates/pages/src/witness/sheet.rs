@@ -8,7 +8,7 @@
 //! | 16..24 | its edition, which rises with each write          |
 //! | 24..   | for each page, a version and its block's checksum |
 //!
-//! Numbers are little-endian. Zeros are a sheet none of whose pages was ever written.
+//! Numbers are little-endian. A sheet is written before any of its pages exists, so zeros are damage.
 
 use std::ops::Range;
 
@@ -27,7 +27,6 @@ const MARK_BYTES: usize = 12;
 pub(super) const SHEET_PAGES: u64 = ((BLOCK_SIZE - LABEL_BYTES) / MARK_BYTES) as u64;
 
 /// An edition begins with its epoch, and so is above whatever a disk that left before has.
-/// Only a sheet's first edition is a multiple of this.
 const EDITIONS_PER_EPOCH: u64 = 1 << 32;
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -71,11 +70,25 @@ impl Mark {
     }
 }
 
+/// What the online copies of a sheet amount to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Sound,
+    /// None is sound, and another is away.
+    Awaited,
+    Lost,
+}
+
 pub(super) struct Sheet {
     pub number: u64,
+    pub standing: Standing,
     /// Whether the copies that it was read from differ, or are damaged.
     pub is_flawed: bool,
     block: Vec<u8>,
+}
+
+pub(super) fn number_of(page: PageId) -> u64 {
+    page.0 / SHEET_PAGES
 }
 
 pub(super) fn offset_of(number: u64) -> u64 {
@@ -100,32 +113,29 @@ fn is_sound(block: &[u8]) -> bool {
     block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
-fn is_first_edition(block: &[u8]) -> bool {
-    number_at(block, 16).is_multiple_of(EDITIONS_PER_EPOCH)
-}
-
 impl Sheet {
-    /// The latest sound edition. Without one, zeros count as they do for a page.
+    pub fn blank(number: u64) -> Self {
+        Self { number, standing: Standing::Sound, is_flawed: false, block: ZEROS.to_vec() }
+    }
+
+    /// The latest sound edition.
     fn best(number: u64, copies: &Copies, index: usize) -> Self {
         let blocks = || copies.of_block(index);
         let latest = |is_wanted: fn(&[u8]) -> bool| {
             let ours = blocks().filter(|it| it[4..8] == TAG && number_at(it, 8) == number);
             ours.filter(|it| is_wanted(it)).max_by_key(|it| number_at(it, 16))
         };
-        // A crash in the first write leaves that beside zeros, and a resync then sets it aside.
-        let shows_a_write = |block| is_set_aside(block) && !is_first_edition(block);
-        let is_blank = || blocks().any(|block| block == ZEROS) && !blocks().any(shows_a_write);
-        match latest(is_sound).or_else(|| is_blank().then_some(&ZEROS)) {
-            Some(best) => {
-                Self { number, is_flawed: blocks().any(|it| it != best), block: best.to_vec() }
-            }
-            None => Self::lost(number, latest(is_set_aside).unwrap_or(&ZEROS)),
+        if let Some(best) = latest(is_sound) {
+            let is_flawed = blocks().any(|it| it != best);
+            return Self { number, standing: Standing::Sound, is_flawed, block: best.to_vec() };
         }
+        let standing = if copies.complete { Standing::Lost } else { Standing::Awaited };
+        Self::lost(number, standing, latest(is_set_aside).unwrap_or(&ZEROS))
     }
 
     /// Marks only rise, so those of an `earlier` edition still say something.
-    fn lost(number: u64, earlier: &[u8]) -> Self {
-        let mut sheet = Self { number, is_flawed: true, block: earlier.to_vec() };
+    fn lost(number: u64, standing: Standing, earlier: &[u8]) -> Self {
+        let mut sheet = Self { number, standing, is_flawed: true, block: earlier.to_vec() };
         for page in (0..SHEET_PAGES).map(PageId) {
             sheet.set(page, Mark::lost(sheet.mark(page).version));
         }
@@ -160,7 +170,7 @@ impl Sheet {
 
     pub fn encode_next(&mut self, epoch: Epoch) -> Bytes {
         let last = number_at(&self.block, 16);
-        let edition = last.max(epoch.0 * EDITIONS_PER_EPOCH) + u64::from(last > 0);
+        let edition = last.max(epoch.0 * EDITIONS_PER_EPOCH) + 1;
         self.block[4..8].copy_from_slice(&TAG);
         self.block[8..16].copy_from_slice(&self.number.to_le_bytes());
         self.block[16..24].copy_from_slice(&edition.to_le_bytes());

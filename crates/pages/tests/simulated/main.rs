@@ -9,6 +9,7 @@ mod last_copy;
 mod one_bad_disk;
 mod rig;
 mod scenarios;
+mod set_aside;
 mod standbys;
 mod stranded;
 mod witness;

@@ -133,6 +133,58 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
     });
 }
 
+/// Every write of a block heals it. So whichever disks then leave and return, each block has a good copy.
+async fn scenario_of_outages(world: World) {
+    use Damage::{BadSectors, FlippedBits, Garbage, Zeros};
+    let damage = [Garbage, Zeros, BadSectors, FlippedBits][world.seed() as usize % 4];
+    let shape = match world.seed() % 3 {
+        0 => Shape::new(3, 2),
+        1 => Shape::new(3, 4),
+        _ => Shape { vote_disks: 5, ..Shape::new(3, 6) },
+    };
+    let workload = Workload::new(*world.choose(&[300, 1500]), 1, 5, 0);
+    let rig = Rig::start(&world, shape.clone(), Setup::small(16), workload).await;
+    let (cluster, bad) = (&rig.cluster, world.random_in(1..1 + u64::from(shape.disks)) as u16);
+    rig.expect_lost_pages();
+    rig.run_clients();
+    world.sleep(SECOND).await;
+    rig.stop_clients().await;
+    rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+    let (drive, is_hit) = (cluster.drive(bad), world.chance(0.5));
+    let hit = if is_hit { |_: &[u8]| true } else { is_page };
+    damage.strike_some(&world, &drive, Snapshot::default(), hit);
+    for _ in 0..8 {
+        damage.strike_some(&world, &drive, Snapshot::default(), |it| it[4..8] == *b"wit1");
+    }
+    for _ in 0..2 {
+        let mut victims = cluster.disks();
+        victims.retain(|it| *it != cluster.disk(bad) && world.chance(0.6));
+        for victim in &victims {
+            victim.kill();
+            world.sleep(*world.choose(&[SECOND / 1000, SECOND / 10, SECOND])).await;
+        }
+        world.sleep(*world.choose(&[SECOND / 10, 3 * SECOND])).await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.sleep(*world.choose(&[SECOND / 10, 3 * SECOND])).await;
+        if world.chance(0.5) {
+            rig.run_clients();
+            restart_at_random(&world, &[victims.clone(), cluster.nodes()].concat()).await;
+        }
+        victims.iter().for_each(Process::revive);
+        world.sleep(world.random_duration(SECOND / 100..3 * SECOND)).await;
+    }
+    world.heal_and_demand(PATIENCE, rig.settled()).await;
+    let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
+    assert!(report.is_sound(), "{report:?}");
+    rig.run_clients();
+    rig.heal_and_verify().await;
+}
+
+#[test]
+fn rot_in_pages_and_their_sheets_loses_nothing_whichever_other_disks_leave() {
+    simulate(0..6, scenario_of_outages);
+}
+
 fn is_page(block: &[u8]) -> bool {
     block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }

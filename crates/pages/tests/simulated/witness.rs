@@ -238,20 +238,24 @@ fn a_disk_that_goes_back_brings_back_no_page_without_its_last_changes() {
 fn a_crash_in_the_first_write_of_a_sheet_loses_no_marks() {
     simulate(0..3, |world| async move {
         let rig = quiet(&world, Setup::small(100)).await;
-        change(&rig, 1, PAGE).await.unwrap();
-        checkpoint(&rig).await;
+        let count = rig.on(1, |pages, _| async move { pages.page_count().await.unwrap() }).await;
         let sheet_of = |disk| sheet_on(&rig.cluster.drive(disk)).map(|offset| (disk, offset));
-        let mut places = Vec::from_iter((1..=4).filter_map(sheet_of));
-        let (reached, offset) = places.remove(world.seed() as usize % 3);
+        let places = Vec::from_iter((1..=4).filter_map(sheet_of));
+        let ((reached, first), number) = (places[world.seed() as usize % 3], count.div_ceil(339));
         stop(&rig, reached).await;
-        for (disk, offset) in places {
-            rig.cluster.drive(disk).poke(offset, &[0; BLOCK_SIZE]);
-        }
+        // It is the sheet that the next growth needs.
+        let (drive, offset) = (rig.cluster.drive(reached), first + number * BLOCK_SIZE as u64);
+        let mut sheet = [&drive.peek(first, 24)[..], &[0; BLOCK_SIZE - 24]].concat();
+        sheet = resealed(sheet, |it| it[8..16].copy_from_slice(&number.to_le_bytes()));
+        drive.poke(offset, &invert_checksum(&sheet));
         resync_in_full(&rig, reached).await;
-        assert!(is_set_aside(&rig.cluster.drive(reached).peek(offset, BLOCK_SIZE)));
+        assert!(is_set_aside(&drive.peek(offset, BLOCK_SIZE)));
+        rig.on(1, move |pages, _| async move { pages.ensure_capacity(number * 339 + 5).await })
+            .await
+            .unwrap();
         for disk in (1..=4).filter(|disk| *disk != reached) {
             stop(&rig, disk).await;
-            let blank = PageId(PAGE.0 + u64::from(disk));
+            let blank = PageId(number * 339 + u64::from(disk));
             assert_eq!(change(&rig, 1, blank).await, Ok(()));
             world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
         }

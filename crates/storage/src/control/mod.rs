@@ -23,11 +23,12 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub(crate) use self::log::Log;
 use crate::headroom::{headroom_bytes, is_tight};
+use crate::metadata::absences::Absence;
 use crate::metadata::catalog::{Catalog, Intent, Record};
 use crate::metadata::layout::{Geometry, Root};
 use crate::metadata::map::FileId;
 use crate::metadata::sums;
-use crate::mirror::Estate;
+use crate::mirror::{Blocks, Estate};
 use crate::node::Node;
 use crate::protocol::FileState;
 use crate::{DiskUsage, Error, FileMap, Obstacle, Problem, ResyncProgress, Status};
@@ -117,6 +118,21 @@ impl Control {
             true => self.commit(Record::Leave(Some(estate))).await,
             false => Ok(()),
         }
+    }
+
+    /// If the list outgrows its share of the catalog, the disk counts as having missed every block.
+    pub async fn note_miss(&self, absence: Absence, blocks: Blocks) -> Result<(), Error> {
+        if self.catalog.read(|it| it.contents().absences.lists(absence, &blocks)) {
+            return Ok(());
+        }
+        let view = self.node.disks.view()?;
+        for over in self.catalog.read(|it| it.contents().absences.over(&view)) {
+            self.commit(Record::EndAbsence(over)).await?;
+        }
+        self.node.runtime.probe("storage: a disk missed a block that vouches for others");
+        let size = self.catalog.read(|it| it.contents().absences.size()) + blocks.size();
+        let blocks = if size <= self.contents_limit / 8 { blocks } else { Blocks::ALL };
+        self.commit(Record::Miss(absence, blocks)).await
     }
 
     /// Runs a duty that must be done for as long as this member is in control.

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 use super::Control;
 use super::watch::RACES_BEFORE_HOLD;
+use crate::metadata::absences::Absence;
 use crate::metadata::map::{Location, Mirrors};
 use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span, Verifier};
 use crate::protocol::MemberRequest;
@@ -36,6 +37,8 @@ struct Suspect {
     chunks: ChunkMask,
     /// Which blocks of the disk are in doubt, if they lie in those chunks.
     blocks: Arc<Blocks>,
+    /// See [`Verifier::missed`].
+    missed: Option<Arc<Blocks>>,
     races: u32,
 }
 
@@ -160,7 +163,7 @@ impl Resync<'_> {
             if let Some(answers) = self.ask_all::<Option<Changes>>(&view, request).await? {
                 let anywhere =
                     view.disks[&self.disk].behind.is_some_and(|behind| behind.rolled_back);
-                let mut all = Changes { anywhere, ..Changes::default() };
+                let mut all = Changes { anywhere, has_gone_back: anywhere, ..Changes::default() };
                 for changes in answers {
                     all.merge(&changes.ok_or(Stop::Interrupted)?);
                 }
@@ -175,6 +178,7 @@ impl Resync<'_> {
         // Extents that were zeroed without the disk are in the catalog once this lock is free.
         drop(changing.lock().await);
         let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
+        let missed = self.missed(changes)?;
         let mut suspects = Vec::new();
         let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
         for map in self.control.list() {
@@ -190,11 +194,19 @@ impl Resync<'_> {
                     extent,
                     chunks,
                     blocks: if changes.anywhere { all.clone() } else { written.clone() },
+                    missed: missed.clone().filter(|_| map.options.vouches),
                     races: 0,
                 }));
             }
         }
         Ok(suspects)
+    }
+
+    /// What the disk lacks of the files that vouch. The writes that skipped it have ended, so it is all listed.
+    fn missed(&self, changes: &Changes) -> Result<Option<Arc<Blocks>>, Stop> {
+        let absence = Absence::of(self.disk, &*self.view()?).expect("it is being resynced");
+        let missed = self.control.catalog.read(|it| it.contents().absences.missed(absence));
+        Ok((!changes.has_gone_back).then(|| Arc::new(missed)))
     }
 
     /// Memory is a better source than any disk. The checkpoint also supersedes a record that a dead
@@ -341,7 +353,8 @@ impl Resync<'_> {
                 Some(sums) => Some(suspect.file.newer_sums_on(self.disk, sums, priority).await?),
                 None => None,
             };
-            let verifier = Verifier { foreign_from, own_sums, ..verifier };
+            let missed = suspect.missed.as_deref();
+            let verifier = Verifier { foreign_from, own_sums, missed, ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, priority).await
         };

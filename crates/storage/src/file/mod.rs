@@ -20,7 +20,7 @@ use self::unstoppable::unstoppable;
 use crate::Error;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind};
-use crate::mirror::{Payload, Put, Span, Verifier};
+use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 
@@ -300,7 +300,8 @@ impl File {
             for (offset, data) in writes {
                 file.for_each_put(&access, offset, data, |_, put| puts.push(put));
             }
-            file.node.disks.write_many(puts, priority).await
+            let skipped = file.node.disks.write_many(puts, priority).await?;
+            file.account_for(&access, skipped).await
         };
         unstoppable(&self.node.runtime, write).await
     }
@@ -326,11 +327,23 @@ impl File {
             return self.node.disks.write_metadata(&puts, priority).await;
         }
         let was_alone = self.is_last_copy_of_a_log(&access, &blocks)?;
-        self.node.disks.write(&puts, priority).await?;
+        let skipped = self.node.disks.write_noting_skips(&puts, priority).await?;
+        self.account_for(&access, skipped).await?;
         if was_alone || self.is_last_copy_of_a_log(&access, &blocks)? {
             drop(access);
             self.node.runtime.probe("storage: a write to the last copy of a log was stamped");
             self.node.stamps.raise().await?;
+        }
+        Ok(())
+    }
+
+    /// Every write of a file that vouches ends here (invariant 11).
+    async fn account_for(&self, access: &Access<'_>, skipped: Skipped) -> Result<(), Error> {
+        if access.map.options.vouches {
+            let note = |(absence, blocks)| {
+                self.node.ask_control::<()>(ControlRequest::Miss(absence, blocks))
+            };
+            Box::pin(try_join_all(skipped.blocks().into_iter().map(note))).await?;
         }
         Ok(())
     }
@@ -381,6 +394,7 @@ impl File {
             own_sums: None,
             first: start / BLOCK,
             foreign_from: u64::MAX,
+            missed: None,
         })
     }
 

@@ -356,7 +356,9 @@ impl Turn<'_> {
             for (entry, block) in group.entries.iter_mut().zip(found) {
                 *entry = match block.right {
                     Some(right) => Entry::of(&right),
-                    None if block.has_copy_away => return Err(self.file.rotten(block.place)),
+                    None if block.has_copy_away || group.has_copy_away => {
+                        return Err(self.file.rotten(block.place));
+                    }
                     None => Entry::LOST,
                 };
             }

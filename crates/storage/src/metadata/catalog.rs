@@ -8,13 +8,14 @@ use conclave_cluster::{Disk, Stamp};
 use conclave_types::{Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::absences::{Absence, Absences};
 use super::layout::METADATA_FILE;
 use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
 use super::space::Space;
 use super::sums::{self, groups_of};
 use super::tenure::Zeroing;
 use crate::Error;
-use crate::mirror::Estate;
+use crate::mirror::{Blocks, Estate};
 use crate::reshape::Goal;
 
 /// Names a request, however often it is sent.
@@ -102,6 +103,10 @@ pub(crate) enum Record {
     ReleaseMove,
     /// Leaves the last member's estate, or removes it once it has been inherited.
     Leave(Option<Estate>),
+    /// A write of these blocks, which vouch for others, has skipped a disk.
+    Miss(Absence, Blocks),
+    /// Forgets what was missed in an absence that is over.
+    EndAbsence(Absence),
 }
 
 impl Record {
@@ -128,6 +133,7 @@ pub(crate) struct Contents {
     pub vacated: Option<(FileId, Vec<Run>)>,
     pub goal: Option<Goal>,
     pub estate: Option<Estate>,
+    pub absences: Absences,
 }
 
 impl Contents {
@@ -272,6 +278,8 @@ impl Catalog {
             }
             Record::Aim(goal) => self.contents.goal.clone_from(goal),
             Record::Leave(estate) => self.contents.estate.clone_from(estate),
+            Record::Miss(absence, blocks) => self.contents.absences.add(*absence, blocks),
+            Record::EndAbsence(absence) => self.contents.absences.forget(*absence),
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),

@@ -64,12 +64,15 @@ pub struct Options {
     pub copies: u8,
     pub kind: Kind,
     pub format: BlockFormat,
+    /// Its blocks show whether others are current, and nothing else shows that of them. So a write that
+    /// skips a disk ends only once the catalog says so, and no other block is set aside on that disk.
+    pub vouches: bool,
 }
 
 impl Options {
     /// A plain file with two copies.
     pub const fn plain() -> Self {
-        Self { copies: 2, kind: Kind::Plain, format: BlockFormat::Opaque }
+        Self { copies: 2, kind: Kind::Plain, format: BlockFormat::Opaque, vouches: false }
     }
 
     /// A database file with two copies, whose blocks only its owner can judge.
@@ -79,7 +82,7 @@ impl Options {
 
     /// A database file with two copies.
     pub const fn database_of(format: BlockFormat) -> Self {
-        Self { copies: 2, kind: Kind::Database, format }
+        Self { copies: 2, kind: Kind::Database, format, vouches: false }
     }
 }
 

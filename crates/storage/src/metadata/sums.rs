@@ -32,7 +32,7 @@ pub(crate) fn name_for(file: FileId) -> String {
 }
 
 pub(crate) fn options_with(copies: u8) -> Options {
-    Options { copies, ..Options::database_of(FORMAT) }
+    Options { copies, vouches: true, ..Options::database_of(FORMAT) }
 }
 
 pub(crate) fn size_for(file_size: u64) -> u64 {
@@ -83,6 +83,8 @@ pub(crate) struct Group {
     pub is_in_doubt: bool,
     /// Whether the online copies differ, or are all damaged.
     pub is_damaged: bool,
+    /// Whether a copy could not be read, and may be better.
+    pub has_copy_away: bool,
 }
 
 impl Group {
@@ -105,7 +107,7 @@ impl Group {
         };
         let is_unwritten = quality == Quality::Zeros && !is_damaged && copies.complete;
         let is_in_doubt = !quality.is_sound() && !is_unwritten;
-        Self { number, version, entries, is_in_doubt, is_damaged }
+        Self { number, version, entries, is_in_doubt, is_damaged, has_copy_away: !copies.complete }
     }
 
     /// The same group by a `block` of a returning disk. Unless that is newer, it admits nothing.

@@ -145,6 +145,19 @@ impl Blocks {
         self.0.take_if(|chunks| chunks.0.len() > Self::MASKS_MAX);
     }
 
+    pub fn covers(&self, other: &Blocks) -> bool {
+        match (&self.0, &other.0) {
+            (None, _) => true,
+            (Some(_), None) => false,
+            (Some(ours), Some(theirs)) => theirs.0.iter().all(|(at, it)| it & !ours.of(*at) == 0),
+        }
+    }
+
+    /// At most how many bytes it takes, once encoded.
+    pub fn size(&self) -> usize {
+        16 * (1 + self.0.as_ref().map_or(0, |chunks| chunks.0.len()))
+    }
+
     pub fn contains(&self, offset: u64) -> bool {
         let block = Self::GRAIN.touched(offset..offset + 1);
         self.0.as_ref().is_none_or(|chunks| chunks.among(block).next().is_some())

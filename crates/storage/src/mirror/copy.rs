@@ -34,6 +34,8 @@ pub(crate) struct Verifier<'a> {
     /// From this place on, the disk that is being resynced may hold what another file or a truncation
     /// left; see `metadata::tenure`.
     pub foreign_from: u64,
+    /// If it is known, all that the disk has missed of this file; see `metadata::absences`.
+    pub missed: Option<&'a Blocks>,
 }
 
 impl Verifier<'_> {
@@ -54,12 +56,12 @@ impl Verifier<'_> {
     }
 
     /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
-    /// the block without the disk.
+    /// the block without the disk. Unless `may_be_stale`, no such write has ended.
     fn remedy<'a>(
         &self,
         index: usize,
         (found, sources): (&'a [u8], &'a Copies),
-        is_suspect: bool,
+        (is_suspect, may_be_stale): (bool, bool),
     ) -> Cow<'a, [u8]> {
         if sources.of_block(index).all(|source| source == found) {
             return found.into();
@@ -94,7 +96,9 @@ impl Verifier<'_> {
             (true, true) if offered > held => best.into(),
             (true, true) if offered == held && is_suspect && !is_vouched_for => best.into(),
             (true, true) => found.into(),
-            (true, false) if is_suspect && self.sums.is_none() => self.doubt(index, found, sources),
+            (true, false) if may_be_stale && self.sums.is_none() => {
+                self.doubt(index, found, sources)
+            }
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
@@ -199,8 +203,10 @@ impl Disks {
             }
         };
         let remedy = |(index, found)| {
-            let is_suspect = suspects.contains(offset + (index * BLOCK_SIZE) as u64);
-            verifier.remedy(index, (found, &sources), is_suspect)
+            let at = offset + (index * BLOCK_SIZE) as u64;
+            let is_suspect = suspects.contains(at);
+            let may_be_stale = is_suspect && verifier.missed.is_none_or(|it| it.contains(at));
+            verifier.remedy(index, (found, &sources), (is_suspect, may_be_stale))
         };
         let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
         let runs = differing_runs(&found, &wanted);

@@ -3,6 +3,7 @@
 //! Nothing here times out. A request to a dead disk ends when the disk is taken offline, which
 //! closes its client; it is then tried again by the new routes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,10 +17,11 @@ use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 use smallvec::SmallVec;
 
-use super::Disks;
 use super::routes::Routes;
 use super::tracker::TrackedWrite;
+use super::{Blocks, Disks};
 use crate::blocks::UNREADABLE;
+use crate::metadata::absences::Absence;
 use crate::metadata::map::{Location, Mirrors};
 use crate::{Copies, Error};
 
@@ -84,6 +86,22 @@ impl Put {
             ),
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
+    }
+}
+
+/// What a write has left out, on the disks that were offline. No resync of them begins while this lives.
+pub(crate) struct Skipped {
+    puts: Vec<(Absence, Range<u64>)>,
+    _tracked: Few<TrackedWrite>,
+}
+
+impl Skipped {
+    pub fn blocks(&self) -> BTreeMap<Absence, Blocks> {
+        let mut blocks: BTreeMap<_, Blocks> = BTreeMap::new();
+        for (absence, bytes) in &self.puts {
+            blocks.entry(*absence).or_default().add(bytes.clone());
+        }
+        blocks
     }
 }
 
@@ -204,31 +222,41 @@ impl Disks {
 
     /// Makes all of `puts` durable on every disk that is not offline.
     pub async fn write(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
+        self.write_noting_skips(puts, priority).await.map(drop)
+    }
+
+    pub async fn write_noting_skips(
+        &self,
+        puts: &[Put],
+        priority: Priority,
+    ) -> Result<Skipped, Error> {
         let _tracked = self.track(puts).await?;
-        self.send(puts, priority).await
+        Ok(Skipped { puts: self.send(puts, priority).await?, _tracked })
     }
 
     /// Like [`Disks::write`], but it goes on after this member's bequest.
     pub async fn write_metadata(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
         let _tracked = self.track_as(puts, true).await?;
-        self.send(puts, priority).await
+        self.send(puts, priority).await.map(drop)
     }
 
     /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
-    pub async fn write_many(&self, mut puts: Vec<Put>, priority: Priority) -> Result<(), Error> {
+    pub async fn write_many(
+        &self,
+        mut puts: Vec<Put>,
+        priority: Priority,
+    ) -> Result<Skipped, Error> {
         let _tracked = self.track(&puts).await?;
         puts.sort_by_key(|put| put.disk);
         let to_one_disk = |puts| async move {
             if self.send_and_flush(puts, priority).await? {
-                return Ok(());
+                return Ok(Vec::new());
             }
             self.send(puts, priority).await
         };
         // All are seen to their ends, even after an error, as the tracking must outlast them.
-        join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk))
-            .await
-            .into_iter()
-            .collect()
+        let ends = join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await;
+        Ok(Skipped { puts: ends.into_iter().collect::<Result<Vec<_>, _>>()?.concat(), _tracked })
     }
 
     /// Makes one attempt at one disk's puts, and returns whether they are durable. A client speaks
@@ -273,7 +301,13 @@ impl Disks {
         Ok(tracked)
     }
 
-    async fn send(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
+    /// Returns what it has skipped.
+    async fn send(
+        &self,
+        puts: &[Put],
+        priority: Priority,
+    ) -> Result<Vec<(Absence, Range<u64>)>, Error> {
+        let mut skipped = Vec::new();
         let mut unwritten: Few<&Put> = puts.iter().collect();
         loop {
             let routes = self.routes()?;
@@ -283,7 +317,10 @@ impl Disks {
                     Some(client) => {
                         sent.push((put, client, put.send(client, Durability::Durable, priority)));
                     }
-                    None if routes.may_skip(put.disk) => {}
+                    None if routes.may_skip(put.disk) => {
+                        let absence = Absence::of(put.disk, &routes.view).expect("it is offline");
+                        skipped.push((absence, put.bytes()));
+                    }
                     None => unwritten.push(put),
                 }
             }
@@ -296,7 +333,7 @@ impl Disks {
                 }
             }
             if unwritten.is_empty() {
-                return Ok(());
+                return Ok(skipped);
             }
             self.runtime.probe("storage: a write waited for the routes to change");
             self.before_retry(&routes, last_error).await?;

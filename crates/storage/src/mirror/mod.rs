@@ -15,7 +15,7 @@ mod tracker;
 pub(crate) use bequests::{Bequest, Bequests, Estate};
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
 pub(crate) use copy::Verifier;
-pub(crate) use io::{Payload, Put, Span};
+pub(crate) use io::{Payload, Put, Skipped, Span};
 pub(crate) use routes::Disks;
 pub(crate) use stamps::Stamps;
 pub(crate) use tracker::Changes;

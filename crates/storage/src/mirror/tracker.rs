@@ -22,6 +22,8 @@ pub(crate) struct Changes {
     pub blocks: Blocks,
     /// There may have been writes that nobody remembers.
     pub anywhere: bool,
+    /// So it is, as the disk has lost some that it had taken.
+    pub has_gone_back: bool,
     /// The same for the time before the control node joined, unless an estate accounts for that.
     pub before_joining: bool,
     /// There may have been writes that only its mirrors remember: any from this epoch on.
@@ -33,6 +35,7 @@ impl Changes {
         self.chunks.merge(&other.chunks);
         self.blocks.merge(&other.blocks);
         self.anywhere |= other.anywhere;
+        self.has_gone_back |= other.has_gone_back;
         self.before_joining |= other.before_joining;
         self.mirrored_since = self.mirrored_since.into_iter().chain(other.mirrored_since).min();
         self.keep_within_bounds();
@@ -47,7 +50,7 @@ impl Changes {
     /// It has to fit in a message, however large the disk is.
     fn keep_within_bounds(&mut self) {
         if self.chunks.is_too_large() {
-            *self = Self { anywhere: true, ..Self::default() };
+            *self = Self { anywhere: true, has_gone_back: self.has_gone_back, ..Self::default() };
         }
     }
 
@@ -163,7 +166,8 @@ impl Tracker {
         let all = |state: &State| {
             let mut changes = state.older.clone();
             changes.merge(&state.recent);
-            changes.anywhere |= lowest_stamp.is_some_and(|stamp| stamp < state.relied_on);
+            changes.has_gone_back = lowest_stamp.is_some_and(|stamp| stamp < state.relied_on);
+            changes.anywhere |= changes.has_gone_back;
             changes
         };
         self.0.wait_for(|state| drained(state).then(|| all(state))).await

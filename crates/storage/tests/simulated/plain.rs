@@ -267,3 +267,27 @@ fn the_next_writer_waits_while_a_dead_one_is_tidied_up_after() {
         assert!(file.read(BLOCK, BLOCK_SIZE, Priority::Read).await == Ok(block_of(7)));
     });
 }
+
+/// The block and its checksum rot on one disk, and nobody remembers what was written while the other was away.
+#[test]
+fn a_block_is_not_lost_although_its_checksum_has_rotted_on_the_same_disk() {
+    simulate(0..8, |world| async move {
+        let ((cluster, file), is_stale) = (on_two_disks(&world).await, world.seed() % 2 == 1);
+        let (data, sums) = blocks_of_file(&cluster.drive(1));
+        while_away(&cluster, 2, async {
+            if is_stale {
+                file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+            }
+            cluster.drive(1).poke(data, &block_of(77));
+            match world.seed() / 2 % 2 {
+                0 => cluster.drive(1).poke(sums, &block_of(77)),
+                _ => cluster.drive(1).poke(sums, &[0; BLOCK_SIZE]),
+            }
+            cluster.nodes().iter().for_each(|node| drop(node.restart()));
+            cluster.members(1..=2).await;
+        })
+        .await;
+        let read = first_block(&cluster.file(1, "file").await).await;
+        assert!(if is_stale { read.is_err() } else { read == Ok(sealed_block(1)) });
+    });
+}

@@ -1,0 +1,283 @@
+//! A page and its sheet rot on one disk, and all their other copies are then resynced from that disk.
+
+use conclave_cluster::testing::disk_address;
+use conclave_disk::RESERVED_BYTES;
+use conclave_pages::testing::{PATIENCE, Setup, Shape};
+use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
+use conclave_simulator::{World, simulate};
+use conclave_storage::{Location, NewDisk, Reshape};
+use conclave_types::{BLOCK_SIZE, DiskId};
+
+use crate::common::Workload;
+use crate::damage::{PAGE, check, checkpoint, restart_all};
+use crate::last_copy::stop;
+use crate::rig::{Rig, SECOND};
+use crate::scenarios::change;
+
+struct Scene {
+    rig: Rig,
+    /// It has copies of both `PAGE` and its sheet, at these offsets.
+    bad: u16,
+    offsets: [u64; 2],
+    /// The other holders of the sheet, first the page's mirror.
+    others: Vec<u16>,
+}
+
+impl Scene {
+    /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
+    async fn prepare(world: &World, disks: u16) -> Self {
+        world.configure(|settings| settings.buggify = false);
+        let shape = Shape { vote_disks: if disks > 5 { 5 } else { 1 }, ..Shape::new(3, disks) };
+        let rig = Rig::start(world, shape, Setup::small(100), Workload::new(48, 4, 16, 0)).await;
+        let files = rig.on(1, |pages, _| async move { pages.group().list().await.unwrap() }).await;
+        let extent_size = rig.life(1).layers.group().extent_size();
+        let map = |name| files.iter().find(|file| file.name == name).unwrap();
+        let (sheets, at) =
+            (map(WITNESS_FILE).extents().next().unwrap(), PAGE.0 * BLOCK_SIZE as u64);
+        let pages = map(DATA_FILE).extents().nth((at / extent_size) as usize).unwrap();
+        let has_sheet = |copy: &&Location| sheets.iter().any(|it| it.disk == copy.disk);
+        let page =
+            pages.iter().filter(has_sheet).min_by_key(|it| it.disk).expect("a disk has both");
+        let sheet = sheets.iter().find(|copy| copy.disk == page.disk).unwrap();
+        let offset = |copy: &Location| RESERVED_BYTES + u64::from(copy.extent) * extent_size;
+        let mut others = Vec::from_iter(sheets.iter().chain(&pages).map(|copy| copy.disk.0));
+        others.sort_by_key(|disk| (pages.iter().all(|copy| copy.disk.0 != *disk), *disk));
+        others.dedup();
+        others.retain(|disk| *disk != page.disk.0);
+        for page in [PAGE, PAGE.next(), PAGE] {
+            change(&rig, 1, page).await.unwrap();
+            checkpoint(&rig).await;
+        }
+        restart_all(&rig).await;
+        let offsets = [offset(page) + at % extent_size, offset(sheet)];
+        let tags =
+            offsets.map(|at| rig.cluster.drive(page.disk.0).peek(at, BLOCK_SIZE).slice(4..8));
+        assert_eq!(tags, [&[1, 0, 0, 0], b"wit1"].map(|it| &it[..]));
+        Self { rig, bad: page.disk.0, offsets, others }
+    }
+
+    /// Garbage or zeros, by the seed.
+    fn rot(&self) {
+        let (drive, seed) = (self.rig.cluster.drive(self.bad), self.rig.world.seed());
+        for (offset, bit) in self.offsets.into_iter().zip([1, 2]) {
+            drive.poke(offset, &[if seed & bit == 0 { 0xa5 } else { 0 }; BLOCK_SIZE]);
+        }
+    }
+
+    async fn stop_the_others(&self) {
+        for disk in &self.others {
+            stop(&self.rig, *disk).await;
+        }
+    }
+
+    /// Nobody is left who remembers what was written without them.
+    async fn resync_in_full(&self) {
+        self.others.iter().for_each(|disk| drop(self.rig.cluster.disk(*disk).restart()));
+        self.rig.world.within(PATIENCE, restart_all(&self.rig)).await;
+    }
+}
+
+#[test]
+fn a_page_is_not_lost_although_its_sheet_has_rotted_on_the_same_disk() {
+    for disks in [6, 2] {
+        simulate(0..4, |world| async move {
+            let scene = Scene::prepare(&world, disks).await;
+            scene.rot();
+            scene.stop_the_others().await;
+            scene.resync_in_full().await;
+            assert_eq!(change(&scene.rig, 1, PAGE).await, Ok(()));
+            assert!(check(&scene.rig, true).await.is_sound());
+            scene.rig.verify_on(1).await;
+        });
+    }
+}
+
+#[test]
+fn a_rotten_sheet_is_not_made_anew_while_its_sound_copies_are_away() {
+    simulate(0..8, |world| async move {
+        let scene = Scene::prepare(&world, 6).await;
+        change(&scene.rig, 1, PAGE.next()).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        let write = scene.rig.on(1, |pages, _| async move {
+            let work = async {
+                match pages.runtime().random() % 2 {
+                    0 => pages.checkpoint().await,
+                    _ => pages.scrub(0..64).await.map(drop),
+                }
+            };
+            drop(pages.runtime().timeout(3 * SECOND, work).await);
+        });
+        write.await;
+        scene.resync_in_full().await;
+        assert_eq!(change(&scene.rig, 1, PAGE).await, Ok(()));
+        scene.rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn zeros_on_the_only_copy_of_a_sheet_do_not_make_its_pages_blank() {
+    for disks in [6, 2] {
+        simulate(2..4, |world| async move {
+            let scene = Scene::prepare(&world, disks).await;
+            scene.rot();
+            scene.stop_the_others().await;
+            assert_eq!(change(&scene.rig, 1, PAGE).await, Err(Error::Unavailable));
+            scene.resync_in_full().await;
+            scene.rig.verify_on(1).await;
+        });
+    }
+}
+
+/// Its mark is raised when its redo leaves the logs, so that must not be before the old mark has been seen.
+#[test]
+fn a_recovery_gives_up_no_mark_that_is_away() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::prepare(&world, 6).await;
+        change(&scene.rig, 3, PAGE).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        // Nobody remembers the writes after this, and the same members then see the disks return.
+        scene.rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.sleep(10 * SECOND).await;
+        world.heal_and_demand(PATIENCE, scene.rig.settled()).await;
+        checkpoint(&scene.rig).await;
+        restart_all(&scene.rig).await;
+        scene.rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn the_last_disk_to_leave_is_believed_although_the_first_has_missed_a_write() {
+    simulate(0..4, |world| async move {
+        let scene = Scene::prepare(&world, 6).await;
+        stop(&scene.rig, scene.others[0]).await;
+        change(&scene.rig, 1, PAGE.next()).await.unwrap();
+        checkpoint(&scene.rig).await;
+        stop(&scene.rig, scene.others[1]).await;
+        scene.rot();
+        scene.resync_in_full().await;
+        scene.rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn a_sheet_that_is_waited_for_holds_up_no_other() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::prepare(&world, 2).await;
+        change(&scene.rig, 1, PAGE).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        let work = scene.rig.on(1, |pages, _| async move {
+            assert!(pages.runtime().timeout(3 * SECOND, pages.checkpoint()).await.is_err());
+            pages.ensure_capacity(2000).await.unwrap();
+            assert_eq!(pages.borrow(PageId(1999)).await.unwrap().version().0, 0);
+        });
+        world.within(PATIENCE, work).await;
+        world.heal_and_demand(PATIENCE, checkpoint(&scene.rig)).await;
+        scene.rig.verify_on(1).await;
+    });
+}
+
+/// The disks that return agree with each other, and are out of date.
+#[test]
+fn no_copy_of_a_sheet_is_believed_after_a_write_that_only_the_rotten_disk_took() {
+    for disks in [6, 2] {
+        simulate(0..4, |world| async move {
+            let scene = Scene::prepare(&world, disks).await;
+            scene.stop_the_others().await;
+            change(&scene.rig, 1, PAGE).await.unwrap();
+            checkpoint(&scene.rig).await;
+            scene.rot();
+            scene.resync_in_full().await;
+            world.sleep(5 * SECOND).await;
+            assert_eq!(change(&scene.rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        });
+    }
+}
+
+#[test]
+fn no_sheet_is_believed_on_a_disk_that_has_gone_back() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::prepare(&world, 2).await;
+        let drive = scene.rig.cluster.drive(scene.others[0]);
+        let old = drive.snapshot();
+        change(&scene.rig, 1, PAGE).await.unwrap();
+        checkpoint(&scene.rig).await;
+        scene.stop_the_others().await;
+        drive.restore(old);
+        scene.rot();
+        scene.resync_in_full().await;
+        assert_eq!(change(&scene.rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+    });
+}
+
+/// The third disk has the sheet's last write and dies, and its place is filled from the page's mirror.
+#[test]
+fn a_move_does_not_make_two_witnesses_of_one() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::prepare(&world, 6).await;
+        let (rig, [mirror, third]) = (&scene.rig, scene.others[..].try_into().unwrap());
+        stop(rig, mirror).await;
+        change(rig, 1, PAGE).await.unwrap();
+        checkpoint(rig).await;
+        stop(rig, third).await;
+        scene.rot();
+        rig.cluster.disk(mirror).restart();
+        let view = || rig.life(1).membership.view();
+        world.until(PATIENCE, || view().is_online(DiskId(mirror))).await;
+        let order = Reshape { remove: Some(DiskId(third)), ..Reshape::default() };
+        rig.on(1, |pages, _| async move { pages.group().reshape(order).await.unwrap() }).await;
+        world.until(PATIENCE, || !view().disks.contains_key(&DiskId(third))).await;
+        rig.cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        rig.cluster.members(1..=3).await;
+        assert_eq!(change(rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+    });
+}
+
+/// See `witness::known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
+#[test]
+#[should_panic(expected = "an old page was served")]
+fn known_issue_nor_can_it_with_three_while_both_other_holders_are_away() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::prepare(&world, 6).await;
+        let drive = scene.rig.cluster.drive(scene.bad);
+        let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        change(&scene.rig, 1, PAGE).await.unwrap();
+        checkpoint(&scene.rig).await;
+        restart_all(&scene.rig).await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        scene.stop_the_others().await;
+        let copy = scene.rig.on(2, |pages, _| async move { pages.borrow(PAGE).await }).await;
+        assert!(!copy.is_ok_and(|it| it.version().0 < 3), "an old page was served");
+    });
+}
+
+/// The mirror is dead for good, and the checkpoint waits for its copy of the sheet.
+#[test]
+fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::prepare(&world, 2).await;
+        let (rig, dead) = (&scene.rig, DiskId(scene.others[0]));
+        change(rig, 1, PAGE).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        let capacity_bytes = rig.cluster.shape.disk_capacity;
+        let [spare, add] = [11, 12].map(|id| {
+            rig.cluster.start_disk(id);
+            let address = disk_address(id);
+            Some(NewDisk { id: DiskId(id), address, failure_group: id, capacity_bytes })
+        });
+        rig.on(1, |pages, _| async move {
+            assert!(pages.runtime().timeout(3 * SECOND, pages.checkpoint()).await.is_err());
+            // No cluster is left with fewer than three disks.
+            pages.group().reshape(Reshape { add: spare, ..Reshape::default() }).await.unwrap();
+            pages.runtime().sleep(5 * SECOND).await;
+            let order = Reshape { add, remove: Some(dead), ..Reshape::default() };
+            pages.group().reshape(order).await.unwrap();
+            pages.checkpoint().await.unwrap();
+        })
+        .await;
+        rig.verify_on(1).await;
+    });
+}
