@@ -1,14 +1,13 @@
-# Large work that read a busy table and changed a view got 40001
+# Large work that reads a busy table and changes a view gets 40001 (open)
 
-**How it showed.** `CREATE TABLE u AS SELECT … FROM busy; CREATE OR REPLACE VIEW …` ran 256 times beside one writer, and failed. So did a new routine or role.
+**How it shows.** `CREATE TABLE u AS SELECT … FROM busy; CREATE OR REPLACE VIEW …` ran 256 times beside one writer, and failed. So does a new routine or role.
 
-**Cause.** Nothing keeps others from using the old view, so what was read must stand until the commit. But those tables were held only for the last round, which was never reached.
+**Cause.** Nothing keeps others from using the old view, so what was read must stand until the commit. But those tables are held only for the last round, which is never reached.
 
-**Fix.** An administrator's draft that has lost such a run, of 3 s at most, holds what it reads for the next (`still_sources`). Any other gives up after eight runs, and says to use `LOCK`.
+**Failed attempt.** An administrator's draft that had lost such a run, of 3 s at most, held what it read for the next. It then committed. But the writers of a table that it only read waited
+for that whole run, unasked, which P59 forbids. An independent review had it undone: a refusal that says what to do is the lesser fault.
+Holding the view's name instead would keep its readers out of the tables beneath it for as long.
 
-**Still open** for longer runs. Holding the tables then would stop payments for as long as a copy takes, unasked and against P59. Holding the view's name has the
-[same cost as for a new table](bug-a-copy-appears-late.md).
+**What is left of it.** The draft gives up after eight runs, not 256, and says to use `LOCK`.
 
-**Tests.** `a_short_copy_of_a_busy_table_may_change_a_view_a_routine_or_a_role`, whose first case was an expected failure; `known_issue_a_long_copy_of_a_busy_table_cannot_also_replace_a_view`.
-
-**Cost.** The writers of those tables wait for one such run.
+**Tests.** `known_issue_a_copy_of_a_busy_table_cannot_also_replace_a_view`; and `a_copy_that_also_replaces_a_view_keeps_no_writer_of_its_source_waiting`, which fails with the attempt.

@@ -22,8 +22,6 @@ use crate::stop::{Flow, Stop, not_serializable};
 const ROUNDS_MAX: usize = 16;
 /// So many in a row that each took longer than the last show that, and each further one would add to the wait.
 const GROWING_ROUNDS_MAX: usize = 3;
-/// As long as a commit may wait for a row.
-const SHORT_RUN: Duration = Duration::from_secs(3);
 
 /// A draft that has its place in history.
 pub(crate) struct Settled {
@@ -56,33 +54,22 @@ impl Changer<'_, '_> {
         if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
-            let run_time =
-                self.executor.engine.runtime().now() - self.executor.work.draft().began();
             let outcome = self.catch_up_and_hold(&held, &read).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
                 self.executor.release_late_holds();
-            } else if matches!(outcome, Err(Stop::Conflict)) && needs_reads {
-                self.still_sources(&held, run_time).await?;
+            } else if matches!(outcome, Err(Stop::Conflict))
+                && needs_reads
+                && self.executor.work.draft().has_lost_often()
+            {
+                // Only the client may decide that the writers of a table which it only reads are to wait.
+                let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
+                return Err(Stop::Lost(not_serializable(detail)));
             }
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
         Ok(Settled { base, changes, held })
-    }
-
-    /// For a draft that has lost to the writers of tables which must stand until its commit. They wait for its
-    /// next run if that will be short, and an administrator's. Any longer wait has to be asked for.
-    async fn still_sources(&mut self, tables: &[TreeId], run_time: Duration) -> Flow<()> {
-        let work = &mut *self.executor.work;
-        if run_time <= SHORT_RUN && work.restricted_role().is_none() {
-            // If another has one of them, the next run is lost too.
-            return self.executor.try_hold(tables, Exclusion::Writers).await.map(drop);
-        } else if work.draft().has_lost_often() {
-            let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
-            return Err(Stop::Lost(not_serializable(detail)));
-        }
-        Ok(())
     }
 
     fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {

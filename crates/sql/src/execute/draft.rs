@@ -9,7 +9,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_runtime::Instant;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
@@ -47,7 +46,6 @@ pub(crate) struct Draft {
     pub(super) reads_others: bool,
 
     // The rest belongs to one run.
-    began: Option<Instant>,
     /// The catalog of its first snapshot.
     pub base: Arc<Catalog>,
     /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
@@ -86,10 +84,6 @@ struct Runs {
 }
 
 impl Draft {
-    pub fn began(&self) -> Instant {
-        self.began.expect("its run has begun")
-    }
-
     /// Whether it has lost as many runs as it may under holds.
     pub fn has_lost_often(&self) -> bool {
         self.runs.in_vain >= RUNS_UNDER_HOLDS_MAX
@@ -317,10 +311,9 @@ impl Work {
         Ok(())
     }
 
-    pub(super) async fn begin_draft(&mut self, engine: &Engine) -> Flow<()> {
+    pub(super) async fn begin_draft(&mut self) -> Flow<()> {
         let Draft { runs, holds_first, reads_others, .. } = *self.draft();
-        let began = Some(engine.runtime().now());
-        *self.draft() = Draft { runs, holds_first, reads_others, began, ..Draft::default() };
+        *self.draft() = Draft { runs, holds_first, reads_others, ..Draft::default() };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 

@@ -313,7 +313,7 @@ impl Work {
         }
         engine.role().inspect(|&role| self.transaction.charge_to(role));
         if self.is_draft() {
-            Box::pin(self.begin_draft(engine)).await?;
+            Box::pin(self.begin_draft()).await?;
         } else if self.wants_snapshot && !self.expects_writes && !self.transaction.is_on_snapshot()
         {
             Box::pin(self.transaction.use_snapshot()).await?;

@@ -198,36 +198,33 @@ fn a_copy_of_a_busy_table_may_have_a_comment() {
     simulate(0..1, |world| copy_a_busy_table(world, "COMMENT ON TABLE u IS 'a copy'"));
 }
 
-#[test]
-fn a_short_copy_of_a_busy_table_may_change_a_view_a_routine_or_a_role() {
-    for change in [
-        "CREATE OR REPLACE VIEW latest AS SELECT n FROM u",
-        "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
-        "CREATE ROLE auditor; GRANT SELECT ON u TO auditor",
-    ] {
-        simulate(0..1, move |world| copy_a_busy_table(world, change));
-    }
-}
-
-/// It would have to keep out the writers of a table that it only reads, and only `LOCK` does that for long.
+/// It would have to keep out the writers of a table that it only reads, and only `LOCK` does that.
 #[test]
 #[should_panic(expected = "40001")]
-fn known_issue_a_long_copy_of_a_busy_table_cannot_also_replace_a_view() {
+fn known_issue_a_copy_of_a_busy_table_cannot_also_replace_a_view() {
+    simulate(0..1, |world| {
+        copy_a_busy_table(world, "CREATE OR REPLACE VIEW latest AS SELECT n FROM u")
+    });
+}
+
+#[test]
+fn a_copy_that_also_replaces_a_view_keeps_no_writer_of_its_source_waiting() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(&format!("{LARGE}; CREATE VIEW latest AS SELECT 1 AS n")).await;
+        b.run("SET lock_timeout = 500").await;
         let write = async {
             loop {
                 b.run("UPDATE t SET n = n + 1 WHERE id = 1").await;
-                world.sleep(Duration::from_secs(1)).await;
+                world.sleep(Duration::from_millis(100)).await;
             }
         };
         let text =
-            "CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20); SELECT pg_sleep(4);
+            "CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20); SELECT pg_sleep(2);
             CREATE OR REPLACE VIEW latest AS SELECT n FROM u";
         tokio::select! {
             biased;
-            _ = a.run(text) => {}
+            _ = a.query(text) => {}
             () = write => {}
         }
     });
