@@ -284,7 +284,7 @@ impl Configuration {
     pub fn following(&self, catalog: &Catalog) -> Option<Self> {
         let login = self.shown.get("session_authorization")?;
         let name = self.role.as_ref().map_or(&**login, |role| &role.name);
-        let is_usable = catalog.schema(name).is_some_and(|schema| {
+        let is_usable = catalog.schema_of_user(name).is_some_and(|schema| {
             catalog.rights_of(self.role.as_ref()).allow(&schema.grants, Privilege::Usage)
         });
         let user_schema = match &self.user_schema {

@@ -121,6 +121,15 @@ impl TreeId {
     /// The trees that are never made or destroyed, and never have runs.
     pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
 
+    /// One that no tree ever has, by which the layers above may name something else.
+    pub const fn imaginary(number: u64) -> Self {
+        Self { root: PageId(u64::MAX), birth: number }
+    }
+
+    pub fn is_imaginary(self) -> bool {
+        self == Self::imaginary(self.birth)
+    }
+
     /// The tree and key of a row that exists from when this tree is made until it has been destroyed.
     pub fn registration(self) -> (Self, Vec<u8>) {
         (Self::REGISTRY, conclave_types::codec::encode(&self))

@@ -3,18 +3,20 @@
 //! Nobody lists the dependencies. The catalog itself notes what it is asked, and has no other way
 //! to its contents than the two functions here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{Catalog, Contents, Named, SearchPath};
+use super::{Absence, Catalog, Contents, Named, SearchPath};
 
 /// The lookups that something was made from, with their answers.
 #[derive(Default)]
 pub(crate) struct Basis {
     names: BTreeMap<String, Option<Arc<Named>>>,
+    /// The relations that were missed, which each use misses again.
+    pub(super) absences: BTreeSet<Absence>,
     /// There was no lookup but by name.
     is_complete: bool,
     /// Absent if it has a search path of its own, to which only `temporary_schema` is added.
@@ -28,7 +30,7 @@ impl Basis {
     /// Whether `catalog` would give the same answers.
     #[inline]
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
-        if catalog.lookups.is_some() {
+        if catalog.lookups.is_some() || catalog.notes_absences() {
             self.note_in(catalog);
         }
         let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
@@ -42,6 +44,7 @@ impl Basis {
     #[cold]
     fn note_in(&self, catalog: &Catalog) {
         self.names.keys().for_each(|name| catalog.note_name(name));
+        self.absences.iter().for_each(|&absence| catalog.note_absence(absence));
         if !self.is_complete {
             catalog.note_listing();
         }

@@ -8,7 +8,7 @@ use conclave_types::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Catalog, NEW_OID, Object, ObjectKey};
+use super::{Absence, Catalog, NEW_OID, Object, ObjectKey};
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -36,6 +36,15 @@ impl Catalog {
                 names.insert(name.to_owned());
             }
         }
+        if self.notes_absences() {
+            self.note_if_held(name);
+        }
+    }
+
+    /// Those of the names that were asked for whose tables `later` holds against readers.
+    pub fn lookups_held_in(&self, later: &Self) -> Vec<Absence> {
+        let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
+        lookups.names.iter().filter_map(|name| later.held_name(name)).collect()
     }
 
     pub(super) fn note_role(&self, name: &str) {

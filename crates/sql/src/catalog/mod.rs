@@ -3,6 +3,7 @@
 //! A catalog is made of persistent maps, so the next one shares with it all that did not change.
 //! A change therefore costs time and memory in proportion to itself, not to the schema.
 
+mod absences;
 mod basis;
 mod domain;
 mod identity;
@@ -23,6 +24,7 @@ use conclave_value::Result;
 use parking_lot::Mutex;
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 
+pub(crate) use absences::{ABSENCES_MAX, Absence};
 pub(crate) use basis::Basis;
 pub(crate) use domain::Domain;
 pub(crate) use identity::Edit;
@@ -62,6 +64,7 @@ pub(crate) struct Catalog {
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
     lookups: lookups::Noted,
+    absences: absences::Noted,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +94,13 @@ struct Named {
     indexed: Option<Arc<Table>>,
     overloads: Vec<Arc<Routine>>,
     referrers: Vec<Referrer>,
+}
+
+impl Named {
+    /// Tables, views, sequences and indexes share one set of names.
+    fn is_taken(&self) -> bool {
+        self.relation.is_some() || self.indexed.is_some()
+    }
 }
 
 enum Subject {
@@ -243,6 +253,9 @@ impl Contents {
 }
 
 impl Catalog {
+    /// Below this, PostgreSQL's tools take an object for one of the system's.
+    const LAST_SYSTEM_OID: Oid = 1 << 14;
+
     /// This catalog with one object replaced, added or removed.
     fn changed(&self, key: ObjectKey, object: Option<Object>) -> Self {
         let mut changed = Self {
@@ -284,13 +297,13 @@ impl Catalog {
             contents: self.whole().clone(),
             witness: None,
             lookups: self.lookups.clone(),
+            absences: self.absences.clone(),
             ..*self
         }
     }
 
-    /// Below this, PostgreSQL's tools take an object for one of the system's.
     pub fn next_oid(&self) -> Result<Oid> {
-        match self.whole().last_oid.max(1 << 14) {
+        match self.whole().last_oid.max(Self::LAST_SYSTEM_OID) {
             last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
             _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
         }
@@ -330,9 +343,19 @@ impl Catalog {
         entries.take_while(move |(key, _)| has_prefix(key)).map(|(_, object)| object)
     }
 
+    /// What has the name, if that is a relation or an index.
+    #[inline]
+    fn taker_of(&self, name: &str) -> Option<&Named> {
+        let found = self.named(name).filter(|it| it.is_taken());
+        if found.is_none() {
+            self.note_missing(name);
+        }
+        found
+    }
+
     /// A table, a view or a sequence.
     pub fn relation(&self, name: &str) -> Result<&Object> {
-        match self.named(name) {
+        match self.taker_of(name) {
             Some(Named { relation: Some(object), .. }) => Ok(object),
             Some(Named { indexed: Some(_), .. }) => {
                 fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")
@@ -341,9 +364,8 @@ impl Catalog {
         }
     }
 
-    /// Tables, views, sequences and indexes share one set of names.
     pub fn is_name_taken(&self, name: &str) -> bool {
-        self.named(name).is_some_and(|named| named.relation.is_some() || named.indexed.is_some())
+        self.taker_of(name).is_some()
     }
 
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
@@ -367,7 +389,7 @@ impl Catalog {
 
     /// The table that has an index or a primary key of this name.
     pub fn index(&self, name: &str) -> Option<&Arc<Table>> {
-        self.named(name)?.indexed.as_ref()
+        self.taker_of(name)?.indexed.as_ref()
     }
 
     pub fn overloads(&self, name: &str) -> &[Arc<Routine>] {

@@ -11,7 +11,7 @@ use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualifie
 use conclave_syntax::{Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
-use super::{Catalog, Column, Named, Object, Routine, Schema};
+use super::{Catalog, Column, Object, Routine, Schema};
 use crate::stop::{error, fail, unsupported};
 
 pub(crate) const PUBLIC: &str = "public";
@@ -169,12 +169,12 @@ impl Catalog {
         &'n self,
         name: &'n str,
         mut candidates: impl Iterator<Item = Cow<'n, str>>,
-        is_meant: fn(&Named) -> bool,
+        is_meant: impl Fn(&str) -> bool,
     ) -> Cow<'n, str> {
         if self.path.is_none() && schema_of(name).is_none() {
             return name.into();
         }
-        let found = candidates.find(|key| self.named(key).is_some_and(is_meant));
+        let found = candidates.find(|key| is_meant(key));
         found
             .or_else(|| self.lasting_candidates(name).next())
             .unwrap_or_else(|| qualified("pg_catalog", name).into())
@@ -183,12 +183,11 @@ impl Catalog {
     /// The key of the relation, index or type that a client's name means; or, if there is none, a
     /// key that has nothing.
     pub fn resolve<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
-        let is_meant = |named: &Named| named.relation.is_some() || named.indexed.is_some();
-        self.resolve_as(name, self.candidates(name), is_meant)
+        self.resolve_as(name, self.candidates(name), |key| self.is_name_taken(key))
     }
 
     pub fn resolve_routine<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
-        self.resolve_as(name, self.lasting_candidates(name), |named| !named.overloads.is_empty())
+        self.resolve_as(name, self.lasting_candidates(name), |key| !self.overloads(key).is_empty())
     }
 
     /// All that a call could mean. One in an earlier schema hides those with the same arguments.
@@ -218,6 +217,14 @@ impl Catalog {
             Some(schema)
         } else {
             None
+        }
+    }
+
+    /// The same for `$user`. Every transaction asks for that, so its absence is not noted.
+    pub fn schema_of_user(&self, name: &str) -> Option<&Arc<Schema>> {
+        match &self.named(&Schema::key(name))?.relation {
+            Some(Object::Schema(schema)) => Some(schema),
+            _ => None,
         }
     }
 

@@ -7,6 +7,7 @@
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
 //! | `9`, … | when a table was last locked, which is none either |
+//! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
 //!
 //! An older format is read as it is. So a new field goes at the very end of its object, and a zero
 //! byte must decode as what it was before it existed.
@@ -104,6 +105,7 @@ impl Catalog {
             contents,
             witness: None,
             lookups: None,
+            absences: None,
         })
     }
 

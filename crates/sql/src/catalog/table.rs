@@ -454,6 +454,13 @@ impl Table {
         self.paths().map(|path| self.tree_of(path))
     }
 
+    /// All that a client can tell of it, in some encoding.
+    pub fn definition(&self) -> Vec<u8> {
+        let mut definition = self.clone();
+        self.paths().for_each(|path| definition.set_tree(path, Self::NO_TREE));
+        conclave_types::codec::encode(&definition)
+    }
+
     pub fn set_tree(&mut self, path: Path, tree: TreeId) {
         match path {
             Path::Primary => self.tree = tree,

@@ -13,9 +13,10 @@ use conclave_types::codec;
 use super::Changer;
 use crate::activity::Stage;
 use crate::catalog::{
-    Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold, write_change,
+    Absence, Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold,
+    write_change,
 };
-use crate::execute::Executor;
+use crate::execute::{Executor, altered_names, bars_for, note_names};
 use crate::stop::{Flow, Stop, not_serializable};
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
@@ -28,6 +29,8 @@ pub(crate) struct Settled {
     base: Arc<Catalog>,
     changes: Vec<Change>,
     held: Vec<TreeId>,
+    /// The altered names that it has not barred, and that nobody may miss.
+    unbarred: Vec<Absence>,
 }
 
 impl Changer<'_, '_> {
@@ -51,9 +54,20 @@ impl Changer<'_, '_> {
         let flush = work.transaction.flush_beneath_patches();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
+        let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
+        let is_unmissed = self.is_unmissed(&base, &names).await?;
+        let has_tables = held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read));
+        let mut unbarred = Vec::new();
+        match has_tables && is_unmissed {
+            true => unbarred.clone_from(&names),
+            false => held.extend(bars_for(&names)),
+        }
         if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
+            if !is_unmissed {
+                self.executor.work.draft().newcomers.escalate(&names);
+            }
             let outcome = self.catch_up_and_hold(&held, &read).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
@@ -69,7 +83,40 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held })
+        Ok(Settled { base, changes, held, unbarred })
+    }
+
+    /// Whether nobody can have been told since the snapshot that there is no such name.
+    async fn is_unmissed(&mut self, base: &Catalog, names: &[Absence]) -> Flow<bool> {
+        if names.is_empty() || !self.executor.work.draft().newcomers.are_unmissed(base, names) {
+            return Ok(names.is_empty());
+        }
+        let latest = self.executor.engine.current_catalog().await?;
+        Ok(self.executor.work.draft().newcomers.are_unmissed(&latest, names))
+    }
+
+    /// For an open draft whose answers are about to leave. If it has lost its place at its snapshot only because its
+    /// names were missed, and cannot catch up, it runs again now. At its commit that would give other answers.
+    pub async fn run_again_if_missed(&mut self) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        let (read, draft) = (work.tables_only_read(), work.draft());
+        let (base, keys, targets) =
+            (draft.base.clone(), draft.changed.clone(), draft.targets.clone());
+        let changes = work.catalog.changes_since(&base, &keys);
+        let is_held = |&tree: &TreeId| self.suffices(base.hold_on(tree), &read);
+        if read.is_empty()
+            || !targets.iter().all(is_held)
+            || !changes.iter().all(|it| is_covered(&base, it, &targets))
+        {
+            return Ok(());
+        }
+        let names = altered_names(&changes);
+        if bars_for(&names).iter().all(is_held) || self.is_unmissed(&base, &names).await? {
+            return Ok(());
+        }
+        let work = &mut *self.executor.work;
+        let outcome = work.transaction.require_current_reads().await;
+        Ok(outcome.inspect_err(|_| work.draft().newcomers.escalate(&names))?)
     }
 
     fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {
@@ -182,7 +229,12 @@ impl Settled {
     ) -> Flow<bool> {
         transaction.expect_writes();
         let mut catalog = executor.engine.read_catalog(transaction).await?;
-        let own = Vec::from_iter(catalog.holds().copied().filter(|&hold| executor.is_mine(hold)));
+        let mut own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
+        let newcomers = &executor.work.draft().newcomers;
+        own.extend(catalog.holds().filter(|hold| newcomers.owns(hold)));
+        if !self.unbarred.is_empty() && !newcomers.are_unmissed(&catalog, &self.unbarred) {
+            return Ok(false);
+        }
         let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
         if !coming.iter_mut().all(|new| catalog.renumber(&self.base, new))
             || !self.held.iter().all(|&tree| own.iter().any(|hold| hold.tree == tree))
@@ -190,6 +242,18 @@ impl Settled {
         {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");
             return Ok(false);
+        }
+        // Its place may be after that of a draft which has begun since its snapshot.
+        let mut absences = executor.catalog().absences();
+        absences.extend(executor.catalog().lookups_held_in(&catalog));
+        absences.sort_unstable();
+        absences.dedup();
+        if executor.bar_in(&catalog, &absences).is_some() {
+            return Ok(false);
+        }
+        for remark in executor.remarks_due_in(&catalog, &absences) {
+            catalog =
+                write_change(transaction, &catalog, Edit::Put(Object::Hold(remark))).await?.into();
         }
         if !executor.work.check_guards(Some(transaction)).await? {
             return Ok(false);
@@ -202,6 +266,7 @@ impl Settled {
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
+        note_names(transaction, &self.unbarred, catalog.version).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)

@@ -197,6 +197,7 @@ impl Definer<'_, '_> {
                 }
             }
             Object::Role(role) => {
+                self.catalog().note_all_absent();
                 let mut objects = self.catalog().objects();
                 if let Some(granted) = objects
                     .find(|object| object.grants().is_some_and(|grants| grants.mention(&role.name)))

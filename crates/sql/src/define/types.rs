@@ -225,6 +225,9 @@ impl Definer<'_, '_> {
                     | Object::Domain(_)
             ) && schema_name(object.name()) == schema
         };
+        if !crate::catalog::is_temporary(schema) {
+            self.catalog().note_all_absent();
+        }
         self.catalog().objects().filter(is_inside).cloned().collect()
     }
 

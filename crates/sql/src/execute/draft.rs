@@ -12,7 +12,7 @@ use std::sync::Arc;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
-use super::{Authority, Drawn, Executor, Title, Work};
+use super::{Authority, Drawn, Executor, Newcomers, Title, Work};
 use crate::Engine;
 use crate::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path, Rights, Table};
 use crate::configuration::Configuration;
@@ -44,6 +44,7 @@ pub(crate) struct Draft {
     pub(super) holds_first: bool,
     /// It has read tables that it does not write.
     pub(super) reads_others: bool,
+    pub newcomers: Newcomers,
 
     // The rest belongs to one run.
     /// The catalog of its first snapshot.
@@ -254,7 +255,7 @@ impl Work {
     }
 
     /// The next run will be one. It is expected to read just these tables, and those related to them.
-    pub fn start_drafting(&mut self, tables: Option<Vec<Arc<Table>>>) {
+    pub fn start_drafting(&mut self, engine: &Engine, tables: Option<Vec<Arc<Table>>>) {
         let mut trees = Vec::new();
         for table in tables.iter().flatten() {
             let parents =
@@ -264,6 +265,9 @@ impl Work {
         }
         self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
         (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
+        if self.has_only_newcomers(engine) {
+            self.draft().newcomers = Newcomers::Expected;
+        }
     }
 
     /// Has the next run use less space for patches. Returns false if that cannot help.
@@ -313,7 +317,8 @@ impl Work {
 
     pub(super) async fn begin_draft(&mut self) -> Flow<()> {
         let Draft { runs, holds_first, reads_others, .. } = *self.draft();
-        *self.draft() = Draft { runs, holds_first, reads_others, ..Draft::default() };
+        let newcomers = std::mem::take(&mut self.draft().newcomers);
+        *self.draft() = Draft { runs, holds_first, reads_others, newcomers, ..Draft::default() };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 

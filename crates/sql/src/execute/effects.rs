@@ -49,6 +49,7 @@ impl Work {
         (self.drawn, self.effects.locks) = (before.drawn, before.locks);
         (self.effects.places.pending, self.effects.order.writes) = (before.pending, None);
         self.tape.signals.forget_from(before.statement);
+        self.catalog.forget_unsettled_absences();
     }
 }
 

@@ -30,16 +30,23 @@ const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 
 /// The holds that one transaction has asked for. They are removed when this is dropped.
-pub(super) struct Holds {
+pub(crate) struct Holds {
     engine: Engine,
-    token: u64,
+    pub(super) token: u64,
     oversight: Option<Oversight>,
 }
 
 impl Holds {
+    pub fn new(engine: &Engine) -> Self {
+        Self { engine: engine.clone(), token: engine.runtime().random(), oversight: None }
+    }
+
+    pub fn includes(&self, hold: &Hold) -> bool {
+        (hold.member, hold.token) == (self.engine.database().me(), self.token)
+    }
+
     pub fn count_in(&self, catalog: &Catalog) -> usize {
-        let owner = (self.engine.database().me(), self.token);
-        catalog.holds().filter(|it| (it.member, it.token) == owner && it.stops_writers()).count()
+        catalog.holds().filter(|it| self.includes(it) && it.stops_writers()).count()
     }
 }
 
@@ -116,12 +123,12 @@ impl Work {
 
 type HoldChanges = Vec<(TreeId, Option<Hold>)>;
 
-fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
+pub(super) fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
     catalog.holds().filter(|hold| is_void(hold)).map(|hold| (hold.tree, None)).collect()
 }
 
 /// Commits the changes that `decide` makes for the current catalog, and returns the result.
-async fn change_holds(
+pub(super) async fn change_holds(
     engine: &Engine,
     decide: impl Fn(&Catalog) -> HoldChanges,
 ) -> Flow<Arc<Catalog>> {
@@ -386,8 +393,16 @@ impl Executor<'_> {
     pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
         self.release_guarded_tables().await?;
         let trees = self.work.draft().contested();
+        self.hold_before_run(&trees, Exclusion::Drafts).await
+    }
+
+    pub(super) async fn hold_before_run(
+        &mut self,
+        trees: &[TreeId],
+        excludes: Exclusion,
+    ) -> Flow<()> {
         while !trees.is_empty()
-            && let Some(obstacle) = self.try_hold(&trees, Exclusion::Drafts).await?
+            && let Some(obstacle) = self.try_hold(trees, excludes).await?
         {
             self.engine.runtime().probe("sql: a draft waited for another before its run");
             match self.wait_out(obstacle).await {
@@ -406,9 +421,7 @@ impl Executor<'_> {
         if let Some((role, _)) = overseen {
             Box::pin(self.rest(role)).await?;
         }
-        let new =
-            || Holds { engine: engine.clone(), token: engine.runtime().random(), oversight: None };
-        let token = self.work.tape.holds.get_or_insert_with(new).token;
+        let token = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine)).token;
         self.identity()?.activity.note_hold(Some(token));
         trees.iter().for_each(|tree| _ = self.work.tape.table_locks.noted.remove(tree));
         let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);

@@ -15,6 +15,7 @@ mod effects;
 mod hold;
 mod in_use;
 mod interrupts;
+mod newcomers;
 mod order;
 mod oversight;
 mod pack;
@@ -53,6 +54,9 @@ pub(crate) use self::bars::LastingBars;
 pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::interrupts::Interrupts;
+pub(crate) use self::newcomers::{
+    Newcomers, altered_names, bars_for, note_names, remove_void_announcements,
+};
 pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
 pub(crate) use self::query::{Cursor, Producer, Returned, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};

@@ -168,6 +168,9 @@ impl Executor<'_> {
     /// Sends the answers so far, in the middle of a statement.
     pub async fn pass_on(&mut self) -> Flow<()> {
         self.require_locks()?;
+        if self.has_unsettled_absences() {
+            Box::pin(self.settle_absences()).await?;
+        }
         self.secure_values(true).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;

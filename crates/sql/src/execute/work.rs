@@ -322,9 +322,13 @@ impl Work {
         if self.catalog.has_holds() {
             Box::pin(self.move_past_bars(engine)).await?;
         }
+        let notes_absences = self.must_note_absences();
         if let Some(draft) = &mut self.draft {
             let noting = Arc::new(self.catalog.noting_lookups());
             draft.base = std::mem::replace(&mut self.catalog, noting);
+        }
+        if notes_absences {
+            self.catalog = Arc::new(self.catalog.noting_absences());
         }
         self.follow_path();
         self.is_catalog_read = true;

@@ -294,7 +294,7 @@ impl Program {
             // The owner's schema joins the path, and the caller's leaves it.
             None => {
                 let is_role = |name: &String| name == administrator || catalog.role(name).is_some();
-                catalog.schema(owner.as_deref().unwrap_or(administrator)).is_some()
+                catalog.schema_of_user(owner.as_deref().unwrap_or(administrator)).is_some()
                     || catalog.path.iter().any(|path| path.iter().any(is_role))
             }
         }

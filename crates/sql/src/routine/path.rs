@@ -74,7 +74,9 @@ fn user_schema<'s>(executor: &'s Executor, source: &'s Source) -> Flow<Option<&'
     let schema = if routine.security_definer {
         let rights = catalog.rights_of_owner(source.owner.as_deref());
         Some(source.owner.as_deref().unwrap_or(administrator)).filter(|owner| {
-            catalog.schema(owner).is_some_and(|it| rights.allow(&it.grants, Privilege::Usage))
+            catalog
+                .schema_of_user(owner)
+                .is_some_and(|it| rights.allow(&it.grants, Privilege::Usage))
         })
     } else {
         configuration.user_schema()

@@ -407,7 +407,7 @@ impl Script {
             if is_long && !self.work.is_draft() {
                 origin.as_ref().ok_or(Stop::Declined)?;
                 engine.runtime().probe("sql: a transaction became a draft");
-                self.work.start_drafting(self.tables_in_use());
+                self.work.start_drafting(engine, self.tables_in_use());
             }
             self.phase = Phase::Running;
             self.work.tape.spending.lose_run()?;
@@ -530,9 +530,10 @@ impl Script {
         let origin = origin.map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
         if start == 0 && executor.work.is_draft() {
-            Box::pin(executor.keep_other_drafts_out()).await?;
+            Box::pin(prepare_draft(&mut executor)).await?;
         }
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
+        let draft_began = executor.work.is_draft().then(|| engine.runtime().now());
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
@@ -570,9 +571,8 @@ impl Script {
             answer_with(error, &mut executor)?;
             failed = Some(self.steps.len() - self.first);
         }
-        executor.work.answers.require_caught_up()?;
-        executor.require_effects()?;
         let ending = self.block.ending(self.closes);
+        vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
         } else if executor.work.has_pending_setval() {
@@ -680,6 +680,26 @@ impl Script {
     }
 }
 
+async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
+    executor.keep_other_drafts_out().await?;
+    executor.prepare_for_newcomers().await
+}
+
+/// Must follow the last of the new steps. If it is a draft that stays open, they `began` then.
+#[inline]
+async fn vouch_for_answers(executor: &mut Executor<'_>, began: Option<Instant>) -> Flow<()> {
+    if executor.has_unsettled_absences() {
+        Box::pin(executor.settle_absences()).await?;
+    }
+    executor.work.answers.require_caught_up()?;
+    executor.require_effects()?;
+    let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_RUN);
+    if is_slow && executor.work.is_replayable {
+        Box::pin(Changer::new(executor).run_again_if_missed()).await?;
+    }
+    Ok(())
+}
+
 async fn take_step(
     block: &mut Block,
     step: &mut Step,
@@ -691,6 +711,9 @@ async fn take_step(
     executor.is_in_step = true;
     let outcome = match block.perform(step, executor).await {
         Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
+        outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.has_unsettled_absences() => {
+            Box::pin(executor.settle_absences()).await.and(outcome)
+        }
         outcome => outcome,
     };
     executor.is_in_step = false;

@@ -1,4 +1,5 @@
-//! Drops the temporary schemas whose sessions have ended, here or with their instances.
+//! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the drafts of
+//! dead instances have announced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use futures::future::BoxFuture;
 
 use super::{Session, User};
 use crate::catalog::{Object, TEMPORARY_PREFIX};
-use crate::execute::Tenancies;
+use crate::execute::{Tenancies, remove_void_announcements};
 use crate::{Client, CopyInput, Disconnected, Engine, Request, Response, TransactionStatus};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +26,7 @@ pub(crate) async fn sweep_temporary_schemas(
             // The session's last commit may be news even here.
             _ = engine.current_catalog().await;
         }
+        remove_void_announcements(&engine).await;
         let catalog = engine.latest_catalog();
         let abandoned =
             catalog.relations_from(TEMPORARY_PREFIX).filter_map(|object| match object {

@@ -90,6 +90,9 @@ pub(crate) fn view(catalog: &Catalog, name: &str) -> Result<(Query, Vec<String>)
     let Some(view) = VIEWS.iter().find(|view| view.name == name) else {
         fail!(UNDEFINED_TABLE, "relation \"conclave.{name}\" does not exist");
     };
+    if !matches!(name, "roles" | "routines") {
+        catalog.note_all_absent();
+    }
     let literal = |value: Value, base| {
         let dotted = value.as_str().map(|text| Value::text(text.replace('\0', ".")));
         Expr { kind: ExprKind::Literal(dotted.unwrap_or(value), base), position: 1 }

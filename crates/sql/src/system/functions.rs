@@ -297,7 +297,7 @@ fn index(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
 }
 
 fn constraint(executor: &Executor, arguments: &[Value]) -> Result<Option<String>> {
-    if let Some(Object::Domain(domain)) = executor.catalog().owner_of(oid(arguments)) {
+    if let Some(Object::Domain(domain)) = executor.catalog().look_up_oid(oid(arguments)) {
         let found = domain.checks.iter().find(|it| it.oid == oid(arguments));
         return found.map(|it| deparser(executor, arguments).domain_check(it)).transpose();
     }

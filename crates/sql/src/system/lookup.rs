@@ -18,12 +18,12 @@ pub(super) struct Lookup<'a> {
 
 impl<'a> Lookup<'a> {
     pub fn object(&self, oid: Oid) -> Option<&'a Object> {
-        self.catalog.owner_of(oid).filter(|object| object.oid() == oid)
+        self.catalog.look_up_oid(oid).filter(|object| object.oid() == oid)
     }
 
     /// The table that has a part with this identifier.
     pub fn table(&self, oid: Oid) -> Option<&'a Table> {
-        if let Object::Table(table) = self.catalog.owner_of(oid)? { Some(table) } else { None }
+        if let Object::Table(table) = self.catalog.look_up_oid(oid)? { Some(table) } else { None }
     }
 
     pub fn index(&self, oid: Oid) -> Option<(&'a Table, Path)> {
@@ -36,7 +36,7 @@ impl<'a> Lookup<'a> {
     }
 
     pub fn declared(&self, oid: Oid) -> Option<DeclaredType> {
-        let own = match self.catalog.owner_of(oid) {
+        let own = match self.catalog.look_up_oid(oid) {
             None => return Type::from_oid(oid).filter(|_| oid != 0).map(Into::into),
             Some(Object::Domain(domain)) => return Some(domain.declared()),
             Some(object) => object.own_type()?,
@@ -67,7 +67,7 @@ impl<'a> Lookup<'a> {
             return Some(self.catalog.is_visible(&beside(&table.name, table.name_of(path))));
         }
         let system = RELATIONS.iter().find(|it| it.oid == oid).map(|it| it.schema == "pg_catalog");
-        let own = self.catalog.owner_of(oid).map(|it| self.catalog.is_visible(it.name()));
+        let own = self.catalog.look_up_oid(oid).map(|it| self.catalog.is_visible(it.name()));
         own.or(system).or(Type::from_oid(oid).map(|_| true))
     }
 

@@ -153,13 +153,24 @@ impl SystemTable {
         Ok(if is_fleeting { executor.work.sight(rows) } else { rows })
     }
 
+    /// Whether its rows are the same whatever relations and types there are.
+    fn ignores_relations(&self) -> bool {
+        const NAMES: &str = "pg_am pg_auth_members pg_cast pg_collation pg_db_role_setting pg_extension \
+            pg_language pg_opclass pg_proc pg_range pg_roles pg_shdescription pg_tablespace";
+        NAMES.split(' ').any(|name| name == self.name)
+    }
+
     fn describe(&self, executor: &Executor, catalog: &Catalog, rows: Rows) -> Flow<Value> {
+        if !self.ignores_relations() {
+            executor.catalog().note_all_absent();
+        }
         let made = || catalog.description().0.lock().expect("nothing panics while it is held");
         if let Some(rows) = made().get(self.name) {
             return Ok(rows.clone());
         }
         let administrator = &executor.engine.settings().administrator;
-        let mut describer = Describer { catalog, administrator, rows };
+        let mut describer =
+            Describer { catalog: &catalog.ignoring_absences(), administrator, rows };
         describer.walk()?;
         let rows = Value::list(describer.rows.rows);
         made().insert(self.name, rows.clone());

@@ -137,23 +137,6 @@ fn a_text_from_a_subquery_remembers_that_it_was_a_name() {
     });
 }
 
-/// Its place in history is its snapshot, so whoever comes after a later writer should find it.
-#[test]
-#[should_panic(expected = "no serial order")]
-fn known_issue_a_copy_exists_as_soon_as_it_has_missed_a_commit() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(LARGE).await;
-        a.run("BEGIN; CREATE TABLE u AS SELECT t.* FROM t, generate_series(1, 20)").await;
-        b.run("DELETE FROM t WHERE id = 1").await;
-        let is_absent =
-            b.query("SET lock_timeout = 500; SELECT FROM u").await == Err("42P01".into());
-        let has_missed = a.query("COMMIT").await.is_ok()
-            && b.run("SELECT count(*) FROM u WHERE id = 1").await != "0";
-        assert!(!(is_absent && has_missed), "no serial order");
-    });
-}
-
 /// The two parts of a statement draw their values in turns.
 async fn take_turns(world: World, before: &str) {
     let (_cluster, mut a, _) = pair(&world).await;

@@ -3,6 +3,7 @@
 mod holds;
 mod late_rows;
 mod memory;
+mod newcomers;
 mod progress;
 mod rebuilds;
 mod reruns;
