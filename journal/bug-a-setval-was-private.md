@@ -13,11 +13,7 @@ An early `setval` back has two dangers that a late one had not. A draft might wo
 A random comparison with PostgreSQL then gave a lone client 40001: the guard of a handover took the transaction's own later draws and `setval`s for another's. Its own draw now
 ends the guard, and its own `setval` checks it for the last time.
 
-**Still open.** A transaction that cannot run again would not survive the change of schema. Its `setval` onwards now moves the sequence's row, which is durable, and its commit follows
-what others have drawn since. But their stocks last until it ends, and one back stays private.
-
-**Rejected for that.** Writing the row and telling every instance to drop its stock: if the sender dies in between, a row that has gone back and an old stock give the same values.
-Refusing the call: a restore with `--inserts` in one transaction ends with such calls.
+A transaction that cannot run again would not survive the change of schema. That was [mended later](bug-a-setval-that-cannot-run-again.md).
 
 **Tests.** In `shown_values.rs`: `a_setval_in_large_work_is_seen_at_once`, which was an expected failure, and those after it.
 

@@ -36,5 +36,5 @@ and no error excused, at a load of over 100 on 32 cores. All passed.
 
 766 random transactions mixed sequences with large work, changes of schema and savepoints, beside a second client, and were compared with PostgreSQL step by step. No value differed.
 Restores of data with large `COPY`s and `setval`s between them committed, too.
-Before [the guards were mended](bug-a-setval-was-private.md), a lone client could get 40001. It is still given, in about one of thirty, if a migration looks at one sequence and sets another while
-others draw from the first, since that may be a handover.
+Before [the guards were mended](bug-a-setval-was-private.md), a lone client could get 40001. About one in thirty still did, where a migration looked at one sequence and set another while
+others drew from the first. That [broke a promise](bug-a-migration-beside-a-busy-sequence.md).

@@ -24,7 +24,7 @@
 //!    are the transaction's own, or a committed hold keeps writers out. A hold ends with its
 //!    transaction, or with its instance's membership. **A draft takes its place in history at a
 //!    snapshot** at which its reads are true, and from which until its commit nobody can use what it
-//!    writes (`execute::draft`, `change::commit`).
+//!    writes (`execute::draft`, `change::commit`), or be told of the schema that it replaces (`execute::newcomers`).
 //! 5. **A row and its index entries change together,** in one function (`write_row`) or one bulk
 //!    load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
 //! 6. **A statement does not see its own changes.** They are worked out before any is made, or else
@@ -64,8 +64,8 @@
 //!     - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
 //!     - *`setval`* takes effect with the commit or the confirmed rollback. If its answer leaves earlier, or
 //!       one that may show a value which rests on it, it is carried out first, and every later run must call it
-//!       just so (`execute::place`). Where there can be no later run, it moves its sequence onwards even if the
-//!       transaction is lost (`execute::promise`).
+//!       just so (`execute::place`). Where there can be no later run, it moves the sequence's row and ends all stocks.
+//!       What even that cannot show goes onwards although the transaction is lost (`execute::promise`).
 //!     - *Advisory locks:* when answers leave, the session has just those that the run claims
 //!       (`execute::advisory`).
 //!     - *Holds and places in row queues* only make others wait, and end with the transaction.

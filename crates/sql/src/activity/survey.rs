@@ -1,11 +1,12 @@
-//! Asking all members about their sessions.
+//! Asking all members about their sessions, and to give up their stocks of a sequence.
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use conclave_mesh::Channel;
-use conclave_types::codec;
+use conclave_transaction::{Error, TreeId};
+use conclave_types::{Epoch, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -43,6 +44,8 @@ enum Question {
     IsAwaited(u64),
     /// How long this role has yet to rest after its holds.
     Rest(Oid),
+    /// That of the sequence with this tree.
+    EndStock(TreeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +57,8 @@ enum Answer {
     Signalled,
     Awaited(Option<Waiter>),
     Rest(Duration),
+    /// With the epoch in which the members last changed, as far as it knows.
+    StockEnded(Epoch),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -75,6 +80,10 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     }
     if let Question::Rest(role) = *question {
         return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
+    }
+    if let Question::EndStock(tree) = *question {
+        engine.stocks().end(tree);
+        return Answer::StockEnded(engine.database().membership().view().members_since);
     }
     if let Question::Waits = question {
         return Answer::Waits(Waits::of(engine));
@@ -179,6 +188,31 @@ pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
 pub(crate) async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
     ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
+}
+
+/// Once this returns, no member gives a value that it had taken from the sequence before the call. It waits
+/// for a silent member until that is evicted, or the request has been blocked for too long.
+pub(crate) async fn end_stocks(engine: &Engine, sequence: TreeId) -> Flow<()> {
+    let (membership, question) = (engine.database().membership(), Question::EndStock(sequence));
+    let (mesh, encoded) = (membership.mesh(), codec::encode(&question));
+    let ask = async |member| {
+        if member == membership.me() {
+            return Some(answer(engine, &question));
+        }
+        mesh.room(member, Channel::Sessions).await;
+        let reply = mesh.call(member, Channel::Sessions, &encoded).await.ok()?;
+        Some(codec::decode(&reply).expect("members speak one protocol"))
+    };
+    let mut view = membership.view();
+    loop {
+        // One that has joined can have had the sequence's row only through a member that knows of it.
+        let is_ahead = |it: &Answer| matches!(it, Answer::StockEnded(at) if *at > view.epoch);
+        let answers = join_all(view.members.iter().copied().map(ask)).await;
+        if !answers.iter().flatten().any(is_ahead) {
+            return Ok(());
+        }
+        view = membership.view_after(view.epoch).await.map_err(|_| Error::Unavailable)?;
+    }
 }
 
 /// All sessions of the cluster.

@@ -10,7 +10,8 @@
 //! call it again just so. **Nor does the answer of a `setval` leave before others can see it.** If nothing rests on
 //! it, a draft goes on without the sequence, and runs again only to use that or to commit. So many cost it one run.
 //! A transaction that cannot run again would not survive the change of schema. It moves the sequence's row instead,
-//! and only onwards.
+//! and asks every member to end its stock. **A row goes back only if no range has been taken from it since all stocks
+//! were ended,** so whoever dies in between, no stock holds values that the row will give again.
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
@@ -33,12 +34,15 @@ use super::sequence::{
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
 use crate::Engine;
+use crate::activity::end_stocks;
 use crate::catalog::{Catalog, Object, Sequence, SequenceId, Table};
 use crate::configuration::Configuration;
 use crate::stop::{Flow, Stop, fail, not_serializable, unsupported};
 
 /// After so many sequences have each cost a transaction a run, it becomes a draft.
 const SETTINGS_OF_SMALL_WORK: usize = 8;
+/// How often a sequence's row is to be put back while others keep drawing from it.
+const TRIES_TO_GO_BACK: usize = 8;
 
 /// Where a sequence stands.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -76,8 +80,11 @@ pub(super) struct Move {
     is_answered: bool,
     /// Where its call ends on the tape.
     position: Position,
+    /// Others go by it already. It is pending only because a row cannot say that its value is yet to be given.
+    is_in_row: bool,
 }
 
+#[derive(Clone)]
 struct Look {
     sequence: Arc<Sequence>,
     last: Option<i64>,
@@ -99,9 +106,16 @@ struct Sighting {
 enum Guard {
     /// The sequence still stands where it was seen.
     Still(Look),
+    /// Or else it has not reached this value, with which another sequence is to go on.
+    Short(Look, i128),
     /// Nobody has got as far as the first value that the move takes to be unused.
     Before(Move),
 }
+
+/// By the sequence that was looked at and the name of one that was then placed: what an earlier run saw, and with
+/// which value the other was to go on.
+#[derive(Default)]
+pub(super) struct Handovers(BTreeMap<(TreeId, String), (Option<i64>, i128)>);
 
 enum Stored {
     Done,
@@ -138,11 +152,14 @@ impl Move {
 
 impl Place {
     fn stored(sequence: &Sequence, last: Option<i64>) -> Self {
+        let fits = |value: i64| (sequence.minimum..=sequence.maximum).contains(&value);
         let (last, is_called) = match (last, i64::try_from(sequence.first)) {
-            (Some(last), _) => (last, true),
-            (None, Ok(first)) if (sequence.minimum..=sequence.maximum).contains(&first) => {
-                (first, false)
+            // A row that was put back to the very start.
+            (Some(last), _) if !fits(last) && fits(last.saturating_add(sequence.increment)) => {
+                (last.saturating_add(sequence.increment), false)
             }
+            (Some(last), _) => (last, true),
+            (None, Ok(first)) if fits(first) => (first, false),
             (None, _) => ((sequence.first - i128::from(sequence.increment)) as i64, true),
         };
         Self { id: sequence.id, last, is_called }
@@ -150,6 +167,11 @@ impl Place {
 
     fn next(self, sequence: &Sequence) -> i128 {
         i128::from(self.last) + i128::from(if self.is_called { sequence.increment } else { 0 })
+    }
+
+    /// What a row says after which the same value is next.
+    fn in_row(self, sequence: &Sequence) -> i64 {
+        i64::try_from(self.next(sequence) - i128::from(sequence.increment)).unwrap_or(self.last)
     }
 
     fn has_given(self, sequence: &Sequence, value: i128) -> bool {
@@ -166,6 +188,40 @@ impl Look {
     fn is_draw(&self) -> bool {
         matches!(self.track.0, Source::Sequence(_))
     }
+
+    /// How far `value` is beyond what the sequence has given, if its row says `last`.
+    fn lead(&self, last: Option<i64>, value: i128) -> i128 {
+        let step = i128::from(self.sequence.increment);
+        (value - last.map_or(self.sequence.first - step, i128::from)) * step.signum()
+    }
+}
+
+impl Guard {
+    fn look(&self) -> Option<&Look> {
+        if let Self::Still(look) | Self::Short(look, _) = self { Some(look) } else { None }
+    }
+
+    /// Given what the row of the sequence that was looked at says now.
+    fn is_broken_by(&self, last: Option<i64>) -> bool {
+        let has_moved = self.look().is_some_and(|it| it.last != last);
+        match self {
+            Self::Short(look, next) => has_moved && look.lead(last, *next) <= 0,
+            _ => has_moved,
+        }
+    }
+}
+
+impl Handovers {
+    /// Returns whether an earlier run has come to the same place from another look.
+    fn note(&mut self, look: &Look, placed: &Sequence, next: i128) -> bool {
+        let first =
+            self.0.entry((look.sequence.tree, placed.name.clone())).or_insert((look.last, next));
+        let is_independent = first.0 != look.last && first.1 == next;
+        if !is_independent {
+            *first = (look.last, next);
+        }
+        is_independent
+    }
 }
 
 impl Places {
@@ -178,7 +234,7 @@ impl Places {
     pub(super) fn note_draw(&mut self, tree: TreeId) {
         let earlier = self.looks.iter_mut().filter(|it| it.sequence.tree == tree);
         earlier.for_each(|look| look.is_under_lock = false);
-        self.guards.retain(|it| !matches!(it, Guard::Still(look) if look.sequence.tree == tree));
+        self.guards.retain(|it| it.look().is_none_or(|look| look.sequence.tree != tree));
     }
 
     pub(super) fn note_bulk(&mut self) {
@@ -212,6 +268,13 @@ impl Work {
     /// Must precede any use of a sequence.
     pub(super) fn require_sequence(&self, sequence: &Sequence) -> Flow<()> {
         if self.effects.places.left.contains(&sequence.tree) { Err(Stop::Again) } else { Ok(()) }
+    }
+
+    /// Must precede a draw or a `setval`, which goes on from wherever others have brought the sequence.
+    pub(super) fn leave_to_row(&mut self, tree: TreeId) {
+        if self.effects.places.pending.get(&tree).is_some_and(|it| it.is_in_row) {
+            self.effects.places.pending.remove(&tree);
+        }
     }
 
     /// Where the sequence stands for this run, if not where it does for others.
@@ -259,6 +322,7 @@ impl Executor<'_> {
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         self.work.require_sequence(sequence)?;
         self.work.note_sequence_in_draft(sequence.tree);
+        self.leave_if_drawn_from(sequence.tree).await?;
         self.go_on_from_setval(sequence.tree).await?;
         if let Some(own) = self.work.own_place(sequence.tree) {
             return Ok(own);
@@ -271,7 +335,7 @@ impl Executor<'_> {
                 Err(Stop::Conflict) if self.follow(sequence).await?.tree != latest.tree => {}
                 look => {
                     let (place, has_row, track) = look?;
-                    self.work.note_look(&latest, has_row.then_some(place.last), track);
+                    self.work.note_look(&latest, has_row.then(|| place.in_row(&latest)), track);
                     return Ok(place);
                 }
             }
@@ -318,7 +382,7 @@ impl Executor<'_> {
 
     async fn go_on_from_setval(&mut self, tree: TreeId) -> Flow<()> {
         match self.work.effects.places.pending.get(&tree) {
-            Some(moved) if self.carries_out_setvals() => {
+            Some(moved) if self.carries_out_setvals() && !moved.is_in_row => {
                 let moved = moved.clone();
                 Box::pin(self.carry_out(&moved)).await
             }
@@ -376,7 +440,7 @@ impl Executor<'_> {
     }
 
     async fn set_own(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        self.rely_on_looks(sequence).await?;
+        self.rely_on_looks(sequence, place).await?;
         self.work.note_sequence_in_draft(sequence.tree);
         if self.work.is_draft() {
             // A table that was filled from it and has yet to catch up must notice.
@@ -388,6 +452,7 @@ impl Executor<'_> {
 
     /// It leaves the same on the tape whether or not it has been carried out, so that kept loads fit either way.
     async fn set_shared(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
+        self.work.leave_to_row(sequence.tree);
         let (source, has_seen) = (Source::Setting(place.id), self.has_seen(place.id));
         let is_owed = self.work.tape.draws.owes(source);
         if is_owed {
@@ -399,7 +464,7 @@ impl Executor<'_> {
         // What is checked against a sighting now must still be so when the move is stored.
         let reserves = has_seen || sighting.is_some();
         // This may give back the stock, and only then can it be told which way the move goes.
-        self.rely_on_looks(sequence).await?;
+        self.rely_on_looks(sequence, place).await?;
         let mut moved = self.plan_move(sequence, place, reserves).await?;
         if let Some(sighting) = sighting {
             self.keep_onwards(&mut moved, sighting).await?;
@@ -507,17 +572,23 @@ impl Executor<'_> {
         let from =
             self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
         let sequence = Arc::new(sequence.clone());
-        Ok(Move { sequence, from, to, reserves, is_answered, position: Position::default() })
+        let position = Position::default();
+        Ok(Move { sequence, from, to, reserves, is_answered, position, is_in_row: false })
     }
 
     /// Ends the run.
     async fn carry_out(&mut self, moved: &Move) -> Flow<()> {
-        if !self.is_on_tape(moved) {
-            unsupported!("setval() after so many values were drawn in the same transaction");
-        }
+        self.require_on_tape(moved)?;
         self.confirm_moves(std::slice::from_ref(moved)).await?;
         self.store_move(moved).await?;
         Err(Stop::Again)
+    }
+
+    fn require_on_tape(&self, moved: &Move) -> Flow<()> {
+        if !self.is_on_tape(moved) {
+            unsupported!("setval() after so many values were drawn in the same transaction");
+        }
+        Ok(())
     }
 
     /// Whether a later run could repeat all that has led up to it.
@@ -532,7 +603,7 @@ impl Executor<'_> {
         self.queue_for_changed_rows().await?;
         let back = || moves.iter().filter(|it| it.goes_back());
         let users = Vec::from_iter(back().flat_map(|it| self.changed_users(&it.sequence)));
-        if !users.is_empty() {
+        if !users.is_empty() && self.work.is_replayable {
             self.hold(&users).await?;
         }
         // A place that is worked out from an old snapshot would go back over all that others have drawn since.
@@ -557,24 +628,22 @@ impl Executor<'_> {
 
     /// No commit can check that a sequence has stood still once it has been set, so this is the last moment.
     async fn check_handovers(&mut self, sequence: &Sequence) -> Flow<()> {
-        let seen = self.work.effects.places.guards.iter().filter_map(|guard| match guard {
-            Guard::Still(it) if it.sequence.tree == sequence.tree => {
-                Some((it.last, it.track, it.statement))
-            }
-            _ => None,
-        });
-        for (last, track, statement) in Vec::from_iter(seen) {
-            if self.last_taken(sequence).await? != last {
-                self.work.tape.forget_from(track, statement);
-                return Err(Stop::Conflict);
-            }
+        let is_meant = |it: &Guard| it.look().is_some_and(|it| it.sequence.tree == sequence.tree);
+        if !self.work.effects.places.guards.iter().any(is_meant) {
+            return Ok(());
+        }
+        let last = self.last_taken(sequence).await?;
+        let Work { effects, tape, .. } = &mut *self.work;
+        let broken = effects.places.guards.iter().find(|it| is_meant(it) && it.is_broken_by(last));
+        if let Some(look) = broken.and_then(Guard::look) {
+            tape.forget_from(look.track, look.statement);
+            return Err(Stop::Conflict);
         }
         Ok(())
     }
 
     async fn store_move(&mut self, moved: &Move) -> Flow<()> {
         let sequence = &moved.sequence;
-        let tree = self.work.tape.draws.tree_of(sequence);
         self.check_handovers(sequence).await?;
         match self.store_apart(sequence.tree, moved.to, moved.limit_for(moved.to)).await? {
             Stored::Done => {}
@@ -582,12 +651,18 @@ impl Executor<'_> {
             Stored::Overtaken => return Err(moved.overtaken()),
         }
         self.engine.runtime().probe("sql: carried out a setval before its transaction ended");
+        self.note_carried_out(moved);
+        Ok(())
+    }
+
+    /// No later run carries it out again.
+    fn note_carried_out(&mut self, moved @ Move { sequence, .. }: &Move) {
         let Work { tape, statement, .. } = self.work;
+        let tree = tape.draws.tree_of(sequence);
         tape.forget_since(&tape.draws.positions(), *statement, |it| it.is_of(tree));
         tape.draws.note_carried_out(sequence, moved.position);
         tape.redraws_from = None;
         tape.spending.note_progress();
-        Ok(())
     }
 
     /// Must precede any answers that leave without a commit. Unless it `goes_on`, the transaction is rolled back.
@@ -622,7 +697,8 @@ impl Executor<'_> {
     /// Carries out the pending moves, on which no value rests.
     async fn publish_moves(&mut self) -> Flow<()> {
         let pending = self.work.effects.places.pending.values();
-        let due = pending.filter(|it| self.fits_for_others(it.to) && self.is_on_tape(it));
+        let due = pending
+            .filter(|it| !it.is_in_row && self.fits_for_others(it.to) && self.is_on_tape(it));
         let moves = Vec::from_iter(due.map(|it| Move { is_answered: false, ..it.clone() }));
         if moves.is_empty() {
             return Ok(());
@@ -645,11 +721,14 @@ impl Executor<'_> {
     /// Has the sequences' rows stand for the pending moves that cannot be carried out.
     async fn reserve_moves(&mut self, goes_on: bool) -> Flow<()> {
         let is_due = |(it, place): &(&Move, Place)| {
-            let skips = place.has_given(&it.sequence, it.from.next(&it.sequence));
-            it.is_relied_on(*place) || (goes_on && skips && self.fits_for_others(*place))
+            !it.is_in_row && (it.is_relied_on(*place) || (goes_on && self.fits_for_others(*place)))
         };
         let due = self.work.moves().filter(is_due);
         for (moved, place) in Vec::from_iter(due.map(|(it, place)| (it.clone(), place))) {
+            if self.fits_for_others(place) {
+                self.move_row(moved, place).await?;
+                continue;
+            }
             self.work.transaction.confirm().await?;
             self.reserve(&moved, place).await?;
             let reserved = Move { from: place, to: place, ..moved };
@@ -658,8 +737,64 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Has everybody go on from `place`, with no change of schema.
+    async fn move_row(&mut self, moved: Move, place: Place) -> Flow<()> {
+        let (tree, goes_back) = (moved.sequence.tree, moved.goes_back());
+        if goes_back && self.work.is_replayable {
+            self.require_on_tape(&moved).map_err(|stop| Stop::Lost(stop.into_error()))?;
+        }
+        self.confirm_moves(std::slice::from_ref(&moved)).await?;
+        self.check_handovers(&moved.sequence).await?;
+        if goes_back && !moved.is_relied_on(place) {
+            self.put_row_back(&moved.sequence, place).await?;
+        } else {
+            self.reserve(&moved, place).await?;
+            end_stocks(self.engine, tree).await?;
+        }
+        self.engine.runtime().probe("sql: set a sequence by its row alone");
+        if self.work.is_replayable && self.is_on_tape(&moved) {
+            self.note_carried_out(&moved);
+        }
+        self.work.drawn.own.remove(&tree);
+        let places = &mut self.work.effects.places;
+        places.note_draw(tree);
+        places.looks.retain(|it| it.sequence.id != place.id);
+        places.pending.remove(&tree);
+        if !place.is_called {
+            places.pending.insert(tree, Move { from: place, to: place, is_in_row: true, ..moved });
+        }
+        Ok(())
+    }
+
+    async fn put_row_back(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
+        for _ in 0..TRIES_TO_GO_BACK {
+            let stood = self.last_taken(sequence).await?;
+            end_stocks(self.engine, sequence.tree).await?;
+            if write_row(self.engine, sequence, place, |last| last == stood).await? {
+                return Ok(());
+            }
+        }
+        let detail =
+            "Others keep drawing from a sequence that it sets back, and it cannot be run again.";
+        Err(Stop::Lost(not_serializable(detail)))
+    }
+
+    /// Forgets a move that is in its row, once somebody has drawn the value that it has left to be given.
+    async fn leave_if_drawn_from(&mut self, tree: TreeId) -> Flow<()> {
+        let moved = self.work.effects.places.pending.get(&tree).filter(|it| it.is_in_row);
+        if let Some(Move { sequence, to, .. }) = moved.cloned()
+            && self.last_taken(&sequence).await? != Some(to.in_row(&sequence))
+        {
+            self.work.leave_to_row(tree);
+        }
+        Ok(())
+    }
+
     /// Others may have drawn on from a place that their row has had. The commit need only end their stocks.
     pub(super) async fn follow_reserved_moves(&mut self) -> Flow<()> {
+        for tree in Vec::from_iter(self.work.effects.places.pending.keys().copied()) {
+            self.leave_if_drawn_from(tree).await?;
+        }
         let reserved = self.work.moves().filter(|(it, place)| it.from == it.to && it.to == *place);
         let reserved = Vec::from_iter(reserved.map(|(it, _)| it.clone()));
         for moved in reserved.into_iter().filter(|it| it.is_answered) {
@@ -681,29 +816,17 @@ impl Executor<'_> {
             let detail = "It has drawn values after a setval() back, and cannot be run again.";
             return Err(Stop::Lost(not_serializable(detail)));
         }
-        let last = i64::try_from(place.next(sequence) - i128::from(sequence.increment));
-        let mut transaction = engine.database().begin();
-        loop {
-            let attempt = async {
-                let catalog = engine.read_catalog(&mut transaction).await?;
-                if catalog.sequence_by_id(place.id).is_none_or(|it| it.tree != sequence.tree)
-                    || has_given(&mut transaction, sequence, moved.limit()).await?
-                {
-                    return Ok(false);
-                }
-                commit_last(&mut transaction, sequence, last.unwrap_or(place.last)).await?;
-                Ok(true)
-            };
-            match attempt.await {
-                Err(Stop::Conflict) => transaction.restart().await?,
-                reserved => return reserved?.then_some(()).ok_or_else(|| moved.overtaken()),
-            }
-        }
+        let is_unused = |last| !Place::stored(sequence, last).has_given(sequence, moved.limit());
+        let is_written = write_row(engine, sequence, place, is_unused).await?;
+        is_written.then_some(()).ok_or_else(|| moved.overtaken())
     }
 
     /// The place that `placed` is about to get may have been worked out from what the run has seen, as when
     /// a migration hands one sequence's place to another. That must then be the latest, and stay so.
-    async fn rely_on_looks(&mut self, placed: &Sequence) -> Flow<()> {
+    ///
+    /// It is enough that the two do not come to overlap, if the place has proved not to follow from the look, or if
+    /// PostgreSQL would keep nobody from drawing either.
+    async fn rely_on_looks(&mut self, placed: &Sequence, place: Place) -> Flow<()> {
         let is_pinned = self.work.is_pinned();
         let Work { statement, tape, effects, .. } = &mut *self.work;
         let statement = *statement;
@@ -718,7 +841,16 @@ impl Executor<'_> {
             true => look.is_draw() && look.statement == statement,
             false => look.is_under_lock,
         };
-        for look in Vec::from_iter(self.work.effects.places.looks.extract_if(.., is_basis)) {
+        let looks = Vec::from_iter(self.work.effects.places.looks.extract_if(.., is_basis));
+        let (next, may_lock) =
+            (place.next(placed), !looks.is_empty() && self.may_keep_others_out());
+        for look in looks {
+            if look.sequence.id != placed.id
+                && (!may_lock || self.work.tape.handovers.note(&look, placed, next))
+            {
+                self.keep_short_of(look, next).await?;
+                continue;
+            }
             if let (true, Some(drawn)) = (look.is_draw(), look.last)
                 && !give_back(self.engine, &look.sequence, drawn).await?
             {
@@ -728,6 +860,34 @@ impl Executor<'_> {
             if look.sequence.id != placed.id {
                 self.work.effects.places.guards.push(Guard::Still(look));
             }
+        }
+        Ok(())
+    }
+
+    /// Whether in PostgreSQL the transaction could have a lock on something that others know.
+    fn may_keep_others_out(&self) -> bool {
+        let shared = self.engine.latest_catalog();
+        self.work.tape.has_holds()
+            || self.catalog().names_changed_since(&shared).any(|it| shared.is_name_taken(it))
+    }
+
+    /// Has the commit check that the sequence of the `look` has not reached `next`, unless it had passed that already.
+    /// The look is kept, for a later place may still follow from it.
+    async fn keep_short_of(&mut self, look: Look, next: i128) -> Flow<()> {
+        let Places { looks, guards, .. } = &mut self.work.effects.places;
+        looks.push(look.clone());
+        let is_stricter = |it: &Guard| {
+            matches!(it, Guard::Short(own, limit)
+                if own.track == look.track && look.lead(look.last, *limit) <= look.lead(look.last, next))
+        };
+        if look.lead(look.last, next) < 0 || guards.iter().any(is_stricter) {
+            return Ok(());
+        }
+        guards.retain(|it| !matches!(it, Guard::Short(own, _) if own.track == look.track));
+        guards.push(Guard::Short(look.clone(), next));
+        if let (true, Some(drawn)) = (look.is_draw(), look.last) {
+            // If others have drawn, the guard decides.
+            give_back(self.engine, &look.sequence, drawn).await?;
         }
         Ok(())
     }
@@ -755,7 +915,7 @@ impl Executor<'_> {
     pub(crate) async fn restart_sequence(&mut self, sequence: &Sequence, first: i64) -> Flow<()> {
         let place = Place { id: sequence.id, last: first, is_called: false };
         if first != sequence.start {
-            self.rely_on_looks(sequence).await?;
+            self.rely_on_looks(sequence, place).await?;
             if !self.counts_in_memory(sequence) {
                 let moved = self.plan_move(sequence, place, false).await?;
                 let guard = moved.limit_for(place).map(|_| Guard::Before(moved));
@@ -767,10 +927,10 @@ impl Executor<'_> {
 
     /// Puts a new sequence in the catalog.
     pub(crate) async fn create_sequence(&mut self, sequence: Sequence, first: i64) -> Flow<()> {
-        if ![sequence.minimum, sequence.maximum].contains(&first) {
-            self.rely_on_looks(&sequence).await?;
-        }
         let place = Place { id: sequence.id, last: first, is_called: false };
+        if ![sequence.minimum, sequence.maximum].contains(&first) {
+            self.rely_on_looks(&sequence, place).await?;
+        }
         self.put_sequence(sequence, place, Allowance::Ordinary).await.map(drop)
     }
 
@@ -895,6 +1055,31 @@ pub(super) async fn skip_to(
     }
 }
 
+/// Has the sequence's row stand for `place`, if the sequence still has its tree and `admits` what the row says.
+async fn write_row(
+    engine: &Engine,
+    sequence: &Sequence,
+    place: Place,
+    admits: impl Fn(Option<i64>) -> bool,
+) -> Flow<bool> {
+    let mut transaction = engine.database().begin();
+    loop {
+        let attempt = async {
+            let catalog = engine.read_catalog(&mut transaction).await?;
+            if catalog.sequence_by_id(place.id).is_none_or(|it| it.tree != sequence.tree)
+                || !admits(last_in(&mut transaction, sequence).await?)
+            {
+                return Ok(false);
+            }
+            commit_last(&mut transaction, sequence, place.in_row(sequence)).await.map(|()| true)
+        };
+        match attempt.await {
+            Err(Stop::Conflict) => transaction.restart().await?,
+            is_written => return is_written,
+        }
+    }
+}
+
 async fn last_in(transaction: &mut Transaction, sequence: &Sequence) -> Flow<Option<i64>> {
     decode_last(sequence, transaction.get(sequence.tree, ROW_KEY, Intent::Read).await?)
 }
@@ -910,7 +1095,9 @@ impl Work {
         let transaction = committer.unwrap_or(&mut self.transaction);
         for guard in &self.effects.places.guards {
             match guard {
-                Guard::Still(look) if last_in(transaction, &look.sequence).await? != look.last => {
+                Guard::Still(look) | Guard::Short(look, _)
+                    if guard.is_broken_by(last_in(transaction, &look.sequence).await?) =>
+                {
                     self.tape.forget_from(look.track, look.statement);
                     return Ok(false);
                 }

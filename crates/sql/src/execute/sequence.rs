@@ -53,6 +53,8 @@ struct Stock {
     refilled: Option<Watched<bool>>,
     /// Counts the tasks that are to take a range ahead of need, from before they begin.
     ahead: Watched<usize>,
+    /// Counts the times that it has been ended. A range that was being taken meanwhile is not kept.
+    endings: u64,
 }
 
 impl Stock {
@@ -131,6 +133,14 @@ impl Drawn {
 }
 
 impl Stocks {
+    /// For a sequence that is set while it keeps its tree.
+    pub fn end(&self, sequence: TreeId) {
+        for (_, stock) in self.0.lock().iter_mut().filter(|((tree, _), _)| *tree == sequence) {
+            let Stock { refilled, ahead, endings, .. } = std::mem::take(stock);
+            *stock = Stock { refilled, ahead, endings: endings + 1, ..Stock::default() };
+        }
+    }
+
     pub fn forget_dropped(&self, catalog: &Catalog) {
         let mut stocks = self.0.lock();
         if stocks.len() > 64 + 2 * catalog.sequence_count() {
@@ -163,6 +173,7 @@ impl Executor<'_> {
         )?;
         self.refuse_if_read_only("nextval()")?;
         self.work.note_sequence_in_draft(sequence.tree);
+        self.work.leave_to_row(sequence.tree);
         let value = match self.counts_in_memory(&sequence) {
             true => self.draw_in_memory(&sequence).await?,
             false => self.draw_shared(&sequence).await?,
@@ -354,6 +365,7 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     let wanted =
         if is_hot { range_length.saturating_mul(2).min(RANGE_MAX) } else { range_length / 4 };
     let wanted = wanted.max(sequence.cache);
+    let endings = engine.stocks().with(sequence, |stock| stock.endings);
     let mut transaction = engine.database().begin();
     let (first, length) = loop {
         match take_range(engine, &mut transaction, sequence, wanted).await {
@@ -363,6 +375,9 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
         }
     };
     engine.stocks().with(sequence, |stock| {
+        if stock.endings != endings {
+            return;
+        }
         (stock.range_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
         stock.ranges.push_back((first, length));
         stock.last_taken =

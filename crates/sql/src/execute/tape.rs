@@ -40,6 +40,7 @@ pub(crate) struct Tape {
     pub(crate) spending: Spending,
     pub(crate) signals: Signals,
     pub(super) sights: Sights,
+    pub(super) handovers: super::place::Handovers,
     /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
     pub(super) answers_early: bool,
 }

@@ -156,11 +156,10 @@ fn a_transaction_that_cannot_run_again_reserves_what_it_shows() {
         a.run(&format!("{SETUP}; CREATE SEQUENCE r; SELECT setval('r', 9)")).await;
         a.run("BEGIN; CREATE TABLE new (); SAVEPOINT p; SET LOCAL statement_timeout = 500").await;
         assert_eq!(a.refusal(SLOW).await, "57014");
-        a.run("ROLLBACK TO p; SELECT setval('s', 2), setval('r', 1)").await;
-        assert_eq!(a.refusal("SELECT nextval('r')").await, "0A000");
-        let shown = a.run(&format!("ROLLBACK TO p; {DRAW}; {DRAW}")).await;
-        assert_distinct(&[&shown, &b.run(DRAW).await]);
-        assert_eq!(a.refusal(DRAW).await, "40001");
+        assert_eq!(a.refusal("ROLLBACK TO p; SELECT setval('r', 1), nextval('r')").await, "0A000");
+        let shown = a.run(&format!("ROLLBACK TO p; SELECT setval('s', 2); {DRAW}; {DRAW}")).await;
+        assert_distinct(&[&shown, &b.run(DRAW).await, &a.run(DRAW).await]);
+        assert_eq!(a.run("SELECT nextval('r')").await, "2");
     });
 }
 
@@ -522,18 +521,57 @@ fn a_setval_onwards_is_seen_although_its_transaction_cannot_run_again() {
     }
 }
 
-/// The stocks of other instances end only with a change of schema, which the transaction would not survive.
 #[test]
-#[should_panic(expected = "others see it")]
-fn known_issue_a_setval_back_is_seen_although_its_transaction_cannot_run_again() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(&format!("{SETUP}; {DRAW}")).await;
-        a.run("BEGIN").await;
-        outgrow_replay(&mut a).await;
-        a.run("SELECT setval('s', 2)").await;
-        assert_eq!(b.run("SELECT nextval('s')").await, "3", "others see it");
-    });
+fn a_setval_ends_all_stocks_although_its_transaction_cannot_run_again() {
+    const INSERT: &str = "INSERT INTO u DEFAULT VALUES RETURNING id";
+    let cases = ["SELECT", LARGE[2]].into_iter().flat_map(|it| [(it, 2), (it, 500)]);
+    for ((large, place), is_killed) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            a.run(&format!("{SETUP}; ALTER SEQUENCE s CACHE 10")).await;
+            a.run("CREATE TABLE u (id bigint DEFAULT nextval('s'))").await;
+            b.run(DRAW).await;
+            a.run(&format!("BEGIN; {large}; {DRAW}")).await;
+            outgrow_replay(&mut a).await;
+            a.run(&format!("SELECT setval('s', {place})")).await;
+            if is_killed {
+                cluster.node(1).kill();
+                world.sleep(Duration::from_secs(8)).await;
+            }
+            let next = b.run(INSERT).await;
+            assert_eq!(next, (place + 1).to_string(), "others see it");
+            if !is_killed {
+                let own = a.run(&format!("{DRAW}; {DRAW}; {DRAW}")).await;
+                a.run("COMMIT").await;
+                let later = b.run("SELECT nextval('s') FROM generate_series(1, 50)").await;
+                assert_distinct(&[&next, &own, &later, &a.run(DRAW).await]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_transaction_that_cannot_run_again_may_leave_a_value_to_be_given() {
+    for (is_drawn, end) in [(false, "COMMIT"), (false, "ROLLBACK"), (true, "COMMIT")] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            const LOOK: &str = "SELECT last_value, is_called FROM s";
+            b.run(&format!("{SETUP}; {DRAW}")).await;
+            a.run("BEGIN").await;
+            outgrow_replay(&mut a).await;
+            a.run("SELECT setval('s', 1, false)").await;
+            assert_eq!(b.run(LOOK).await, "1|f");
+            a.run("SELECT setval('s', 3, false)").await;
+            if is_drawn {
+                assert_eq!(b.run("SELECT nextval('s')").await, "3");
+            }
+            let stands = if is_drawn { "3|t" } else { "3|f" };
+            assert_eq!(a.run(LOOK).await, stands);
+            a.run(end).await;
+            assert_eq!(b.run(LOOK).await, stands);
+        });
+    }
 }
 
 #[test]
@@ -566,4 +604,44 @@ fn a_sequence_that_has_handed_its_place_over_is_not_reset_over_the_draws_of_othe
         b.run(DRAW).await;
         assert_eq!(a.refusal("SELECT setval('s', 1000)").await, "40001");
     });
+}
+
+/// Each takes the look and the `setval` for a handover, but it has been shown nothing, so it can run again.
+#[test]
+fn a_whole_migration_may_look_at_a_busy_sequence_and_set_another() {
+    let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
+    for (large, look) in LARGE.into_iter().flat_map(|it| looks.map(|look| (it, look))) {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; CREATE SEQUENCE r")).await;
+            let draw = async {
+                loop {
+                    b.run("SELECT nextval('s')").await;
+                    world.sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let text = format!("{large}; {look}; SELECT setval('r', 50), pg_sleep(0.5)");
+            tokio::select! {
+                biased;
+                _ = a.run(&text) => {}
+                () = draw => {}
+            }
+        });
+    }
+}
+
+#[test]
+fn an_open_migration_that_locks_nothing_is_refused_only_if_its_sequences_have_come_to_overlap() {
+    let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
+    let places = [(2, true), (1000, true), (8, false)];
+    for (look, (place, commits)) in looks.into_iter().flat_map(|it| places.map(|at| (it, at))) {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; CREATE SEQUENCE r; {DRAW}")).await;
+            a.run(&format!("BEGIN; CREATE SEQUENCE heir; {look}; SELECT setval('r', 1)")).await;
+            a.run(&format!("SELECT setval('heir', {place})")).await;
+            b.run(DRAW).await;
+            assert_eq!(a.query("COMMIT").await.is_ok(), commits, "{look}, {place}");
+        });
+    }
 }
