@@ -11,5 +11,8 @@ windows and set operations. The catalog's texts have "C". A routine's variables 
 
 **Cost.** None seen. A comparison of `n::text` may use an index on the `name` again.
 
-**Left.** A column of `CREATE TABLE AS`, a field of a record and `COLLATE "default"` still do not count. The first needs collations in the catalog, and so a new format.
-Refusing them would refuse everyday uses of the catalog, in ASCII, that give the right answer.
+**The rest.** A column of `CREATE TABLE AS`, a field of a record and `COLLATE "default"` still did not count. The declared type of such a column or field now has the
+collation (`Modifier::Collated`, new in the catalog's format 8), and so have `LIKE`, `%TYPE` and the table's row type. `COLLATE "default"` overrules it up to the next
+column, subquery or call. The last lines of `written::collations` differed before. A change of such a column's type writes its table anew.
+
+**Left.** A domain has no room for a collation: `CREATE TABLE AS` refuses it, and a record's field of a domain loses it. The catalog does not show a column's, so a dump loses it.

@@ -27,3 +27,13 @@ Another independent review compared these with their earlier forms.
 | the audit's `look_for_reason` | It is judged only in strict runs. | It is new, so no earlier demand is lost. CI does not make it. |
 | `promises::a_session_is_cancelled_and_ended_from_another_instance` | It demands the severity too. | Stricter. |
 | `hostile::no_work_on_values_outlasts_a_timeout_or_a_cancellation_by_a_second` | Four more statements. | Stricter. Each old statement meets the same timeout and cancel as before. |
+
+## The changes of 7185547
+
+An independent review ran these against PostgreSQL 15.
+
+| test | change | verdict |
+|---|---|---|
+| `known_issue_a_change_in_with_waits_for_a_join_that_reads_it` | Replaced by a comparison with two of PostgreSQL's plans. | Sound. PostgreSQL gives both answers, and its manual promises neither. |
+| `known_issue_a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row` | It passed by using an uncommitted sequence. | **Weaker.** The old case still differs from PostgreSQL, so it is a known issue again. |
+| three other known issues | They lost `should_panic`, and gained cases. | Stricter. |

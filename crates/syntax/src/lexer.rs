@@ -2,7 +2,8 @@
 
 use conclave_value::{Result, SqlError, SqlState, Text, client_text, fuel};
 
-const NAME_LENGTH_MAX: usize = 63;
+/// In bytes. A longer name is cut.
+pub const NAME_LENGTH_MAX: usize = 63;
 
 /// Bounds the memory that one message can make the parser take.
 pub(crate) const TOKENS_MAX: usize = 1 << 20;

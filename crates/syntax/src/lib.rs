@@ -20,6 +20,7 @@ use conclave_value::{Result, Type};
 
 use conclave_value::keywords;
 pub use keywords::quote_identifier;
+pub use lexer::NAME_LENGTH_MAX;
 use lexer::Pace;
 pub use lift::{Lifted, Lifter};
 use parser::Parser;

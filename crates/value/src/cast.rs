@@ -73,7 +73,7 @@ pub(crate) fn is_implicit(from: Type, to: Type) -> bool {
 impl Cast {
     /// From [`Type::Unknown`] there is always one: it parses the text.
     pub fn find(from: Type, to: impl Into<DeclaredType>, coercion: Coercion) -> Option<Self> {
-        let to = to.into();
+        let to = to.into().without_collation();
         let direct = required(from, to.base).is_some_and(|required| required <= coercion);
         let cast =
             Self { from, to, through_text: !direct, truncates: coercion == Coercion::Explicit };

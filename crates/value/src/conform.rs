@@ -9,7 +9,7 @@ impl Value {
     #[inline]
     pub fn conform_to(&self, declared: DeclaredType) -> Result<(), SqlState> {
         use SqlState as State;
-        let base = declared.base;
+        let (base, declared) = (declared.base, declared.without_collation());
         let require = |holds, state| if holds { Ok(()) } else { Err(state) };
         match (self, base) {
             (Self::Null, _) => Ok(()),

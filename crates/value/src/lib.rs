@@ -59,7 +59,19 @@ pub use value::{Blob, Text, Value};
 pub const VALUE_SIZE_MAX: usize = 16 << 20;
 
 /// Which letters of a text have a case. What is made from several texts has the greatest of theirs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub enum Collation {
     #[default]
     Default,
@@ -67,9 +79,16 @@ pub enum Collation {
     OfCall,
     /// "C", which a `name` has: only those of ASCII.
     Ascii,
+    /// The default, named with `COLLATE`.
+    Chosen,
 }
 
 impl Collation {
+    /// As a column, a subquery or an argument hands it on, after which it overrules no other.
+    pub fn implied(self) -> Self {
+        if self == Self::Chosen { Self::Default } else { self }
+    }
+
     pub fn is_ascii(self, context: &Context) -> bool {
         self == Self::Ascii || (self == Self::OfCall && context.is_called_with_name)
     }

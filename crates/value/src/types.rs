@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Collation;
+
 use crate::UserType;
 
 /// Declares the built-in types, each with its [`Facts`].
@@ -282,6 +284,11 @@ pub enum Modifier {
     Fraction(u8),
     /// The identifier of a domain over the type. Only the catalog knows what that demands.
     Domain(u32),
+    /// A column or a field that keeps the collation of the texts that it was made from. A length of 0 is none.
+    Collated {
+        collation: Collation,
+        length: u32,
+    },
 }
 
 impl DeclaredType {
@@ -314,6 +321,35 @@ impl DeclaredType {
         if self.domain().is_some() { self.base.into() } else { self }
     }
 
+    pub fn collation(self) -> Collation {
+        match self.modifier {
+            Some(Modifier::Collated { collation, .. }) => collation,
+            _ => Collation::Default,
+        }
+    }
+
+    /// Unchanged for a domain, which has no room for one.
+    pub fn with_collation(self, collation: Collation) -> Self {
+        let plain = self.without_collation();
+        let is_text = self.base.element().unwrap_or(self.base) != Type::Name;
+        let length = match plain.modifier {
+            _ if collation == Collation::Default || !is_text => return plain,
+            None => 0,
+            Some(Modifier::Length(length)) => length,
+            Some(_) => return plain,
+        };
+        Self { modifier: Some(Modifier::Collated { collation, length }), ..self }
+    }
+
+    pub fn without_collation(self) -> Self {
+        match self.modifier {
+            Some(Modifier::Collated { length, .. }) => {
+                Self { modifier: (length > 0).then_some(Modifier::Length(length)), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// As the catalog has it. A row description gives that of a domain's base.
     pub fn oid(self) -> u32 {
         self.domain().unwrap_or(self.base.oid())
@@ -323,6 +359,7 @@ impl DeclaredType {
     pub fn wire_modifier(self) -> i32 {
         match self.modifier {
             None | Some(Modifier::Domain(_)) => -1,
+            Some(Modifier::Collated { .. }) => self.without_collation().wire_modifier(),
             Some(Modifier::Length(length)) => length as i32 + 4,
             Some(Modifier::Numeric { precision, scale }) => {
                 ((i32::from(precision) << 16) | (i32::from(scale) & 0x7ff)) + 4
@@ -343,6 +380,7 @@ impl fmt::Display for DeclaredType {
         let name = self.base;
         match self.modifier {
             None | Some(Modifier::Domain(_)) => name.fmt(formatter),
+            Some(Modifier::Collated { .. }) => self.without_collation().fmt(formatter),
             Some(_) if let Some(element) = self.element() => write!(formatter, "{element}[]"),
             Some(Modifier::Length(length)) => write!(formatter, "{name}({length})"),
             Some(Modifier::Numeric { precision, scale }) => {

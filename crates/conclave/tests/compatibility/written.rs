@@ -211,6 +211,11 @@ fn collations() {
 }
 
 #[test]
+fn nothing_that_is_written_is_passed_over() {
+    compare(include_str!("cases/passed_over.sql"));
+}
+
+#[test]
 fn regression() {
     compare(include_str!("cases/regression.sql"));
 }
@@ -220,11 +225,10 @@ fn regression() {
 #[should_panic(expected = "all of them differ")]
 fn known_issue_all_of_postgresqls_regression_sql_gives_its_answers() {
     let mut comparison = Comparison::start();
-    comparison.statement("CREATE TABLE t AS SELECT 'é'::name::text AS s; CREATE VIEW v AS TABLE t");
+    comparison.statement("CREATE TABLE t AS SELECT 'a'::text AS s; CREATE VIEW v AS TABLE t");
     let statements = [
         "SELECT t FROM t",
         "SELECT pg_get_viewdef('v')",
-        "SELECT upper(s) FROM t",
         "CREATE TABLE u (n int) WITH (fillfactor = 2)",
         "SELECT '2202020-10-05'::date > localtimestamp",
         "CALL random()",

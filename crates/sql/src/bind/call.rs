@@ -137,19 +137,13 @@ impl Binder<'_> {
         // JDBC marks the place of a function's result with a parameter of this type.
         arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
         let types = types_of(&arguments);
-        let built_in =
-            resolve_function(name, &types).and_then(|resolved| match call.named_arguments[..] {
-                [] => Ok(resolved),
-                _ => unsupported!("naming the arguments of {name}"),
-            });
+        let built_in = resolve_function(name, &types);
         if let Some(candidate) = self.choose_routine(call, &types)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
             return self.routine_function(candidate, arguments);
         }
-        if call.variadic {
-            unsupported!("VARIADIC in a call of {name}");
-        }
+        require_built_in(call, &types)?;
         match (name, &types[..]) {
             ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
@@ -177,7 +171,7 @@ impl Binder<'_> {
                 _ => self.unnest(ListSource::Array(value), columns.collect()),
             });
         }
-        if name == "generate_series" && call.named_arguments.is_empty() {
+        if name == "generate_series" {
             return self.series(arguments);
         }
         let fits = |(own, parameters, ..): &&(&str, &[Type], _, _)| {
@@ -221,6 +215,24 @@ impl Binder<'_> {
         }
         let chosen = choose_overload(&[&own, &rival], types);
         Ok(chosen.map_err(|why| no_routine("function", &call.name, types, why))? == 0)
+    }
+
+    /// A call is taken for an aggregate by its name, before its types tell whether it means the user's function.
+    /// `wanted` are the types of the aggregate that fits.
+    pub(super) fn refuse_rival_of_aggregate(
+        &self,
+        call: &FunctionCall,
+        types: &[Type],
+        wanted: Option<&[Type]>,
+    ) -> Result<()> {
+        let Some(rival) = self.choose_routine(call, types)? else { return Ok(()) };
+        let takes_any_type = call.name == "count"
+            || call.name.ends_with("_agg")
+            || types.iter().any(|it| it.element().is_some() || it.user().is_some());
+        if takes_any_type || wanted != Some(types) || rival.types() == types {
+            unsupported!("choosing between the function {} and the aggregate", call.name);
+        }
+        Ok(())
     }
 
     /// Notes the sequence that the call names, if any, and returns the function to call.
@@ -485,6 +497,7 @@ impl Binder<'_> {
     }
 
     fn choose_procedure(&mut self, call: &FunctionCall) -> Result<(Candidate, Vec<Expression>)> {
+        require_plain(unqualified(&call.name), call)?;
         let given =
             self.within(Scope::default(), "CALL arguments", |binder| binder.arguments(call))?;
         let is_subquery = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Subquery(_)));
@@ -575,8 +588,30 @@ fn require_plain(name: &str, call: &FunctionCall) -> Result<()> {
     if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
         fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
     }
-    if super::grouping::is_window_function(name) {
+    Ok(())
+}
+
+/// For a call that means none of the user's routines: nothing that it says may be passed over.
+fn require_built_in(call: &FunctionCall, types: &[Type]) -> Result<()> {
+    /// PostgreSQL has these in extensions, which may be in any schema.
+    const OF_EXTENSIONS: [&str; 2] = ["gen_random_uuid", "uuid_generate_v4"];
+    let name = unqualified(&call.name);
+    let is_known = conclave_value::is_built_in(name) || OF_EXTENSIONS.contains(&name);
+    if (schema_of(&call.name).is_some() && !OF_EXTENSIONS.contains(&name))
+        || !(is_known || call.named_arguments.is_empty())
+    {
+        return Err(no_routine("function", &call.name, types, NoChoice::NoneFits));
+    } else if super::grouping::is_window_function(name) {
         fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+    } else if call.variadic {
+        unsupported!("VARIADIC in a call of {name}");
+    }
+    refuse_named_arguments(call)
+}
+
+pub(super) fn refuse_named_arguments(call: &FunctionCall) -> Result<()> {
+    if !call.named_arguments.is_empty() {
+        unsupported!("naming the arguments of {}", call.name);
     }
     Ok(())
 }

@@ -95,12 +95,12 @@ impl Binder<'_> {
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
         if let Some(locking) = locking.filter(|locking| locking.wait != LockWait::Wait) {
-            let is_table = |name| {
-                self.catalog.table(&self.catalog.resolve(name)).is_ok()
-                    && self.common_tables.iter().all(|table| table.name != name)
+            let is_table = |schema: &Option<String>, name: &str| {
+                self.catalog.table(&self.catalog.resolve(&written(schema.as_deref(), name))).is_ok()
+                    && (schema.is_some() || self.common_tables.iter().all(|it| it.name != name))
             };
             if !locking.exclusive
-                || !matches!(items, [FromItem::Table { name, .. }] if is_table(name))
+                || !matches!(items, [FromItem::Table { schema, name, .. }] if is_table(schema, name))
             {
                 unsupported!("NOWAIT or SKIP LOCKED, but for FOR UPDATE of one table,");
             }
@@ -108,9 +108,10 @@ impl Binder<'_> {
         let mut joined: Option<(Node, Names)> = None;
         for item in items {
             joined = Some(match joined {
-                None => self.relation_of(item, locking)?,
+                None => self.relation_of(item, &[], locking)?,
                 Some((left, mut names)) => {
-                    let (right, right_names, is_lateral) = self.beside(&names, item, locking)?;
+                    let (right, right_names, is_lateral) =
+                        self.beside(&[], &names, item, locking)?;
                     names.add(right_names)?;
                     (
                         left.joined(right, Vec::new(), JoinShape { is_lateral, is_outer: false }),
@@ -130,9 +131,10 @@ impl Binder<'_> {
         Ok((node, names))
     }
 
-    /// Binds an item that follows others, and says whether it reads their columns.
+    /// Binds an item that follows others, and says whether it reads the columns of those on its `left`.
     fn beside(
         &mut self,
+        earlier: &[&Names],
         left: &Names,
         item: &FromItem,
         locking: Option<&ast::Locking>,
@@ -141,21 +143,32 @@ impl Binder<'_> {
             fail!(STATEMENT_TOO_COMPLEX, "a query can join at most {JOINED_MAX} tables");
         }
         let first_reference = self.references.len();
-        let visible = if may_be_lateral(item) { left.clone() } else { Names::default() };
-        let (node, names) =
-            self.within(Scope::new(visible), "FROM", |b| b.relation_of(item, locking))?;
+        let (node, names) = self.relation_of(item, &[earlier, &[left]].concat(), locking)?;
         let mut read = self.references[first_reference..].iter();
         Ok((node, names, read.any(|&slot| left.owner_of(slot).is_some())))
+    }
+
+    /// Runs `bind` for a function or a lateral subquery. Nothing else sees the `earlier` items of its `FROM`:
+    /// to any other subquery or `ON`, the same names mean the columns of an outer query.
+    fn laterally<T>(
+        &mut self,
+        earlier: &[&Names],
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut visible = Names::default();
+        earlier.iter().try_for_each(|&names| visible.add(names.clone()))?;
+        self.within(Scope::new(visible), "FROM", bind)
     }
 
     fn relation_of(
         &mut self,
         item: &FromItem,
+        earlier: &[&Names],
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
         self.count_relation()?;
         let (node, mut relation, alias) = match item {
-            FromItem::Join(join) => return self.descend(2, |binder| binder.join(join, locking)),
+            FromItem::Join(join) => return self.descend(2, |it| it.join(join, earlier, locking)),
             FromItem::Table { schema, name, alias, position } => {
                 let own = alias.as_ref().map_or(name, |alias| &alias.name);
                 let locking = locking.filter(|l| l.tables.is_empty() || l.tables.contains(own));
@@ -168,17 +181,19 @@ impl Binder<'_> {
                 }
                 (node, relation, alias.as_ref())
             }
-            FromItem::Subquery { query, alias, .. } => {
+            FromItem::Subquery { query, alias, lateral } => {
                 let is_meant =
                     |it: &&ast::Locking| it.tables.is_empty() || it.tables.contains(&alias.name);
                 self.locks.hand_down(locking.filter(is_meant));
-                let (query, names) = self.query(query)?;
+                let visible = if *lateral { earlier } else { &[] };
+                let (query, names) = self.laterally(visible, |it| it.query(query))?;
                 let (node, relation) = self.derived(query, names, &alias.name)?;
                 (node, relation, Some(alias))
             }
             FromItem::Function { call, with_ordinality, alias } => {
-                let (node, relation) =
-                    self.function_relation(call, *with_ordinality, alias.as_ref())?;
+                let (node, relation) = self.laterally(earlier, |it| {
+                    it.function_relation(call, *with_ordinality, alias.as_ref())
+                })?;
                 (node, relation, alias.as_ref())
             }
         };
@@ -199,19 +214,21 @@ impl Binder<'_> {
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Relation)> {
         let common = self.common_tables.iter().rposition(|table| table.name == name);
-        let (catalog, written) =
-            (self.catalog, schema.map_or_else(|| name.to_owned(), |it| ast::qualified(it, name)));
+        let (catalog, written) = (self.catalog, written(schema, name));
         let key = catalog.resolve(&written);
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
             _ if let Some(relation) = system::relation(schema, name) => {
                 return self.system_relation(relation);
             }
+            (None, _) if catalog.may_mean_a_standard_view(name) => {
+                unsupported!("naming information_schema.{name} without its schema")
+            }
             _ if catalog.is_name_taken(&key) => {}
             (Some("conclave"), _) => {
                 let (query, names) = system::view(self.catalog, name)?;
                 let (query, _) = self.query(&query)?;
-                return self.derived(query, names, name);
+                return self.derived(query, names, name).map(in_schema("conclave"));
             }
             (Some("pg_catalog" | "information_schema"), _) => {
                 unsupported!("the system catalog {name}")
@@ -256,8 +273,7 @@ impl Binder<'_> {
                     unreachable!("it gives rows")
                 };
                 let (names, outputs) = columns.into_iter().unzip();
-                let (node, relation) = self.derived(Query { node, outputs }, names, name)?;
-                Ok((node, Relation { schema: Some(schema_name(&key).to_owned()), ..relation }))
+                self.derived(Query { node, outputs }, names, name).map(in_schema(schema_name(&key)))
             }
             other => fail!(WRONG_OBJECT_TYPE, "{} cannot be read", other.title()),
         }
@@ -295,8 +311,7 @@ impl Binder<'_> {
             query.outputs.push(output);
         }
         let names = view.columns.iter().map(|column| column.name.clone()).collect();
-        let (node, relation) = self.derived(query, names, &view.name)?;
-        Ok((node, Relation { schema: Some(schema_name(&view.name).to_owned()), ..relation }))
+        self.derived(query, names, &view.name).map(in_schema(schema_name(&view.name)))
     }
 
     fn common_table(&mut self, position: usize) -> Result<(Node, Relation)> {
@@ -310,7 +325,7 @@ impl Binder<'_> {
                 let column = |((field, slot), value): ((crate::Field, _), &Expression)| Name {
                     name: field.name,
                     slot,
-                    declared: field.declared,
+                    declared: value.declared,
                     collation: value.collation,
                 };
                 let returned = &self.preludes[position].returning;
@@ -420,6 +435,7 @@ impl Binder<'_> {
         if let ([(name, _)], Some(alias)) = (&mut columns[..], alias)
             && name == ast::unqualified(&call.name)
             && !is_named
+            && declared.is_none()
         {
             name.clone_from(&alias.name);
         }
@@ -435,10 +451,8 @@ impl Binder<'_> {
             relation.fields = fields.iter().map(|it| it.0.to_string()).collect();
         }
         // The alias of a function of one column also stands for that column, and so does its own name.
-        let own = (is_named && declared.is_none()).then(|| ast::unqualified(&call.name));
-        if let ([only], Some(name)) = (&relation.columns[..], alias.map(|it| &*it.name).or(own))
-            && (alias.is_some() || only.name != name)
-        {
+        let name = alias.map_or(ast::unqualified(&call.name), |it| &it.name);
+        if let ([only], None) = (&relation.columns[..], declared) {
             relation.columns.push(Name { name: hidden(name), ..only.clone() });
         }
         Ok((node, relation))
@@ -465,10 +479,15 @@ impl Binder<'_> {
             let outputs = self.settle_all(query.outputs)?.into_iter();
             query.outputs = outputs.map(|it| it.collated(Collation::Ascii)).collect();
         }
-        self.derived(query, names, relation.name)
+        self.derived(query, names, relation.name).map(in_schema(relation.schema))
     }
 
-    fn join(&mut self, join: &ast::Join, locking: Option<&ast::Locking>) -> Result<(Node, Names)> {
+    fn join(
+        &mut self,
+        join: &ast::Join,
+        earlier: &[&Names],
+        locking: Option<&ast::Locking>,
+    ) -> Result<(Node, Names)> {
         let (relation_count, part_count) = (self.relation_count, self.part_count);
         let mut correlated = Vec::new();
         let mut side = |binder: &mut Self, node, names: &mut Names, start| -> Result<Node> {
@@ -480,26 +499,16 @@ impl Binder<'_> {
             Ok(node)
         };
         let (start, (left, mut left_names)) =
-            (self.start(), self.relation_of(&join.left, locking)?);
+            (self.start(), self.relation_of(&join.left, earlier, locking)?);
         let (left, start) = (side(self, left, &mut left_names, start)?, self.start());
         let (right, mut right_names, is_lateral) =
-            self.beside(&left_names, &join.right, locking)?;
+            self.beside(earlier, &left_names, &join.right, locking)?;
         let (right, volatile_count) =
             (side(self, right, &mut right_names, start)?, self.volatile_count);
         let mut names = left_names.clone();
         names.add(right_names.clone())?;
-        let shared = match &join.condition {
-            JoinCondition::Using(shared) => shared.clone(),
-            JoinCondition::Natural => (left_names
-                .columns
-                .iter()
-                .filter(|it| it.is_shown())
-                .map(|column| column.name.clone()))
-            .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
-            .collect(),
-            JoinCondition::On(_) | JoinCondition::Cross => Vec::new(),
-        };
-        let mut conditions = Vec::new();
+        let shared = shared_names(&join.condition, &left_names, &right_names)?;
+        let (mut conditions, mut merges) = (Vec::new(), Vec::new());
         if let JoinCondition::On(condition) = &join.condition {
             let bind = |binder: &mut Self| binder.condition(condition, "JOIN/ON");
             conditions =
@@ -507,9 +516,10 @@ impl Binder<'_> {
         }
         names.columns.retain(|column| !shared.contains(&column.name));
         for (position, name) in shared.iter().enumerate() {
-            let (condition, merged) =
+            let (condition, merge, merged) =
                 self.shared_column(name, [&left_names, &right_names], join.kind)?;
             conditions.push(condition);
+            merges.push(merge);
             names.columns.insert(position, merged);
         }
         let (lefts, rights) = names.relations.split_at_mut(left_names.relations.len());
@@ -527,7 +537,7 @@ impl Binder<'_> {
                 // Each side is read twice, and so counts twice.
                 (relation_count..self.relation_count).try_for_each(|_| self.count_relation())?;
                 self.count_parts(self.part_count - part_count)?;
-                let (node, names) = self.full_join(left, right, conditions, names, shared.len());
+                let (node, names) = self.full_join(left, right, conditions, names, merges);
                 Ok((node.renewing(correlated.into_iter()), names))
             }
             JoinKind::Right | JoinKind::Full => {
@@ -538,25 +548,20 @@ impl Binder<'_> {
         }
     }
 
-    /// A left join, followed by the right side's rows that have no partner. The first `shared`
-    /// columns are those of `USING`, and the last so many conditions compare their two sides.
+    /// A left join, followed by the right side's rows that have no partner. The first
+    /// columns are those of `USING`, whose values are the `merges`.
     fn full_join(
         &mut self,
         left: Node,
         right: Node,
         conditions: Vec<Expression>,
         mut names: Names,
-        shared: usize,
+        merges: Vec<Expression>,
     ) -> (Node, Names) {
-        let mut merged = Vec::new();
-        for (column, condition) in
-            names.columns.iter_mut().zip(&conditions[conditions.len() - shared..])
-        {
+        let (shared, mut merged) = (merges.len(), Vec::new());
+        for (column, merge) in names.columns.iter_mut().zip(merges) {
             column.slot = self.allocate(1).start;
-            merged.push((
-                column.slot,
-                Expression::new(Operation::Coalesce, condition.operands.clone(), column.declared),
-            ));
+            merged.push((column.slot, merge));
         }
         // Like all columns they belong to a relation, though to one that no query can name.
         let marker = self.allocate(1).start;
@@ -581,13 +586,13 @@ impl Binder<'_> {
         )
     }
 
-    /// For a column of `USING`: its condition, and what its bare name means.
+    /// For a column of `USING`: its condition, its value in a full join, and what its bare name means.
     fn shared_column(
         &mut self,
         name: &str,
         sides: [&Names; 2],
         kind: JoinKind,
-    ) -> Result<(Expression, Name)> {
+    ) -> Result<(Expression, Expression, Name)> {
         let find = |side: usize| {
             find_name(&sides[side].columns, name)?.ok_or_else(|| {
                 let side = ["left", "right"][side];
@@ -599,7 +604,8 @@ impl Binder<'_> {
         };
         let columns = [find(0)?, find(1)?];
         let values = columns.map(|column| self.read(column));
-        let (mut values, declared) = self.unify(values.into(), "JOIN/USING")?;
+        let [left, right] = values.clone();
+        let (values, declared) = self.unify(values.into(), "JOIN/USING")?;
         // Equal values may look different. An inner join shows the side that needs no conversion.
         let is_right = kind == JoinKind::Right
             || (kind == JoinKind::Inner
@@ -612,21 +618,39 @@ impl Binder<'_> {
             JoinKind::Full => Expression::collation_of(&values),
             _ => values[usize::from(is_right)].collation,
         };
-        let (right, left) = (values.remove(1), values.pop());
+        // They are compared as `ON` would compare them, which need not be in their common type.
         Ok((
-            self.operator("=", left, right)?,
+            self.operator("=", Some(left), right)?,
+            Expression::new(Operation::Coalesce, values, declared),
             Name { name: name.to_owned(), slot, declared, collation },
         ))
     }
 }
 
-fn may_be_lateral(item: &FromItem) -> bool {
-    match item {
-        FromItem::Table { .. } => false,
-        FromItem::Subquery { lateral, .. } => *lateral,
-        FromItem::Function { .. } => true,
-        FromItem::Join(join) => may_be_lateral(&join.left) || may_be_lateral(&join.right),
-    }
+/// The columns that a join compares by their names.
+fn shared_names(condition: &JoinCondition, left: &Names, right: &Names) -> Result<Vec<String>> {
+    Ok(match condition {
+        JoinCondition::Using(names) => {
+            let mut seen = std::collections::BTreeSet::new();
+            if let Some(name) = names.iter().find(|name| !seen.insert(*name)) {
+                fail!(DUPLICATE_COLUMN, "column name \"{name}\" appears more than once in USING");
+            }
+            names.clone()
+        }
+        JoinCondition::Natural => {
+            let names = left.columns.iter().filter(|it| it.is_shown()).map(|it| it.name.clone());
+            names.filter(|name| right.columns.iter().any(|it| it.name == *name)).collect()
+        }
+        JoinCondition::On(_) | JoinCondition::Cross => Vec::new(),
+    })
+}
+
+fn written(schema: Option<&str>, name: &str) -> String {
+    schema.map_or_else(|| name.to_owned(), |schema| ast::qualified(schema, name))
+}
+
+fn in_schema(schema: &str) -> impl FnOnce((Node, Relation)) -> (Node, Relation) {
+    |(node, relation)| (node, Relation { schema: Some(schema.to_owned()), ..relation })
 }
 
 fn rename(relation: &mut Relation, names: &[String]) -> Result<()> {

@@ -4,6 +4,7 @@ use conclave_syntax::ast::{self, FrameBound, FrameUnit, FunctionCall};
 use conclave_value::{Result, Type, Value, is_aggregate, resolve_aggregate};
 
 use super::Binder;
+use super::call::refuse_named_arguments;
 use super::query::limit_list;
 use super::scalar::types_of;
 use super::scope::{BoundWindow, Names, Scope};
@@ -22,7 +23,7 @@ impl Binder<'_> {
         if let Some(clause) = self.scope().forbids_aggregates {
             fail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
         }
-        let first_reference = self.references.len();
+        let (first_reference, volatile_count) = (self.references.len(), self.volatile_count);
         let (mut bound, result) = self.row_by_row("an aggregate's arguments", |binder| {
             let (function, arguments, result) = binder.aggregate_arguments(call)?;
             let bound = AggregateCall {
@@ -57,7 +58,8 @@ impl Binder<'_> {
         let collation = Expression::collation_of(&bound.arguments);
         let is_twin =
             |other: &&AggregateCall| AggregateCall { slot: other.slot, ..bound.clone() } == **other;
-        if let Some(twin) = own.aggregates.iter().find(is_twin) {
+        let may_share = own.may_repeat_outputs || self.volatile_count == volatile_count;
+        if let Some(twin) = own.aggregates.iter().find(is_twin).filter(|_| may_share) {
             return Ok(Expression::slot(twin.slot, result).collated(collation));
         }
         limit_list(own.aggregates.len() + 1)?;
@@ -77,11 +79,16 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        if !call.named_arguments.is_empty() {
-            unsupported!("naming the arguments of an aggregate");
-        }
+        refuse_named_arguments(call)?;
         let arguments = self.expressions(&call.arguments)?;
-        let resolved = resolve_aggregate(&call.name, &types_of(&arguments))?;
+        let types = types_of(&arguments);
+        let resolved = resolve_aggregate(&call.name, &types);
+        self.refuse_rival_of_aggregate(
+            call,
+            &types,
+            resolved.as_ref().ok().map(|it| &*it.arguments),
+        )?;
+        let resolved = resolved?;
         Ok((resolved.function, self.convert_all(arguments, &resolved.arguments)?, resolved.result))
     }
 
@@ -175,6 +182,7 @@ impl Binder<'_> {
         if call.filter.is_some() || !is_window_function(name) {
             unsupported!("{name} as a window function, in this form,");
         }
+        refuse_named_arguments(call)?;
         let mut arguments = self.expressions(&call.arguments)?;
         let function = match (name, arguments.len()) {
             ("row_number", 0) => WindowFunction::RowNumber,

@@ -1,4 +1,7 @@
 //! Resolves the names and types of a statement against a catalog, and makes its [`Plan`].
+//!
+//! **Whatever a statement says is heeded or refused.** A qualifier, a clause or an argument's name that
+//! matches nothing is an error, and never dropped: what is left would mean other rows.
 
 mod call;
 mod from;
@@ -277,8 +280,12 @@ impl<'a> Binder<'a> {
 
     /// For expressions of a table's row, which is in the first slots.
     pub fn of_row(catalog: &'a Catalog, table: &Table) -> Self {
+        Self::of_row_as(catalog, table, &table.name)
+    }
+
+    fn of_row_as(catalog: &'a Catalog, table: &Table, alias: &str) -> Self {
         let mut binder = Self::new(catalog, Vec::new());
-        let names = Names::of_table(table, &table.name, binder.allocate(table.width()).start);
+        let names = Names::of_table(table, alias, binder.allocate(table.width()).start);
         binder.scopes.push(Scope::new(names));
         binder
     }
@@ -509,6 +516,6 @@ fn analyzed(inner: Plan) -> Result<Plan> {
 }
 
 fn fields_of(names: Vec<String>, outputs: &[Expression]) -> Vec<Field> {
-    let field = |(name, output): (_, &Expression)| Field { name, declared: output.declared };
+    let field = |(name, output): (_, &Expression)| Field { name, declared: output.kept_type() };
     names.into_iter().zip(outputs).map(field).collect()
 }

@@ -273,7 +273,7 @@ impl Binder<'_> {
         alias: &str,
         [old, new]: [Slot; 2],
     ) -> Result<OnConflict> {
-        let arbiters = arbiters(table, &clause.target)?;
+        let arbiters = arbiters(table, alias, &clause.target)?;
         if clause.target != ast::ConflictTarget::Any {
             self.need(Object::Table(table.clone()), Privilege::Select);
         }
@@ -440,7 +440,7 @@ fn refuse_generated(column: &Column) -> Result<()> {
     Ok(())
 }
 
-fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
+fn arbiters(table: &Table, alias: &str, target: &ConflictTarget) -> Result<Vec<Path>> {
     let mut paths: Vec<_> = table.paths().filter(|&path| table.is_unique(path)).collect();
     match target {
         ConflictTarget::Any => {}
@@ -456,7 +456,7 @@ fn arbiters(table: &Table, target: &ConflictTarget) -> Result<Vec<Path>> {
         }
         ConflictTarget::Index(parts, filter) => {
             let catalog = crate::catalog::Catalog::of_columns(&table.columns);
-            let bind = |expr| Binder::of_row(&catalog, table).value_of_row(expr);
+            let bind = |expr| Binder::of_row_as(&catalog, table, alias).value_of_row(expr);
             let parts: Vec<_> = parts.iter().map(bind).collect::<Result<_>>()?;
             let known = filter
                 .as_ref()

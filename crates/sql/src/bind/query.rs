@@ -97,6 +97,7 @@ impl Binder<'_> {
         let bind_having =
             |having| self.without_windows("HAVING", |b| b.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(bind_having).transpose()?;
+        self.scope().may_repeat_outputs = true;
         self.order_by(&query.order_by, &mut selection)?;
         let keys = self.group_keys(&select.group_by, &mut selection)?;
         self.distinct(&select.distinct, &mut selection)?;
@@ -192,12 +193,8 @@ impl Binder<'_> {
         table: Option<&str>,
         position: u32,
     ) -> Result<Vec<(Expression, String)>> {
-        if let Some((outer, alias)) =
-            table.and_then(|it| Some((ast::schema_of(it)?, ast::unqualified(it))))
-        {
-            self.refuse_if_hidden(outer, alias)?;
-        }
-        let columns = match table.map(ast::unqualified) {
+        let table = table.map(|name| self.without_schema(name)).transpose()?;
+        let columns = match table {
             None if self.scope().names.relations.is_empty() => {
                 fail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
             }
@@ -272,15 +269,6 @@ impl Binder<'_> {
         exprs: &[ast::Expr],
         selection: &mut Selection,
     ) -> Result<Vec<Expression>> {
-        // Parentheses around several keys mean nothing.
-        let exprs = Vec::from_iter(exprs.iter().flat_map(|expr| match &expr.kind {
-            ExprKind::Row(items)
-                if items.iter().all(|it| matches!(it.kind, ExprKind::Column { .. })) =>
-            {
-                items
-            }
-            _ => std::slice::from_ref(expr),
-        }));
         limit_list(exprs.len())?;
         let mut keys = Vec::new();
         for expr in exprs {

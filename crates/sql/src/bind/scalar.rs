@@ -80,6 +80,7 @@ impl Binder<'_> {
                 };
                 self.convert(operand, *target, Coercion::Explicit)
             }
+            ExprKind::Collate(operand, collation) => self.collate(operand, *collation),
             ExprKind::Coalesce(operands) => self.without_sets("COALESCE", |it| {
                 it.of_one_type(Operation::Coalesce, operands, "COALESCE")
             }),
@@ -89,6 +90,19 @@ impl Binder<'_> {
             ExprKind::Least(operands) => self.of_one_type(Operation::Least, operands, "LEAST"),
             ExprKind::NullIf(left, right) => self.null_if(left, right),
             ExprKind::Function(call) => self.function(call),
+        }
+    }
+
+    fn collate(&mut self, operand: &Expr, collation: Collation) -> Result<Expression> {
+        let value = self.expression(operand)?;
+        match value.base().element().unwrap_or(value.base()) {
+            Type::Name if collation == Collation::Chosen => {
+                unsupported!("the default collation for a name")
+            }
+            // Its type is yet to be inferred, and the conversion keeps this.
+            Type::Unknown => Ok(Expression { collation, ..value }),
+            base if base == Type::Name || base.is_string() => Ok(value.collated(collation)),
+            base => fail!(DATATYPE_MISMATCH, "collations are not supported by type {base}"),
         }
     }
 
@@ -162,6 +176,7 @@ impl Binder<'_> {
         target: DeclaredType,
         coercion: Coercion,
     ) -> Result<Option<Expression>> {
+        let target = target.without_collation();
         if value.base() == Type::Unknown
             && let Some(parameter) = value.as_slot().and_then(|slot| self.parameters.get_mut(slot))
         {
@@ -169,8 +184,8 @@ impl Binder<'_> {
                 // Only the catalog can read the name of an object.
                 *parameter = if target.base.is_reference() { Type::Text } else { target.base };
             }
-            value =
-                Expression { declared: (*parameter).into(), ..value }.collated(Collation::Default);
+            let collation = value.collation;
+            value = Expression { declared: (*parameter).into(), ..value }.collated(collation);
         }
         if self.catalog.domain_of(target).is_some() {
             return self.convert_to_domain(value, target, coercion);
@@ -635,7 +650,9 @@ impl Binder<'_> {
             if resolved.result != Type::Bool {
                 fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
             }
-            tests.push(resolved.function.collated(operand.collation.max(output.collation)));
+            tests.push(
+                resolved.function.collated(operand.collation.max(output.collation.implied())),
+            );
             operands.push(self.widen(operand, resolved.arguments[0])?);
             *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
         }
@@ -674,7 +691,7 @@ pub(super) fn subquery_task(
     outside: Vec<Expression>,
     declared: DeclaredType,
 ) -> Expression {
-    let collation = Expression::collation_of(&query.outputs);
+    let collation = Expression::collation_of(&query.outputs).implied();
     let subquery =
         Subquery { logical: Some(logical), ..Subquery::new(kind, query, !outside.is_empty()) };
     operands.extend(outside);

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use conclave_syntax::ast;
-use conclave_value::{Collation, DeclaredType, Result};
+use conclave_value::{Collation, DeclaredType, Result, SqlError};
 
 use super::spool::Sharing;
 use super::{Binder, Use};
@@ -61,6 +61,8 @@ pub(super) struct Scope {
     pub set_function: Option<Node>,
     /// How many calls that stands for.
     pub set_count: usize,
+    /// In `ORDER BY` and `DISTINCT ON`, which mean an output even if it is volatile.
+    pub may_repeat_outputs: bool,
 }
 
 pub(super) struct BoundWindow {
@@ -117,7 +119,13 @@ impl Name {
     }
 
     pub fn expression(&self) -> Expression {
-        Expression::slot(self.slot, self.declared).collated(self.collation)
+        Expression::slot(self.slot, self.declared).collated(self.collation.implied())
+    }
+}
+
+impl Relation {
+    fn own_schema(&self) -> Option<&str> {
+        self.schema.as_deref().filter(|_| !self.is_aliased)
     }
 }
 
@@ -130,8 +138,8 @@ impl Names {
         let columns = table.live_columns().map(|(position, column)| Name {
             name: column.name.clone(),
             slot: base + position,
-            declared: column.declared,
-            collation: Collation::Default,
+            declared: column.declared.without_collation(),
+            collation: column.declared.collation(),
         });
         let key = table.key.iter().map(|column| base + column).collect();
         Self::of(Relation {
@@ -151,15 +159,19 @@ impl Names {
         let name = |(name, slot): &(String, usize)| Name {
             name: name.clone(),
             slot: *slot,
-            declared: table[*slot].declared,
-            collation: Collation::Default,
+            declared: table[*slot].declared.without_collation(),
+            collation: table[*slot].declared.collation(),
         };
         Self { relations: Vec::new(), columns: columns.iter().map(name).collect() }
     }
 
     pub fn add(&mut self, other: Self) -> Result<()> {
         for relation in &other.relations {
-            if self.relation(&relation.alias).is_some() {
+            if let Some(own) = self.relation(&relation.alias) {
+                let schemas = own.own_schema().zip(relation.own_schema());
+                if schemas.is_some_and(|(own, other)| own != other) {
+                    unsupported!("joining two tables of one name without an alias");
+                }
                 fail!(
                     DUPLICATE_ALIAS,
                     "table name \"{}\" specified more than once",
@@ -190,6 +202,10 @@ pub(super) fn find_name<'n>(columns: &'n [Name], name: &str) -> Result<Option<&'
         (_, Some(_)) => fail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),
         (first, None) => Ok(first),
     }
+}
+
+fn not_in_schema(table: &str) -> SqlError {
+    error!(UNDEFINED_TABLE, "invalid reference to FROM-clause entry for table \"{table}\"")
 }
 
 impl Scope {
@@ -262,11 +278,13 @@ impl Binder<'_> {
             }
             (None, Some(variable)) => variable,
             (None, None) => match qualifier {
-                _ if let Some(column) = self.find_column(qualifier, &hidden(name))?.cloned() => {
-                    Ok(self.read(&column))
-                }
                 None if let Some(relation) = self.find_relation(name) => {
-                    self.whole_row(&relation.clone())
+                    self.value_of(&relation.clone())
+                }
+                _ if qualifier != Some(name)
+                    && let Some(column) = self.find_column(qualifier, &hidden(name))?.cloned() =>
+                {
+                    Ok(self.read(&column))
                 }
                 _ if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
                     unsupported!("the system column {name}")
@@ -291,16 +309,7 @@ impl Binder<'_> {
             };
         }
         let labeled = self.variables.and_then(|it| it.read_field(Some(outer), table, name));
-        // The relations of the catalog have no schema here.
-        let is_catalogs = matches!(&**outer, "pg_catalog" | "information_schema" | "conclave");
-        match labeled {
-            Some(value) => value,
-            None if is_catalogs => self.column(Some(table), name),
-            None => fail!(
-                UNDEFINED_TABLE,
-                "invalid reference to FROM-clause entry for table \"{table}\""
-            ),
-        }
+        labeled.unwrap_or_else(|| Err(not_in_schema(table)))
     }
 
     fn find_relation_in(&self, schema: &str, table: &str) -> Option<&Relation> {
@@ -309,28 +318,33 @@ impl Binder<'_> {
         named.filter(|it| it.schema.as_deref() == schema).min_by_key(|it| it.is_aliased)
     }
 
-    /// For `schema.table.*`, which is looked up by its table alone.
-    pub(super) fn refuse_if_hidden(&self, schema: &str, table: &str) -> Result<()> {
-        if let Some((meant, found)) =
-            self.find_relation_in(schema, table).zip(self.find_relation(table))
-            && !std::ptr::eq(meant, found)
-        {
-            unsupported!("{schema}.{table}.* where another relation has that name");
+    /// For `schema.table.*` and `label.record.*`: the second name, provided that it means the same alone.
+    pub(super) fn without_schema<'n>(&self, name: &'n str) -> Result<&'n str> {
+        let (Some(outer), own) = (ast::schema_of(name), ast::unqualified(name)) else {
+            return Ok(name);
+        };
+        let is_same = match (self.find_relation_in(outer, own), self.find_relation(own)) {
+            (Some(meant), found) => found.is_some_and(|found| std::ptr::eq(meant, found)),
+            (None, found) => {
+                let is_innermost = self.variables.and_then(|it| it.is_innermost(outer, own));
+                is_innermost.ok_or_else(|| not_in_schema(own))? && found.is_none()
+            }
+        };
+        if !is_same {
+            unsupported!("{outer}.{own}.* where something else has that name");
         }
-        Ok(())
+        Ok(own)
     }
 
     /// `name.*`, which no column of that name hides.
     pub(super) fn row_named(&mut self, name: &str) -> Result<Expression> {
+        let name = self.without_schema(name)?;
         // The rows of a trigger's condition are columns that belong to no relation.
         let is_triggers =
             |it: &Name| self.scopes.iter().all(|own| own.names.owner_of(it.slot).is_none());
         let is_triggers = matches!(self.find_column(None, name), Ok(Some(it)) if is_triggers(it));
         match self.find_relation(name).filter(|_| !is_triggers).cloned() {
-            Some(relation) => match find_name(&relation.columns, &hidden(name))? {
-                Some(only) => Ok(self.read(only)),
-                None => self.whole_row(&relation),
-            },
+            Some(relation) => self.value_of(&relation),
             None => {
                 let variable = self.variables.and_then(|variables| variables.read(None, name));
                 if variable.is_none() && self.find_column(None, name)?.is_none() {
@@ -338,6 +352,14 @@ impl Binder<'_> {
                 }
                 variable.unwrap_or_else(|| self.column(None, name))
             }
+        }
+    }
+
+    /// The name of a function of one column stands for that column.
+    fn value_of(&mut self, relation: &Relation) -> Result<Expression> {
+        match find_name(&relation.columns, &hidden(&relation.alias))? {
+            Some(only) => Ok(self.read(only)),
+            None => self.whole_row(relation),
         }
     }
 

@@ -213,7 +213,7 @@ pub(crate) fn trace_view(catalog: &Catalog, view: &View) -> Result<Trace> {
             .columns
             .iter()
             .map(|it| it.declared)
-            .eq(view.columns.iter().map(|it| it.declared))
+            .eq(view.columns.iter().map(|it| it.declared.without_collation()))
         {
             fail!(DATATYPE_MISMATCH, "the columns of view \"{}\" have other types", view.name);
         }

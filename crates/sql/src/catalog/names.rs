@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualified};
-use conclave_syntax::{Referent, quote_identifier};
+use conclave_syntax::{NAME_LENGTH_MAX, Referent, quote_identifier};
 use conclave_value::{DeclaredType, Result, Type};
 
 use super::{Catalog, Column, Object, Routine, Schema};
@@ -23,18 +23,23 @@ pub(crate) type SearchPath = Option<Arc<[String]>>;
 
 /// Splits `a, "B"` or `a."B"` into names.
 fn split_names(text: &str, separator: char) -> Vec<String> {
-    let (mut names, mut is_quoted) = (vec![String::new()], false);
+    let (mut names, mut is_quoted, mut gap) = (vec![String::new()], false, false);
     let mut characters = text.chars().peekable();
     while let Some(next) = characters.next() {
         let name = names.last_mut().expect("it starts with one");
+        let follows_gap = std::mem::take(&mut gap) && !name.is_empty();
         match next {
             '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push(next),
-            '"' => is_quoted = !is_quoted,
+            '"' if is_quoted || name.is_empty() => is_quoted = !is_quoted,
             _ if is_quoted => name.push(next),
             _ if next == separator => names.push(String::new()),
-            _ => name.extend((!next.is_whitespace()).then_some(next.to_ascii_lowercase())),
+            _ if next.is_ascii_whitespace() => gap = true,
+            // Two words are not the name that they would make together.
+            _ => name
+                .extend(follows_gap.then_some(' ').into_iter().chain([next.to_ascii_lowercase()])),
         }
     }
+    names.iter_mut().for_each(|name| name.truncate(name.floor_char_boundary(NAME_LENGTH_MAX)));
     names
 }
 
@@ -69,8 +74,10 @@ pub(crate) fn is_temporary(schema: &str) -> bool {
 
 /// The name that a text such as `public."Orders"` spells.
 pub(crate) fn parse_name(text: &str) -> Cow<'_, str> {
-    let is_plain =
-        |it: &str| it.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    let is_plain = |it: &str| {
+        it.len() <= NAME_LENGTH_MAX
+            && it.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+    };
     if is_plain(text) {
         return text.into();
     } else if let Some(name) = text.strip_prefix("public.").filter(|name| is_plain(name)) {
@@ -212,6 +219,26 @@ impl Catalog {
             && crate::bind::is_built_in(name, &routine.input_types())
     }
 
+    /// Whether the search path comes to this view of `information_schema` before any of the user's relations.
+    pub fn may_mean_a_standard_view(&self, name: &str) -> bool {
+        let is_standard =
+            |key: &str| crate::system::relation(Some(schema_name(key)), name).is_some();
+        let mut keys = self.candidates(name);
+        self.path.is_some()
+            && keys
+                .find(|it| is_standard(it) || self.is_name_taken(it))
+                .is_some_and(|it| is_standard(&it))
+    }
+
+    /// Whether the search path has one of the user's types before the built-in one of this name.
+    fn hides_built_in(&self, base: Type) -> bool {
+        let path = self.path.as_deref().unwrap_or_default();
+        let Some(place) = path.iter().position(|schema| schema == SYSTEM) else { return false };
+        let name = base.element().unwrap_or(base).internal_name();
+        let is_type = |it: &Object| matches!(it, Object::Domain(_) | Object::Type(_));
+        path[..place].iter().any(|schema| self.relation(&key_in(schema, name)).is_ok_and(is_type))
+    }
+
     pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {
         if let Object::Schema(schema) = self.relation(&Schema::key(name)).ok()? {
             Some(schema)
@@ -278,6 +305,9 @@ impl Catalog {
 
     pub fn declared(&self, name: &TypeName) -> Result<DeclaredType> {
         let (name, is_array) = match name {
+            TypeName::BuiltIn(declared) if self.hides_built_in(declared.base) => {
+                unsupported!("a search path that hides the built-in type {}", declared.base)
+            }
             TypeName::BuiltIn(declared) => return Ok(*declared),
             TypeName::Named { name, is_array } => (name, *is_array),
         };

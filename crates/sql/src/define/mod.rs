@@ -18,7 +18,7 @@ mod triggers;
 mod types;
 mod views;
 
-use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement};
+use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement, unqualified};
 use conclave_value::{SqlError, Value};
 
 use self::meanings::Fate;
@@ -227,6 +227,10 @@ impl Definer<'_, '_> {
 
     /// Whether to go on and create a relation of this name.
     fn claim_name(&mut self, name: &str, if_not_exists: bool) -> Flow<bool> {
+        // A query would take the catalog's under any search path, and a change the user's.
+        if crate::system::relation(None, unqualified(name)).is_some() {
+            unsupported!("a relation with the name of one of the catalog's");
+        }
         let is_taken = self.catalog().is_name_taken(name);
         if is_taken {
             self.excuse(

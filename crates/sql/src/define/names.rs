@@ -130,7 +130,7 @@ impl Resolver<'_> {
             CreateTable(create) | CreateTableAs { table: create, .. } => {
                 self.place(&mut create.name)?;
                 create.likenesses.iter_mut().for_each(|like| self.old(&mut like.table));
-                create.columns.iter_mut().try_for_each(|column| self.column(column))?;
+                create.columns.iter_mut().try_for_each(|it| self.column(it, &create.name))?;
                 create
                     .constraints
                     .iter_mut()
@@ -172,10 +172,11 @@ impl Resolver<'_> {
             AlterDomain { name, action } => self.domain_action(action).map(|()| self.old(name))?,
             CreateType { name, .. } => self.place(name)?,
             CreateSequence { name, options, .. } => {
-                self.place(name).and_then(|()| self.options(options))?
+                self.place(name).map(|()| self.options(options))?
             }
             AlterSequence { name, options, .. } => {
-                self.options(options).map(|()| self.old(name))?
+                self.options(options);
+                self.old(name)
             }
             AddLabel(self::AddLabel { name, .. }) | Rename { from: name, .. } => self.old(name),
             Comment { kind, object, .. } | SetOwner { kind, object, .. } => {
@@ -226,16 +227,25 @@ impl Resolver<'_> {
         }
     }
 
-    fn options(&self, options: &mut SequenceOptions) -> Result<()> {
+    fn options(&self, options: &mut SequenceOptions) {
         options.owner.iter_mut().flatten().for_each(|(table, _)| self.old(table));
-        options.name.iter_mut().try_for_each(|name| self.place(name))
     }
 
-    fn column(&self, column: &mut ColumnDefinition) -> Result<()> {
+    /// Its sequence lies beside its `table`.
+    fn identity(&self, options: &mut SequenceOptions, table: &str) -> Result<()> {
+        match &mut options.name {
+            Some(name) if schema_of(name).is_some() => self.place(name)?,
+            Some(name) => *name = beside(table, name).into_owned(),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn column(&self, column: &mut ColumnDefinition, table: &str) -> Result<()> {
         match &mut column.default {
             Some(ColumnDefault::Expr(value)) => self.text(value),
             Some(ColumnDefault::Generated(value)) => self.formula(value),
-            Some(ColumnDefault::Identity { options, .. }) => self.options(options),
+            Some(ColumnDefault::Identity { options, .. }) => self.identity(options, table),
             _ => Ok(()),
         }
     }
@@ -261,12 +271,12 @@ impl Resolver<'_> {
     fn action(&self, action: &mut AlterAction, table: &str) -> Result<()> {
         match action {
             AlterAction::AddColumn { column, constraints, .. } => {
-                self.column(column)?;
+                self.column(column, table)?;
                 constraints.iter_mut().try_for_each(|it| self.constraint(it, table))?;
             }
             AlterAction::AddConstraint(constraint) => self.constraint(constraint, table)?,
             AlterAction::SetDefault { default: Some(value), .. } => self.text(value)?,
-            AlterAction::AddIdentity { options, .. } => self.options(options)?,
+            AlterAction::AddIdentity { options, .. } => self.identity(options, table)?,
             AlterAction::Rename(name) => *name = beside(table, name).into_owned(),
             _ => {}
         }

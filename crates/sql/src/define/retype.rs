@@ -43,6 +43,8 @@ impl<'s> Retype<'s> {
 /// Whether every value of the one is a value of the other, and is stored the same.
 fn only_widens(from: DeclaredType, to: DeclaredType) -> bool {
     let is_roomier = match (from.modifier, to.modifier) {
+        // Its indexes and generated columns may come to have other values.
+        (Some(Modifier::Collated { .. }), _) => false,
         (_, None) => true,
         (Some(Modifier::Length(old)), Some(Modifier::Length(new))) => {
             old <= new && to.base == Type::Varchar
@@ -68,7 +70,7 @@ fn is_same_integer(value: &Expression, slot: usize) -> bool {
 
 /// PostgreSQL does not keep a `DEFAULT NULL` that changes nothing, so that cannot overrule a later domain's.
 fn has_idle_default(column: &Column) -> bool {
-    column.declared.modifier.is_none()
+    column.declared.without_collation().modifier.is_none()
         && matches!(&column.default, Some(ColumnDefault::Text(it)) if it.eq_ignore_ascii_case("null"))
 }
 

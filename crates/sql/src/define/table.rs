@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{self, ConstraintKind, Privilege, ReferentialAction};
 use conclave_transaction::Allowance;
-use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
+use conclave_value::{Collation, Context, DeclaredType, Result, SqlError, SqlState, Type, Value};
 
 use super::Definer;
 use super::invent_name;
 use crate::bind::{Binder, bind_filling, bind_formula};
 use crate::catalog::*;
 use crate::execute::{Frame, Outcome, RowStore};
-use crate::plan::{Body, Plan};
+use crate::plan::{Body, Expression, Plan};
 use crate::stop::{Flow, error, fail, unsupported};
 
 const COLUMNS_MAX: usize = 1600;
@@ -92,15 +92,16 @@ impl Definer<'_, '_> {
         if !self.claim_name(name, table.if_not_exists)? {
             return Ok(Outcome::of("CREATE TABLE AS"));
         }
-        let columns =
-            fields.iter().cloned().enumerate().map(|(position, field)| ast::ColumnDefinition {
-                name: names.get(position).cloned().unwrap_or(field.name),
-                declared: ast::TypeName::BuiltIn(field.declared),
+        let mut columns = Vec::new();
+        for (position, (field, output)) in fields.iter().zip(&query.outputs).enumerate() {
+            columns.push(ast::ColumnDefinition {
+                name: names.get(position).unwrap_or(&field.name).clone(),
+                declared: ast::TypeName::BuiltIn(stored_type(output, &self.executor.work.context)?),
                 not_null: false,
                 default: None,
             });
-        self.create_table(&ast::CreateTable { columns: columns.collect(), ..table.clone() })
-            .await?;
+        }
+        self.create_table(&ast::CreateTable { columns, ..table.clone() }).await?;
         if !has_data {
             return Ok(Outcome::of("CREATE TABLE AS"));
         }
@@ -192,11 +193,22 @@ impl Definer<'_, '_> {
             .iter()
             .map(|it| immutable(&it.value.text, false))
             .collect::<Result<_>>()?;
-        let is_column =
-            |part: &ast::IndexColumn| matches!(part.value.tree.kind, ast::ExprKind::Column { .. });
+        let is_column = |part: &ast::IndexColumn| {
+            let kind = match &part.value.tree.kind {
+                ast::ExprKind::Collate(inner, _) => &inner.kind,
+                kind => kind,
+            };
+            matches!(kind, ast::ExprKind::Column { .. })
+        };
         create.included.iter().try_for_each(|name| old.column(name).map(drop))?;
         if expressions.iter().any(|it| it.bound.base() == Type::Json) {
             fail!(UNDEFINED_OBJECT, "data type json has no default operator class");
+        }
+        let mut parts = create.columns.iter().zip(&expressions);
+        if create.unique
+            && parts.any(|(part, it)| part.ignores_padding && it.bound.base() != Type::Char)
+        {
+            unsupported!("an operator class of char for another type");
         }
         // A key that cannot be decoded is like one of expressions.
         let is_decodable = expressions.iter().all(|it| it.bound.base().is_indexable());
@@ -436,6 +448,15 @@ pub(super) fn formula(
     };
     columns.retain(|(_, position)| read.contains(position));
     Ok(Formula { text: text.to_owned(), columns, bound })
+}
+
+/// That of a column which is made of this output, with the collation that it has now.
+fn stored_type(output: &Expression, context: &Context) -> Result<DeclaredType> {
+    let is_ascii = output.collation.is_ascii(context);
+    if is_ascii && output.declared.domain().is_some() && output.base() != Type::Name {
+        unsupported!("a column of a domain that is made from a name");
+    }
+    Ok(output.declared.with_collation(if is_ascii { Collation::Ascii } else { Collation::Default }))
 }
 
 fn remark(part: &ast::IndexColumn) -> String {

@@ -195,7 +195,10 @@ impl PartialEq for Expression {
             (Check(a), Check(b)) => a.oid == b.oid,
             (Quantified(a, all), Quantified(b, other_all)) => (a, all) == (b, other_all),
             (Task(a), Task(b)) => match (&**a, &**b) {
-                (self::Task::Routine { id: a, .. }, self::Task::Routine { id: b, .. }) => a == b,
+                (
+                    self::Task::Routine { id: a, collation, .. },
+                    self::Task::Routine { id: b, collation: other, .. },
+                ) => (a, collation) == (b, other),
                 (self::Task::Builtin(a), self::Task::Builtin(b)) => a == b,
                 (self::Task::System(a), self::Task::System(b)) => std::ptr::eq(*a, *b),
                 _ => Arc::ptr_eq(a, b),
@@ -212,10 +215,10 @@ impl Expression {
         operands: Vec<Self>,
         declared: impl Into<DeclaredType>,
     ) -> Self {
-        let bare =
-            Self { operation, operands, declared: declared.into(), collation: Collation::Default };
-        let collation = Self::collation_of(&bare.operands);
-        bare.collated(collation)
+        let declared: DeclaredType = declared.into();
+        let collation = Self::collation_of(&operands).max(declared.collation());
+        Self { operation, operands, declared: declared.without_collation(), collation }
+            .collated(collation)
     }
 
     pub fn collation_of<'a>(values: impl IntoIterator<Item = &'a Self>) -> Collation {
@@ -230,6 +233,11 @@ impl Expression {
             _ => Collation::Default,
         };
         Self { collation, ..self }
+    }
+
+    /// The type of a column or a field that is made of it.
+    pub fn kept_type(&self) -> DeclaredType {
+        self.declared.with_collation(self.collation.implied())
     }
 
     /// Its value, once that has been put into a slot.

@@ -249,7 +249,7 @@ impl Compiler<'_> {
             (Some(value), _) => Ok(value?.declared),
             (None, Some(table)) => {
                 let row = self.catalog.relation(&self.catalog.resolve(table))?.own_type();
-                Ok(bind::field(Expression::null(row.unwrap_or(Type::Void)), name)?.declared)
+                Ok(bind::field(Expression::null(row.unwrap_or(Type::Void)), name)?.kept_type())
             }
             (None, None) => fail!(SYNTAX_ERROR, "\"{name}\" is not a known variable"),
         }

@@ -197,6 +197,11 @@ impl Variables {
         entry.map(|entry| &entry.kind)
     }
 
+    /// Whether the name means the same without its label. Absent if the label has no such name.
+    pub fn is_innermost(&self, label: &str, name: &str) -> Option<bool> {
+        Some(std::ptr::eq(self.find(Some(label), name)?, self.find(None, name)?))
+    }
+
     pub(super) fn reshape(&mut self, record: Record) {
         fuel::note(self.entries.len());
         for entry in &mut self.entries {
@@ -235,7 +240,9 @@ impl Variables {
             return Some(field);
         }
         Some(match self.find(qualifier, name)? {
-            Kind::Scalar(scalar) => Ok(scalar.value().collated(Collation::OfCall)),
+            Kind::Scalar(scalar) => {
+                Ok(scalar.value().collated(scalar.declared.collation().max(Collation::OfCall)))
+            }
             Kind::Record(record) => self.as_read(record).whole(name),
         })
     }

@@ -262,3 +262,16 @@ fn a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row() {
         assert_eq!(a.run(text).await, "0", "later draws show");
     });
 }
+
+/// PostgreSQL's `last_value` is ahead of the last draw only under `CACHE`.
+#[test]
+#[should_panic(expected = "later draws show")]
+fn known_issue_the_last_value_of_a_busy_sequence_is_its_last_draw() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run("CREATE SEQUENCE ids; CREATE TABLE t (id int DEFAULT nextval('ids'), n int)").await;
+        let text = "WITH new AS (INSERT INTO t (n) VALUES (1), (2), (3) RETURNING id)
+            SELECT sum((SELECT last_value FROM ids WHERE id > 0) - id) FROM new";
+        assert_eq!(a.run(text).await, "0", "later draws show");
+    });
+}

@@ -206,6 +206,8 @@ pub struct IndexColumn {
     pub value: Sourced<Expr>,
     /// One of those that order text by its bytes, as all do here.
     pub operator_class: Option<String>,
+    /// Its class is one of `char(n)`, to which trailing spaces mean nothing.
+    pub ignores_padding: bool,
     pub descending: bool,
     pub nulls_first: bool,
 }

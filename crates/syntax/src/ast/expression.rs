@@ -1,6 +1,6 @@
 //! Scalar expressions.
 
-use conclave_value::{Type, Value};
+use conclave_value::{Collation, Type, Value};
 
 use super::{OrderItem, Query, TypeName, unqualified};
 
@@ -32,7 +32,7 @@ pub enum ExprKind {
     },
     /// `schema.table.column`, or `label.record.field`.
     ColumnIn(Box<[String; 3]>),
-    /// `name.*`, within an expression.
+    /// `name.*`, within an expression. The name may be [`qualified`](super::qualified).
     WholeRow(String),
     /// The word `DEFAULT`, which is legal only as a whole item of `INSERT … VALUES` or `SET`.
     Default,
@@ -89,6 +89,8 @@ pub enum ExprKind {
     },
     /// `CAST(x AS t)`, `x::t` and `t 'literal'`.
     Cast(Box<Expr>, TypeName),
+    /// `x COLLATE "C"`. In an order it is an expression, and so never the name of a result's column.
+    Collate(Box<Expr>, Collation),
     Coalesce(Vec<Expr>),
     NullIf(Box<Expr>, Box<Expr>),
     Greatest(Vec<Expr>),
@@ -158,7 +160,9 @@ impl Expr {
     /// A name that survives a cast or a `CASE` around the expression.
     fn own_name(&self) -> Option<&str> {
         match &self.kind {
-            ExprKind::Column { name, .. } | ExprKind::WholeRow(name) => Some(name),
+            ExprKind::Column { name, .. } => Some(name),
+            ExprKind::WholeRow(name) => Some(unqualified(name)),
+            ExprKind::Collate(inner, _) => inner.own_name(),
             ExprKind::ColumnIn(names) => Some(&names[2]),
             ExprKind::Function(call) => Some(unqualified(&call.name)),
             ExprKind::Cast(inner, _) | ExprKind::Subscript(inner, _) => inner.own_name(),
@@ -181,7 +185,7 @@ impl Expr {
             ExprKind::Cast(_, TypeName::BuiltIn(target)) => Some(target.base.internal_name()),
             ExprKind::Cast(_, TypeName::Named { name, .. }) => Some(unqualified(name)),
             ExprKind::Case { .. } => Some("case"),
-            ExprKind::Subscript(array, _) => array.fallback_name(),
+            ExprKind::Subscript(inner, _) | ExprKind::Collate(inner, _) => inner.fallback_name(),
             _ => None,
         }
     }

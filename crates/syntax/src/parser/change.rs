@@ -29,10 +29,11 @@ impl Parser<'_> {
         })
     }
 
-    fn target(&mut self, allows_bare_alias: bool) -> Result<Target> {
+    fn target(&mut self, is_read: bool) -> Result<Target> {
         let position = self.peek().position;
-        let name = self.object_name()?;
-        let has_alias = self.eat("as") || (allows_bare_alias && self.at_name() && !self.at("set"));
+        let name =
+            if is_read { self.without_descendants(Self::object_name) } else { self.object_name() }?;
+        let has_alias = self.eat("as") || (is_read && self.at_name() && !self.at("set"));
         Ok(Target { name, alias: if has_alias { Some(self.name()?) } else { None }, position })
     }
 
@@ -125,7 +126,6 @@ impl Parser<'_> {
 
     fn update(&mut self, with: Option<With>) -> Result<Box<Update>> {
         self.expect("update")?;
-        self.eat("only");
         Ok(Box::new(Update {
             with,
             table: self.target(true)?,
@@ -138,7 +138,6 @@ impl Parser<'_> {
 
     fn delete(&mut self, with: Option<With>) -> Result<Box<Delete>> {
         self.expect("delete from")?;
-        self.eat("only");
         Ok(Box::new(Delete {
             with,
             table: self.target(true)?,

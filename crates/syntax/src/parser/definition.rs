@@ -223,7 +223,7 @@ impl Parser<'_> {
         };
         self.expect("as identity")?;
         let options = if self.at("(") {
-            self.parenthesized(Self::sequence_options)?
+            self.parenthesized(Self::new_identity_options)?
         } else {
             SequenceOptions::default()
         };
@@ -374,6 +374,7 @@ impl Parser<'_> {
                 is_among(it, "array enum") || Type::from_internal_name(it).is_some()
             })
         };
+        let ignores_padding = operator_class.as_ref().is_some_and(|it| it.starts_with("bpchar_"));
         let operator_class = operator_class.filter(|class| !is_default(class));
         if operator_class
             .as_ref()
@@ -382,7 +383,7 @@ impl Parser<'_> {
             return Err(self.unsupported("this operator class"));
         }
         let (descending, nulls_first) = self.direction();
-        Ok(IndexColumn { value, operator_class, descending, nulls_first })
+        Ok(IndexColumn { value, operator_class, ignores_padding, descending, nulls_first })
     }
 
     /// Returns false if none of these comes next.
@@ -390,11 +391,14 @@ impl Parser<'_> {
         if self.eat("as") {
             options.base = Some(self.declared_type()?.base);
         } else if let Some(cycle) = self.eat_one_of(&[("cycle", true), ("no cycle", false)]) {
-            options.cycle = Some(cycle);
+            if options.cycle.replace(cycle).is_some() {
+                return Err(self.invalid("conflicting or redundant options"));
+            }
         } else if let Some(end) = self.eat_one_of(&[("no minvalue", 0), ("no maxvalue", 1)]) {
             options.unlimited[end] = true;
         } else if self.eat("restart") {
-            let has_value = self.eat("with") || self.peek().kind == Kind::Number || self.at("-");
+            let has_value =
+                self.eat("with") || self.peek().kind == Kind::Number || self.at_any("- +");
             options.restart = Some(has_value.then(|| self.signed_integer()).transpose()?);
         } else if self.eat("owned by") {
             options.owner = Some(if self.eat("none") { None } else { Some(self.column_name()?) });
@@ -407,7 +411,24 @@ impl Parser<'_> {
     }
 
     fn sequence_options(&mut self) -> Result<SequenceOptions> {
-        self.more_sequence_options(SequenceOptions::default())
+        let options = self.more_sequence_options(SequenceOptions::default())?;
+        self.refuse_sequence_name(&options).map(|()| options)
+    }
+
+    fn refuse_sequence_name(&self, options: &SequenceOptions) -> Result<()> {
+        match options.name {
+            Some(_) => Err(self.invalid("invalid sequence option SEQUENCE NAME")),
+            None => Ok(()),
+        }
+    }
+
+    /// Its column gives such a sequence its type, and owns it.
+    fn new_identity_options(&mut self) -> Result<SequenceOptions> {
+        let options = self.more_sequence_options(SequenceOptions::default())?;
+        if options.base.is_some() {
+            return Err(self.invalid("conflicting or redundant options"));
+        }
+        Ok(SequenceOptions { owner: None, ..options })
     }
 
     fn more_sequence_options(&mut self, mut options: SequenceOptions) -> Result<SequenceOptions> {
@@ -572,6 +593,10 @@ impl Parser<'_> {
                 mode => always = mode,
             }
         }
+        self.refuse_sequence_name(&options)?;
+        if options.base.is_some() || options.owner.is_some() {
+            return Err(self.invalid("the sequence options AS and OWNED BY are not supported here"));
+        }
         Ok(AlterAction::SetIdentity { column, always, options })
     }
 
@@ -624,8 +649,7 @@ impl Parser<'_> {
     /// What follows the word `TRUNCATE`.
     pub(super) fn truncate(&mut self) -> Result<Statement> {
         self.eat("table");
-        self.eat("only");
-        let tables = self.list(Self::object_name)?;
+        let tables = self.list(|parser| parser.without_descendants(Self::object_name))?;
         let restart_identity = !self.eat("continue identity") && self.eat("restart identity");
         Ok(Statement::Truncate { tables, restart_identity, cascade: self.cascade() })
     }

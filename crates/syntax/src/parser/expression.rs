@@ -1,6 +1,6 @@
 //! Operators, by precedence climbing.
 
-use conclave_value::{Result, Type, Value};
+use conclave_value::{Collation, Result, Type, Value};
 
 use super::Parser;
 use crate::ast::{Expr, ExprKind, FunctionCall};
@@ -207,10 +207,12 @@ impl Parser<'_> {
             }
             Precedence::Collation => {
                 self.expect("collate")?;
-                if self.collation()? {
+                let is_ascii = self.collation()?;
+                if is_ascii {
                     self.ascii_collation = Some(self.size());
                 }
-                Ok(left.expr.kind)
+                let collation = if is_ascii { Collation::Ascii } else { Collation::Chosen };
+                Ok(ExprKind::Collate(Box::new(left.expr), collation))
             }
             _ if self.eat("operator (") => {
                 self.eat("pg_catalog .");
@@ -282,6 +284,9 @@ impl Parser<'_> {
         position: u32,
     ) -> Result<Expr> {
         let is_comparison = ["=", "<>", "<", "<=", ">", ">="].contains(&symbol);
+        if matches!((&left.kind, &right.kind), (ExprKind::Row(_), ExprKind::Subquery(_))) {
+            return Err(self.unsupported("comparing a row with a subquery"));
+        }
         let (ExprKind::Row(lefts), ExprKind::Row(rights), true) =
             (&left.kind, &right.kind, is_comparison)
         else {

@@ -392,6 +392,13 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// A table's name, which may say `ONLY` or `*`. No table has descendants.
+    fn without_descendants<T>(&mut self, name: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.refuse(&["only ("])?;
+        let is_alone = self.eat("only");
+        name(self).inspect(|_| _ = is_alone || self.eat("*"))
+    }
+
     /// `CASCADE`, `RESTRICT` or nothing.
     fn cascade(&mut self) -> bool {
         !self.eat("restrict") && self.eat("cascade")

@@ -5,7 +5,9 @@ use conclave_value::{DeclaredType, Modifier, Numeric, Result, SqlError, SqlState
 use super::Parser;
 use super::expression::{Precedence, call};
 use crate::Referent;
-use crate::ast::{Expr, ExprKind, Frame, FrameBound, FrameUnit, FunctionCall, TypeName, Window};
+use crate::ast::{
+    Expr, ExprKind, Frame, FrameBound, FrameUnit, FunctionCall, TypeName, Window, qualified,
+};
 use crate::keywords::{Reservation, reservation};
 use crate::lexer::Kind;
 
@@ -110,10 +112,9 @@ impl Parser<'_> {
         Ok(if self.at_parenthesized_query() {
             ExprKind::Subquery(Box::new(self.parenthesized(Self::query)?))
         } else {
-            let start = self.next;
             match <[Expr; 1]>::try_from(self.parenthesized(Self::expressions)?) {
                 Ok([only]) => only.kind,
-                Err(items) => self.refuse_spread_row(start).map(|()| ExprKind::Row(items))?,
+                Err(items) => self.refuse_spread_row(&items).map(|()| ExprKind::Row(items))?,
             }
         })
     }
@@ -199,30 +200,14 @@ impl Parser<'_> {
             self.at("is") || start.checked_sub(2).is_some_and(|at| self.tokens[at].text == "from");
         match &items[..] {
             [] => Err(self.unsupported("an empty row")),
-            [Expr { kind: ExprKind::Column { .. } | ExprKind::WholeRow(_), .. }]
-                if is_compared && self.spreads_row(start) =>
-            {
-                Ok(items.remove(0).kind)
-            }
-            _ => self.refuse_spread_row(start).map(|()| ExprKind::Row(items)),
+            [Expr { kind: ExprKind::WholeRow(_), .. }] if is_compared => Ok(items.remove(0).kind),
+            _ => self.refuse_spread_row(&items).map(|()| ExprKind::Row(items)),
         }
     }
 
-    /// Whether an item of the list in parentheses, from `start` up to here, ends in `.*`.
-    fn spreads_row(&self, start: usize) -> bool {
-        let mut depth = 0;
-        self.tokens[start..self.next].windows(3).any(|tokens| {
-            let [first, second, third] = [0, 1, 2]
-                .map(|at| if tokens[at].kind == Kind::String { "" } else { &*tokens[at].text });
-            depth += i32::from(first == "(") - i32::from(first == ")");
-            (depth, first, second) == (1, ".", "*") && matches!(third, "," | ")")
-        })
-    }
-
-    /// There it would stand for the row's fields, and not for the row.
-    pub(super) fn refuse_spread_row(&self, start: usize) -> Result<()> {
-        self.pace.burn(8 * (self.next - start))?;
-        if self.spreads_row(start) {
+    /// In a row or in `VALUES`, `name.*` would stand for the row's fields, and not for the row.
+    pub(super) fn refuse_spread_row(&self, items: &[Expr]) -> Result<()> {
+        if items.iter().any(|it| matches!(it.kind, ExprKind::WholeRow(_))) {
             Err(self.unsupported("a row's .* in a list of values"))
         } else {
             Ok(())
@@ -380,10 +365,11 @@ impl Parser<'_> {
         let mut names = vec![self.name()?];
         while self.eat(".") {
             if self.eat("*") {
-                if names.len() == 1 {
-                    return Ok(ExprKind::WholeRow(names.remove(0)));
-                }
-                break;
+                return match &names[..] {
+                    [table] => Ok(ExprKind::WholeRow(table.clone())),
+                    [schema, table] => Ok(ExprKind::WholeRow(qualified(schema, table))),
+                    _ => Err(self.unsupported("a column name of so many parts")),
+                };
             }
             names.push(self.label()?);
         }
@@ -413,7 +399,8 @@ impl Parser<'_> {
         }
     }
 
-    pub(super) fn function_call(&mut self) -> Result<FunctionCall> {
+    /// A call in `FROM` or after `CALL`, which ends with its arguments.
+    pub(super) fn bare_call(&mut self) -> Result<FunctionCall> {
         let (first, start, word) = (self.next, self.size(), self.label()?);
         let (name, is_built_in) = match self.after(".", Self::label)? {
             None => (word, false),
@@ -435,6 +422,11 @@ impl Parser<'_> {
         {
             self.refuse_ascii_collation(start)?;
         }
+        Ok(call)
+    }
+
+    fn function_call(&mut self) -> Result<FunctionCall> {
+        let mut call = self.bare_call()?;
         self.refuse(&["within group"])?;
         if self.eat("filter ( where") {
             call.filter = Some(self.expression()?);

@@ -81,7 +81,7 @@ impl Parser<'_> {
         self.common_tables.truncate(outside);
         self.common_tables.extend(self.references.is_some().then(|| name.clone()));
         self.refuse(&["cycle"])?;
-        if self.mentions.len() == COMMON_TABLES_MAX {
+        if self.mentions.len() >= COMMON_TABLES_MAX {
             let message = format!("a statement can have at most {COMMON_TABLES_MAX} WITH queries");
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
         }
@@ -96,10 +96,19 @@ impl Parser<'_> {
         }
     }
 
+    /// What follows a query's parentheses is part of that query, and so sees its `WITH`.
+    fn reopen(&mut self, with: &With) {
+        for CommonTable { name, mentions, .. } in &with.tables {
+            self.common_tables.extend(self.references.is_some().then(|| name.clone()));
+            self.mentions.push((name.clone(), *mentions));
+        }
+    }
+
     pub(super) fn query_after(&mut self, with: Option<With>) -> Result<Query> {
         self.nested(|parser| {
             let mut query = parser.set_operations("union except")?;
-            let has_with = with.is_some();
+            query.with.iter().for_each(|with| parser.reopen(with));
+            let has_with = with.is_some() || query.with.is_some();
             parser.set_clause(&mut query.with, with, "WITH")?;
             let order_by = parser.list_after("order by", Self::order_item)?;
             if !order_by.is_empty() && !query.order_by.is_empty() {
@@ -197,15 +206,15 @@ impl Parser<'_> {
 
     fn simple_query(&mut self) -> Result<Query> {
         if self.eat("values") {
-            let start = self.next;
             let rows = self.list(|parser| parser.parenthesized(Self::expressions))?;
-            self.refuse_spread_row(start)?;
+            rows.iter().try_for_each(|row| self.refuse_spread_row(row))?;
             if rows.iter().any(|row| row.len() != rows[0].len()) {
                 return Err(self.invalid("VALUES lists must all be the same length"));
             }
             return Ok(QueryBody::Values(rows).into());
         }
         if self.eat("table") {
+            self.refuse(&["only"])?;
             self.note(Referent::Star, self.next - 1, "table");
             return self.table_query(|_| Ok(Vec::new()));
         }
@@ -224,8 +233,9 @@ impl Parser<'_> {
         let (star, position) = (self.tokens[self.next - 1].position, self.peek().position);
         let (schema, name) = self.read_relation()?;
         self.note_from(self.tokens[self.next - 1].end, Referent::Alias, "", position);
+        let table = Some(name.clone());
         let item = |name| SelectItem::Expr {
-            expr: Expr { kind: ExprKind::Column { table: None, name }, position },
+            expr: Expr { kind: ExprKind::Column { table: table.clone(), name }, position },
             alias: None,
         };
         let (columns, mut seen) = (columns(self)?, std::collections::BTreeSet::new());
@@ -260,10 +270,7 @@ impl Parser<'_> {
         select.from = self.list_after("from", Self::joined_tables)?;
         select.filter = self.after("where", Self::expression)?;
         self.refuse(&["group by distinct", "group by all"])?;
-        select.group_by = self.list_after("group by", |parser| {
-            parser.refuse(&["rollup (", "cube (", "grouping sets", "( )"])?;
-            parser.expression()
-        })?;
+        select.group_by = self.list_after("group by", Self::group_keys)?.concat();
         select.having = self.after("having", Self::expression)?;
         select.windows = self.list_after("window", |parser| {
             let name = parser.name()?;
@@ -279,6 +286,15 @@ impl Parser<'_> {
             ));
         }
         Ok(select)
+    }
+
+    /// Parentheses around several keys mean nothing.
+    fn group_keys(&mut self) -> Result<Vec<Expr>> {
+        self.refuse(&["rollup (", "cube (", "grouping sets", "( )"])?;
+        Ok(match (self.at("("), self.expression()?) {
+            (true, Expr { kind: ExprKind::Row(keys), .. }) => keys,
+            (_, key) => vec![key],
+        })
     }
 
     fn select_into(&mut self) -> Result<()> {
@@ -304,23 +320,16 @@ impl Parser<'_> {
             self.note(Referent::Star, first, "");
             return Ok(SelectItem::Wildcard { table: None, position });
         }
-        let mut schema = None;
-        if self.symbol_at(1) == "." && self.symbol_at(3) == "." && self.symbol_at(4) == "*" {
-            schema = Some(self.label()?);
-            self.expect(".")?;
-        }
-        if self.symbol_at(1) == "." && self.symbol_at(2) == "*" && self.symbol_at(3) != "::" {
-            let name = self.name()?;
-            let table = schema.map(|it| crate::ast::qualified(&it, &name)).or(Some(name));
-            self.expect(". *")?;
-            self.note(Referent::Star, first, "");
-            return Ok(SelectItem::Wildcard { table, position });
-        }
         let expr = self.expression()?;
         let is_bare_label = matches!(self.peek().kind, Kind::Word | Kind::QuotedName)
             && !needs_as(self.symbol())
             && !self.ends_procedural_clause();
         let alias = if self.eat("as") || is_bare_label { Some(self.label()?) } else { None };
+        // Neither parentheses nor an alias make one column of it.
+        if let ExprKind::WholeRow(table) = expr.kind {
+            self.note(Referent::Star, first, "");
+            return Ok(SelectItem::Wildcard { table: Some(table), position });
+        }
         Ok(SelectItem::Expr { expr, alias })
     }
 
@@ -391,7 +400,7 @@ impl Parser<'_> {
         }
         self.refuse(&["rows from", "xmltable ("])?;
         if self.at_function_call() {
-            let (start, call) = (self.size(), Box::new(self.function_call()?));
+            let (start, call) = (self.size(), Box::new(self.bare_call()?));
             self.refuse_ascii_collation(start)?;
             let with_ordinality = self.eat("with ordinality");
             return Ok(FromItem::Function { call, with_ordinality, alias: self.alias()? });
@@ -406,6 +415,7 @@ impl Parser<'_> {
                 _ => Err(self.invalid("syntax error at or near \")\"")),
             };
         }
+        self.refuse(&["only ("])?;
         self.eat("only");
         let position = self.peek().position;
         let (schema, name) = self.read_relation()?;

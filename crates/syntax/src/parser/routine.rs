@@ -116,6 +116,10 @@ impl Parser<'_> {
             return Ok(());
         }
         if self.eat("set search_path to") || self.eat("set search_path =") {
+            if self.eat("default") {
+                routine.search_path = None;
+                return Ok(());
+            }
             return self.search_path().map(|path| routine.search_path = Some(path));
         }
         self.refuse(&["set", "begin atomic", "return", "window"])?;

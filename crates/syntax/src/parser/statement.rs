@@ -137,8 +137,10 @@ impl Parser<'_> {
 
     fn fetch(&mut self, gives_rows: bool) -> Result<Statement> {
         self.refuse(&["prior", "first", "last", "absolute", "relative", "backward", "-"])?;
-        self.eat_any("next forward");
+        let is_next = self.eat("next");
+        _ = is_next || self.eat("forward");
         let count = match self.peek().kind {
+            _ if is_next => Some(1),
             Kind::Number => match u32::try_from(self.signed_integer()?) {
                 Ok(count @ 1..) => Some(count),
                 _ => return Err(self.unsupported("fetching this number of rows")),
@@ -151,10 +153,7 @@ impl Parser<'_> {
 
     fn lock(&mut self) -> Result<Statement> {
         self.eat("table");
-        let tables = self.list(|parser| {
-            parser.eat("only");
-            parser.object_name().inspect(|_| _ = parser.eat("*"))
-        })?;
+        let tables = self.list(|parser| parser.without_descendants(Self::object_name))?;
         let modes = [
             ("in access share mode", LockMode::Open),
             ("in row share mode", LockMode::Open),
@@ -173,7 +172,7 @@ impl Parser<'_> {
     }
 
     fn call(&mut self) -> Result<Statement> {
-        Ok(Statement::Call(Box::new(self.function_call()?)))
+        Ok(Statement::Call(Box::new(self.bare_call()?)))
     }
 
     fn anonymous_block(&mut self) -> Result<Statement> {

@@ -162,7 +162,7 @@ impl Function {
     /// The form that takes its place for arguments of this collation.
     pub fn collated(&'static self, collation: Collation) -> &'static Self {
         let tables = match collation {
-            Collation::Default => return self,
+            Collation::Default | Collation::Chosen => return self,
             Collation::OfCall => [text::FOR_VARIABLES, pattern::FOR_VARIABLES],
             Collation::Ascii => [text::FOR_NAMES, pattern::FOR_NAMES],
         };

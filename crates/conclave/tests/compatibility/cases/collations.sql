@@ -27,3 +27,23 @@ SELECT upper(a), upper(b) FROM t, each(n) a, each(s) b ORDER BY id
 CREATE PROCEDURE shout(a name, INOUT b text) LANGUAGE plpgsql AS 'BEGIN b := upper(b); END'
 CALL shout('a', 'é')
 DO $$ DECLARE c text := 'é'::name; BEGIN ASSERT upper(c) = 'É'; END $$
+-- A stored column and a record's field keep it too.
+CREATE TABLE kept AS SELECT id, n::text AS x, n::varchar(3) AS y, n::char(3) AS z, ARRAY[n::text] AS a, s, n::text COLLATE "default" AS d FROM t
+INSERT INTO kept VALUES (3, 'ü', 'ü', 'ü', '{ü}', 'ü', 'ü'); ALTER TABLE kept ADD g text GENERATED ALWAYS AS (upper(x)) STORED
+SELECT x, y, z, upper(x), upper(y), upper(z), upper(a[1]), upper(s), upper(d), g, upper((k).x), x ILIKE 'Ü' FROM kept k ORDER BY id
+INSERT INTO kept (y) VALUES ('long')
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'kept'::regclass AND attnum > 0 ORDER BY attnum
+CREATE TABLE alike (LIKE kept); INSERT INTO alike TABLE kept; CREATE UNIQUE INDEX ON alike (upper(x)); INSERT INTO alike (x) VALUES ('Ü')
+ALTER TABLE alike ALTER x TYPE text
+ALTER TABLE alike ALTER y TYPE varchar; SELECT upper(x), upper(y) FROM alike ORDER BY id
+CREATE FUNCTION of_row(k kept) RETURNS text LANGUAGE plpgsql AS $$ DECLARE x kept.x%TYPE := 'é'; BEGIN RETURN upper(k.x) || upper(k.s) || upper(x); END $$
+SELECT of_row(k) FROM kept k ORDER BY id
+CREATE FUNCTION fields(a text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN SELECT n::text AS x, s, a AS b INTO r FROM t WHERE id = 1; RETURN upper(r.x) || upper(r.s) || upper(r.b); END $$
+SELECT fields('é'), fields('é'::name)
+CREATE FUNCTION store(a text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DROP TABLE IF EXISTS stored'; CREATE TABLE stored AS SELECT a AS b; END $$
+SELECT store('é'); SELECT upper(b) FROM stored; SELECT store('é'::name); SELECT upper(b) FROM stored
+-- One that is named overrules it, as far as the next column, subquery or call.
+SELECT upper(n::text COLLATE "default"), upper(n || s COLLATE "default"), upper(n || 'é' COLLATE "default"), plain(n::text COLLATE "default"), n::text ILIKE 'É' COLLATE "default" FROM t ORDER BY id
+SELECT upper(x), upper(x || n), upper((SELECT s COLLATE "default") || n) FROM (SELECT id, n, s, n::text COLLATE "default" AS x FROM t) q ORDER BY id
+SELECT 1 COLLATE "C"
+refused: SELECT upper(n COLLATE "default") FROM t

@@ -187,13 +187,13 @@ fn a_large_move_is_made_in_bulk_unless_something_could_tell() {
 /// A cluster with a table `t` that is too large for an ordinary transaction to change.
 async fn with_large_table(world: &World) -> (Cluster<Engine>, Connection) {
     let mut below = conclave_transaction::Settings::small();
-    below.transaction_memory_bytes = 1 << 20;
+    below.transaction_memory_bytes = 256 << 10;
     let settings = Settings { operator_memory_bytes: 64 << 20, ..small_settings() };
     let cluster = start_with(world, settings, below).await;
     let mut a = connect(&cluster, 1).await;
     a.run("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, pad text)").await;
     let row = "g, g, repeat('x', CASE g % 500 WHEN 0 THEN 9000 ELSE 500 END)";
-    assert!(a.query(&fill("t", row, 1, 4000)).await.is_ok());
+    assert!(a.query(&fill("t", row, 1, 1000)).await.is_ok());
     (cluster, a)
 }
 
@@ -208,17 +208,17 @@ fn a_large_move_within_one_table_is_made_in_bulk() {
             THEN (SELECT pad FROM t WHERE id = gone.id) ELSE pad END, 600) FROM gone";
         let postponed = "WITH kept AS (INSERT INTO t SELECT -id, -code, pad FROM t) DELETE FROM t";
         let doubled = "WITH old AS (UPDATE t SET pad = pad || 'y' RETURNING *)
-            INSERT INTO t SELECT id + 4000, -code, CASE id % 100 WHEN 0
+            INSERT INTO t SELECT id + 1000, -code, CASE id % 100 WHEN 0
             THEN (SELECT pad FROM t WHERE id = old.id) ELSE left(pad, -1) END FROM old";
         // Each part reads the table as it was.
         for (text, contents) in [
             (
                 &*format!("{GONE} INSERT INTO t SELECT -id, code, pad FROM gone"),
-                "4000|-8002000|8002000|2068000",
+                "1000|-500500|500500|517000",
             ),
-            (&*format!("{GONE} INSERT INTO t {joined}"), "4000|-8002000|-8002000|2000800"),
-            (postponed, "4000|8002000|8002000|2000800"),
-            (doubled, "8000|32004000|0|4005600"),
+            (&*format!("{GONE} INSERT INTO t {joined}"), "1000|-500500|-500500|500200"),
+            (postponed, "1000|500500|500500|500200"),
+            (doubled, "2000|2001000|0|1001400"),
         ] {
             assert_eq!(a.query(text).await.err(), None, "{text}");
             assert_eq!(a.run(CONTENTS).await, contents, "{text}");
@@ -241,7 +241,7 @@ fn a_large_move_may_call_a_routine_that_draws_from_a_sequence() {
         .await;
         let text = "WITH gone AS (DELETE FROM t RETURNING pad) INSERT INTO u SELECT next_id(), pad FROM gone";
         assert_eq!(a.query(text).await.err(), None);
-        assert_eq!(a.run("SELECT count(*), (SELECT count(*) FROM t) FROM u").await, "4000|0");
+        assert_eq!(a.run("SELECT count(*), (SELECT count(*) FROM t) FROM u").await, "1000|0");
     });
 }
 
