@@ -23,12 +23,12 @@ The numbers of parameters, and the plainest cases of the user's overloads, were 
 
 **Cost.** A call that fits both the user's routine and a built-in function of any type gets 0A000, unless its arguments are texts.
 
-| of 39,463 statements | 49c9f45 | after |
-|---|---|---|
-| another answer | 206 | 220 |
-| accepted, though PostgreSQL rejects it | 107 | 94 |
-| another error | 117 | 109 |
-| refused with another code than 0A000 | 150 | 124 |
+| of 39,463 statements | 49c9f45 | after | after [its relatives](bug-written-and-passed-over.md) |
+|---|---|---|---|
+| another answer | 206 | 220 | 219 |
+| accepted, though PostgreSQL rejects it | 107 | 94 | 93 |
+| another error | 117 | 109 | 107 |
+| refused with another code than 0A000 | 150 | 124 | 118 |
 
 More answers differ because more statements run: 17 more views are shown as they were written.
 

@@ -37,3 +37,6 @@ An independent review ran these against PostgreSQL 15.
 | `known_issue_a_change_in_with_waits_for_a_join_that_reads_it` | Replaced by a comparison with two of PostgreSQL's plans. | Sound. PostgreSQL gives both answers, and its manual promises neither. |
 | `known_issue_a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row` | It passed by using an uncommitted sequence. | **Weaker.** The old case still differs from PostgreSQL, so it is a known issue again. |
 | three other known issues | They lost `should_panic`, and gained cases. | Stricter. |
+
+The review itself gave `with_large_table` a quarter of its rows and of its memory, which takes the largest test from 35 CPU-seconds to 13. A known issue on the same table shows that
+going row by row still gets 54000. It also moved a mended line of `known_issue_all_of_postgresqls_regression_sql…` to `cases/collations.sql`.
