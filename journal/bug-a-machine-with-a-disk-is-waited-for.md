@@ -16,7 +16,7 @@ keeps the highest in memory. A write is acknowledged only when every online copy
   waits for its mirror, and that the last copy of a pair has come back blank or old.
 
 **A relative that lost a commit.** A third copy that had been away returned first, caught up from the lone copy that had dropped the write, and passed for the second copy.
-Now the receipts are also asked if any disk has come online since another left.
+The receipts were then also asked if any disk had come online since another left, which was [not enough](bug-a-copy-of-the-lone-copy-ended-the-wait.md).
 
 **Rejected.** A durable note beside each write costs a second write, and cannot tell a write that was dropped from one that never arrived. To make a receipt without its block an
 error even when all copies are online would stop a sound cluster, since a server can take a dying writer's last write and refuse the one before.

@@ -12,6 +12,13 @@ and where nothing shows that a copy is *not* older, to serve it might be a wrong
 **Every disk that took a write silently drops it.** No fix is possible: the disks are then just as if the writer had died before it, and from that state the cluster must go on.
 Telling more disks only raises how many must lie. For a log or the metadata that is at least two, and promise 1 is about one. For a page it is at least two with three failure groups, unless disks of two are away.
 
+When the two disks fail in different ways, one dropping the write and the other going back, the first server's [receipt](bug-a-copy-of-the-lone-copy-ended-the-wait.md) makes it an error.
+Three cases stay silent, because each looks just like a history with one bad disk and no acknowledgement, from which the cluster must go on:
+
+- The first server has restarted, and forgotten. That is a power cut after which one disk is blank.
+- The second disk has gone back by less than a stamp, and passes for restarted. That is a last write that reached only the first disk, which dropped it.
+- The first disk has kept a later write that was under way at the same time. That is a write which it refused, beside a blank disk.
+
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
 
 - *Tried:* to believe no sheet that has one copy online. With one of two disks down, 47 of 48 pages were refused, so the loss of one disk stopped the cluster. And it does not even help:

@@ -18,7 +18,7 @@ use crate::{Timing, View};
 
 /// It is also raised when the layers above can no longer read their older formats. The record is read
 /// first, so such disks are refused before a join or a recovery has written anything.
-pub(crate) const FORMAT_VERSION: u8 = 6;
+pub(crate) const FORMAT_VERSION: u8 = 7;
 
 /// The most bytes that earlier epochs take in a record.
 const HISTORY_BYTES: usize = 8 << 10;
@@ -88,6 +88,7 @@ impl Record {
             founded: Epoch(0),
             founding_id: 0,
             latest_lives: BTreeMap::new(),
+            last_single_copy: Epoch(0),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
             removed_disks: BTreeSet::new(),
@@ -260,12 +261,17 @@ impl Record {
     /// Moves `disk`, which must be in this record, to `state`.
     pub fn move_disk(&mut self, disk: DiskId, state: DiskState, event: DiskEvent) -> &mut Disk {
         self.note(Event::Disk(disk, event));
-        let is_witness = self.view.is_online(disk)
-            && self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
-        let entry = self.view.disks.get_mut(&disk).expect("a disk of this record");
-        entry.enter(state, self.view.epoch);
-        if let Some(behind) = entry.behind.as_mut().filter(|_| is_witness) {
-            behind.witness_of = self.reopened_in;
+        let was_online = self.view.is_online(disk);
+        let is_witness = self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
+        let epoch = self.epoch();
+        self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
+        self.view.last_single_copy = self.view.last_single_copy();
+        let entry = self.view.disks.get_mut(&disk).expect("it was just found");
+        if let Some(behind) = entry.behind.as_mut().filter(|_| was_online) {
+            behind.last_single_copy = self.view.last_single_copy;
+            if is_witness {
+                behind.witness_of = self.reopened_in;
+            }
         }
         match event {
             DiskEvent::Failed | DiskEvent::Unfenced => {
@@ -326,8 +332,11 @@ mod tests {
     #[test]
     fn a_record_of_an_unknown_format_is_refused() {
         let mut bytes = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode().to_vec();
-        bytes[0] = 99;
-        assert!(matches!(Record::decode(&bytes), Err(Error::UnknownFormat(99))));
+        // Format 6 did not say when a log last had a single copy.
+        for format in [6, 99] {
+            bytes[0] = format;
+            assert!(matches!(Record::decode(&bytes), Err(Error::UnknownFormat(it)) if it == format));
+        }
     }
 
     #[test]
@@ -360,8 +369,13 @@ mod tests {
                 let disk = record.move_disk(id, DiskState::Resyncing, DiskEvent::Returned);
                 (disk.held, disk.floor, disk.boot.0, disk.capacity) = (old, old, u64::MAX, 1 << 48);
                 let (since, lowest_stamp) = (old.epoch, Some(old));
-                disk.behind =
-                    Some(Behind { since, rolled_back: true, lowest_stamp, witness_of: since });
+                disk.behind = Some(Behind {
+                    since,
+                    rolled_back: true,
+                    lowest_stamp,
+                    witness_of: since,
+                    last_single_copy: since,
+                });
             }
             assert!(record.encode().len() <= RECORD_BYTES_MAX, "{}", record.encode().len());
         }

@@ -37,6 +37,8 @@ pub struct View {
     pub mirror_sets: Vec<Vec<DiskId>>,
     /// In how many failure groups every log is kept: three, unless the cluster began with only two.
     pub log_copies: u8,
+    /// See [`View::last_single_copy`].
+    pub(crate) last_single_copy: Epoch,
     /// Belongs to the storage manager. Empty until it has formatted the disks.
     pub storage_root: Bytes,
 }
@@ -132,12 +134,16 @@ impl View {
         usize::from(self.log_copies).saturating_sub(groups.len())
     }
 
-    /// Whether some disk has come online since another left that is still away.
-    pub fn has_caught_up_without_a_disk(&self) -> bool {
-        let first_left = self.disks.values().filter_map(|disk| Some(disk.behind?.since)).min();
-        let came_after =
-            |left| self.disks.values().any(|it| it.behind.is_none() && it.since > left);
-        first_left.is_some_and(came_after)
+    /// The latest [`View::single_copy_since`] of this or any earlier view, or zero. The copies that have been
+    /// made since then know no more than that single one.
+    pub fn last_single_copy(&self) -> Epoch {
+        self.last_single_copy.max(self.single_copy_since().unwrap_or_default())
+    }
+
+    /// Whether a disk is away whose leaving, or an earlier one's, came to leave some log with a single copy
+    /// after `epoch`. It may have what that copy has dropped, however many have caught up from there.
+    pub fn lacks_a_disk_since_single_copy(&self, epoch: Epoch) -> bool {
+        self.disks.values().any(|disk| disk.behind.is_some_and(|it| it.last_single_copy > epoch))
     }
 
     /// The disks that are not online.
@@ -204,11 +210,14 @@ pub struct Behind {
     /// The last cold start with restarted disks that it stayed online through, if its leaving may then have left
     /// some log with a single copy. That copy may have gone back. Otherwise zero.
     pub(crate) witness_of: Epoch,
+    /// [`View::last_single_copy`] just after it left.
+    pub(crate) last_single_copy: Epoch,
 }
 
 impl Behind {
     fn since(since: Epoch) -> Self {
-        Self { since, rolled_back: false, lowest_stamp: None, witness_of: Epoch(0) }
+        let (witness_of, last_single_copy) = Default::default();
+        Self { since, rolled_back: false, lowest_stamp: None, witness_of, last_single_copy }
     }
 }
 

@@ -316,15 +316,23 @@ impl Ring {
         Ok(())
     }
 
-    /// Whether a disk that is online, and has the place of block `number`, took it or a later one.
-    pub(crate) async fn has_receipt(
+    /// The last block from `number` on that was taken by a disk which is online, and has the place of that one.
+    pub(crate) async fn last_taken(
         &self,
         (member, track): (Member, Track),
         number: u64,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<u64>, Error> {
         let (offset, _) = self.pieces(track, number..number + 1).next().expect("a block");
         let (topic, before) = receipt(member, track, number);
-        Ok(self.file_of(track).receipts_at(offset).await?.on(topic) > before)
+        let last @ Note([_, end, _]) = self.file_of(track).receipts_at(offset).await?.on(topic);
+        Ok((last > before).then(|| end - 1))
+    }
+
+    /// Whether any current copy of any track has this block.
+    pub(crate) async fn has_block(&self, member: Member, number: u64) -> Result<bool, Error> {
+        let (mut found, _) = self.read_copies(Track::Ring, member, number..number + 1).await?;
+        self.look_in_hedge_logs(member, number, &mut found).await?;
+        Ok(matches!(found[0], Found::Block(..)))
     }
 
     /// Looks for blocks of `member`'s log on whichever copy is handiest.

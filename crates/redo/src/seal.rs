@@ -57,23 +57,30 @@ pub(crate) async fn find_span(
         runtime.probe("redo: a log is shorter than its note");
         give_up_end(ring, end, "was acknowledged, and is on no copy", given_up)?;
     }
-    if search.lap.contains(&end) {
-        let gaps = ring.gaps(end).await?;
-        let is_witnessed = view.single_copy_since() <= Some(noted.epoch.max(opened_in));
-        for gap in gaps.iter().filter(|gap| !gap.has_all_copies && !given_up.missing_disks) {
-            let is_alone = !is_witnessed && gap.online_copies < 2;
-            // A copy that has caught up from the lone one is no second word.
-            let needs_receipts = is_alone || view.has_caught_up_without_a_disk();
-            if is_alone && !is_receipted
-                || needs_receipts && ring.has_receipt((member, gap.track), end).await?
-            {
-                return Ok(None);
-            } else if is_alone {
-                runtime.probe("redo: receipts vouch for a lone copy");
-            }
+    // Even a ring that is full may have gone on, if the cut mark is old too.
+    let gaps = ring.gaps(end).await?;
+    let (witnessed_in, old_copy_in) = (noted.epoch.max(opened_in), notes.on(Topic::OldCopy).0[0]);
+    // Unless its writer lived to note it, the time with a single copy leaves only that copy's word.
+    let is_in_doubt = view.last_single_copy() > witnessed_in && !given_up.missing_disks;
+    for gap in gaps.iter().filter(|_| is_in_doubt) {
+        let taken = ring.last_taken((member, gap.track), end).await?;
+        let lacks_a_word =
+            gap.online_copies < 2 || view.lacks_a_disk_since_single_copy(witnessed_in);
+        if !gap.has_all_copies && (taken.is_some() || lacks_a_word && !is_receipted) {
+            return Ok(None);
+        } else if !gap.has_all_copies && lacks_a_word {
+            runtime.probe("redo: receipts vouch for a lone copy");
         }
+        // A hole before that block proves nothing: a sound server may have refused a dying writer.
+        if let Some(taken) = taken.filter(|_| old_copy_in >= view.last_single_copy().0)
+            && !ring.has_block(member, taken).await?
+        {
+            give_up_end(ring, end, "may have been acknowledged, and is on no copy", given_up)?;
+        }
+    }
+    if search.lap.contains(&end) {
         // A copy that has gone back may lack a block that needed no note.
-        let has_gone_back = notes.on(Topic::OldCopy).0[0] >= opened_in.0;
+        let has_gone_back = old_copy_in >= opened_in.0;
         for gap in gaps.iter().filter(|gap| gap.state != GapState::Unwritten) {
             if gap.state == GapState::Rotten || has_gone_back {
                 give_up_end(ring, end, "is damaged on every copy", given_up)?;

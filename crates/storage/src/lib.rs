@@ -46,7 +46,8 @@
 //!    a takeover needs two copies, or receipts. By the note it can also use one that has yet to catch up.
 //! 10. **The server of every online copy of a log has the receipts for its writes,** back to the last cold
 //!     start with restarted disks. It took those writes itself, or was given the receipts at the end of a
-//!     resync or a move. So a device that has dropped a write is found out with no other disk.
+//!     resync or a move. So a device that has dropped a write is found out with no other disk, and also
+//!     when that has returned blank.
 //! 11. **A block that vouches for others is set aside only if its disk may really lack a write of it.** Nothing
 //!     could vouch for it in turn. So the catalog lists each such write that skips a disk, before the write ends
 //!     and before that disk's resync begins (`metadata::absences`).

@@ -148,3 +148,21 @@ fn just_after_the_votes_have_moved_a_restart_is_judged_only_once_the_former_vote
         assert_eq!(!moves.is_empty(), is_judged);
     }
 }
+
+#[test]
+fn a_formatter_is_admitted_only_before_any_node_has_been() {
+    let is_admitted = |has_had_a_node: bool| {
+        let mut base = fixture::first_record(1, 3, &[]);
+        if !has_had_a_node {
+            base.view.control.node = crate::FORMATTER;
+        }
+        let disks = fixture::disk_evidence([Some(fixture::shown(0, stamp_of(base.epoch()))); 3]);
+        let formatter = fixture::healthy(fixture::seat(&base, 0), BTreeMap::new(), &disks);
+        let (me, alert_for) = (formatter.seat.token, fixture::AGES);
+        let nodes = base.seated().cloned().map(fixture::unheard).chain([formatter]).collect();
+        let evidence = Evidence { me, nodes, disks, expected_nodes: 0, alert_for };
+        let hindsight = || fixture::hindsight(Stamp::default());
+        super::judge(&base, &evidence, &Settings::default(), hindsight).is_some()
+    };
+    assert!(is_admitted(false) && !is_admitted(true));
+}

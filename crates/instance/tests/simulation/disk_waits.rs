@@ -5,10 +5,12 @@ use conclave_instance::config::Layout;
 use conclave_instance::status::DiskState;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_simulator::{Process, World, simulate};
-use conclave_types::DiskId;
+use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::drains::{Clients, start_as};
+use crate::files::inside;
 use crate::lasting::write_everywhere;
+use crate::one_bad_disk::{blocks_of, is_page};
 use crate::run::{PATIENCE, SECOND};
 use crate::stalls::longest_wait;
 
@@ -97,6 +99,48 @@ fn status_names_the_disk_that_a_recovery_waits_for() {
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         assert!(cluster.status().await.disk_waits.is_empty());
     });
+}
+
+/// One failure group goes, the other loses the blocks that `is_hit`, and every cache is lost.
+async fn assert_status_names_the_lost_group(world: World, need: Need, is_hit: fn(&[u8]) -> bool) {
+    let cluster = start(&world, 4, 2).await;
+    for instance in 1..=3 {
+        let stack = cluster.stack(instance).unwrap();
+        inside(stack, |it| async move { it.pages.checkpoint().await }).await;
+    }
+    world.sleep(3 * SECOND).await;
+    let away = [2, 4].map(DiskId);
+    away.iter().for_each(|disk| cluster.disk(disk.0).kill());
+    world.sleep(3 * SECOND).await;
+    cluster.nodes().iter().for_each(Process::kill);
+    for drive in [1, 3].map(|disk| cluster.drive(disk)) {
+        let hit = blocks_of(drive.clone()).filter(|(_, block)| is_hit(block));
+        hit.for_each(|(offset, _)| drive.poke(offset, &[0xa5; BLOCK_SIZE]));
+    }
+    cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    let is_it = |it: &DiskWait| it.need == need && it.disks.iter().all(|id| away.contains(id));
+    let is_named = async {
+        while !cluster.status().await.disk_waits.iter().any(is_it) {
+            world.sleep(SECOND / 10).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = world.within(20 * SECOND, is_named) => {}
+        () = write_everywhere(&cluster) => panic!("nothing waits"),
+    }
+}
+
+#[test]
+fn status_names_the_disks_that_have_the_only_sound_copy_of_a_page() {
+    let holds_rows =
+        |block: &[u8]| is_page(block) && block.windows(200).any(|it| it == [b'x'; 200]);
+    simulate(0..1, |world| assert_status_names_the_lost_group(world, Need::SoundData, holds_rows));
+}
+
+#[test]
+fn status_names_those_that_have_the_only_sound_copy_of_the_metadata() {
+    simulate(0..1, |world| assert_status_names_the_lost_group(world, Need::SoundLog, |_| true));
 }
 
 #[test]

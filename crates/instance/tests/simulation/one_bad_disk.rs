@@ -273,11 +273,11 @@ impl BadDisk {
     }
 }
 
-fn is_page(block: &[u8]) -> bool {
+pub fn is_page(block: &[u8]) -> bool {
     block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
-fn blocks_of(drive: Drive) -> impl Iterator<Item = (u64, Bytes)> {
+pub fn blocks_of(drive: Drive) -> impl Iterator<Item = (u64, Bytes)> {
     let data = drive.used_blocks().into_iter().filter(|offset| *offset >= RESERVED_BYTES);
     data.map(move |offset| (offset, drive.peek(offset, BLOCK_SIZE)))
 }

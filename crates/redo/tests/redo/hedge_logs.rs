@@ -1,7 +1,8 @@
 //! Writing round disks that are late.
 
-use conclave_simulator::{World, simulate};
-use conclave_types::{DiskId, NodeId};
+use conclave_runtime::Watched;
+use conclave_simulator::{Probe, World, simulate};
+use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 
 use crate::damage::copies_of;
 use crate::{Cluster, Layers, Life, SECOND, commit, read_all, ring_of, start};
@@ -142,5 +143,31 @@ fn a_log_is_not_cut_at_a_block_that_only_a_hedge_log_has() {
         }
         let end = world.within(SECOND / 5, commit(redo, b"next")).await.unwrap();
         assert!(world.runtime().timeout(SECOND / 5, redo.cut(end)).await.is_err());
+    });
+}
+
+/// A block may reach the ring, and lose its place in a hedge log, between a reader's looks at the two.
+#[test]
+fn a_reader_looks_at_the_ring_again_after_the_hedge_logs() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, crate::damage::ring_of(1 << 20)).await;
+        let (redo, record) = (cluster.next_life(2).await.layers.redo, b"a payment".to_vec());
+        let end = commit(&redo, &record).await.unwrap();
+        let copies = copies_of(&cluster, &record);
+        let block = copies[0].0.peek(copies[0].1, BLOCK_SIZE);
+        copies.iter().for_each(|(drive, offset)| drive.poke(*offset, &[0; BLOCK_SIZE]));
+        let is_missed = Watched::new(false);
+        let shared = is_missed.clone();
+        world.observe(move |_, Probe(name)| {
+            if *name == "redo: a reader turns to the hedge logs" {
+                shared.set(true);
+            }
+        });
+        let land = async {
+            is_missed.wait_for(|it| it.then_some(())).await;
+            copies.iter().for_each(|(drive, offset)| drive.poke(*offset, &block));
+        };
+        let (found, ()) = tokio::join!(biased; read_all(&redo, redo.span(), BLOCK_SIZE), land);
+        assert_eq!(found, Ok(vec![(end, record)]));
     });
 }

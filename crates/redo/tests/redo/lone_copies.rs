@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use conclave_cluster::{DiskState, DiskWait, Need, Note, Topic};
-use conclave_disk::ControlClient;
+use conclave_cluster::{DiskState, DiskWait, Need, Note, Published, Topic};
+use conclave_disk::{ControlClient, RESERVED_BYTES};
 use conclave_redo::{Error, Lsn};
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{Process, World, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
+use futures::future::join_all;
 
 use crate::damage::{copies_of, fill, ring_of};
 use crate::{Cluster, SECOND, commit, read_all, restart, start};
@@ -40,6 +41,14 @@ impl Scene {
         let membership = self.cluster.next_life(1).await.membership;
         let is_offline = |disk| membership.view().disks[disk].state == DiskState::Offline;
         self.cluster.world.until(60 * SECOND, || self.others.iter().all(is_offline)).await;
+    }
+
+    /// Stops the disk of the third copy, which so misses what follows.
+    async fn stop_third(&mut self) -> Process {
+        let third = self.cluster.disk(self.others.pop().unwrap().0);
+        third.kill();
+        self.cluster.world.sleep(3 * SECOND).await;
+        third
     }
 
     /// The lone copy takes the write, and then shows what it held before.
@@ -165,15 +174,119 @@ fn a_disk_that_has_caught_up_knows_of_the_writes_that_it_missed() {
 fn a_third_copy_that_has_caught_up_from_the_lone_one_does_not_end_the_wait() {
     simulate([1, 3], |world| async move {
         let mut scene = Scene::set(&world).await;
-        let third = scene.cluster.disk(scene.others.pop().unwrap().0);
-        third.kill();
-        world.sleep(3 * SECOND).await;
+        let third = scene.stop_third().await;
         scene.commit_and_drop().await;
         scene.cluster.node(2).kill();
         scene.stop_others().await;
         third.restart();
         let found = scene.recover_while_others_return().await.unwrap();
         assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn nor_does_it_if_the_server_of_the_lone_one_has_forgotten_its_receipts() {
+    simulate([1, 3, 5, 7], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let third = scene.stop_third().await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.node(1).restart();
+        scene.cluster.disk(scene.lone.0).restart();
+        world.sleep(3 * SECOND).await;
+        third.restart();
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn nor_does_a_mirror_that_leaves_again_before_it_is_read() {
+    simulate([1, 3, 5, 7], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let third = scene.stop_third().await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        if world.seed() % 4 == 3 {
+            scene.cluster.node(1).restart();
+            scene.cluster.disk(scene.lone.0).restart();
+        }
+        third.restart();
+        world.sleep(10 * SECOND).await;
+        let (id, mirror) = (scene.others[0], scene.cluster.disk(scene.others[0].0));
+        let mut failing = Some(mirror.clone());
+        world.observe(move |_, Published { view, .. }| {
+            failing.take_if(|_| view.is_online(id)).iter().for_each(Process::kill);
+        });
+        mirror.restart();
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found == scene.written, "a commit is lost");
+    });
+}
+
+#[test]
+fn if_the_mirror_returns_blank_the_commit_is_an_error_until_the_operator_gives_it_up() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let third = if scene.others.len() == 2 { Some(scene.stop_third().await) } else { None };
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.drive(scene.others[0].0).wipe();
+        third.iter().for_each(|disk| drop(disk.restart()));
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
+        scene.cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        assert!(scene.recover().await.unwrap() == scene.written[..1]);
+    });
+}
+
+/// Writes are under way on every track when the writer dies.
+#[test]
+fn a_mirror_that_returns_blank_is_no_error_beside_a_copy_that_is_whole() {
+    simulate((0..8).chain([290]), |world| async move {
+        let cluster = start(&world, 2, 2, crate::ring_of(16 << 20)).await;
+        let redo = cluster.next_life(2).await.layers.redo;
+        let commit_for_ever = async |_| {
+            while commit(&redo, &vec![7; world.random_in(1..30_000) as usize]).await.is_ok() {}
+        };
+        let life = SECOND / 1000 * world.random_in(1..50) as u32;
+        world.runtime().timeout(life, join_all((0..8).map(commit_for_ever))).await.ok();
+        let acknowledged = redo.durable_position();
+        cluster.nodes().iter().for_each(world.choose(&[Process::kill, Process::cut_power]));
+        cluster.disk(2).kill();
+        cluster.drive(2).wipe();
+        if world.seed() % 4 == 0 {
+            cluster.disk(1).restart();
+        }
+        cluster.disk(2).restart();
+        cluster.node(1).restart();
+        let logs = cluster.next_life(1).await.layers.redo.sealed_logs().await.unwrap();
+        assert!(logs.iter().any(|it| it.member.node == NodeId(2) && it.end >= acknowledged));
+    });
+}
+
+/// By its old cut mark the log could have no further block.
+#[test]
+fn a_full_ring_that_has_dropped_its_cut_and_all_since_is_not_taken_for_whole() {
+    simulate([0, 2], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let redo = scene.cluster.next_life(2).await.layers.redo;
+        while let Some(reservation) = redo.try_reserve(1) {
+            redo.durable(redo.append(reservation, &[7])).await.unwrap();
+        }
+        let drive = scene.cluster.drive(scene.lone.0);
+        let places = drive.used_blocks().into_iter().filter(|at| *at >= RESERVED_BYTES);
+        let old = Vec::from_iter(places.map(|at| (at, drive.peek(at, BLOCK_SIZE))));
+        redo.cut(redo.durable_position()).await.unwrap();
+        scene.commit().await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        let found = scene.recover_while_others_return().await.unwrap();
+        assert!(found.last() == scene.written.last(), "a commit is lost");
     });
 }
 
@@ -205,6 +318,19 @@ fn the_wait_names_those_disks_and_the_operator_can_give_them_up() {
         scene.cluster.node(1).kill();
         scene.cluster.give_up_missing_disks(1);
         assert!(world.within(20 * SECOND, scene.recover()).await.unwrap() == scene.written[..1]);
+    });
+}
+
+#[test]
+fn the_wait_for_a_whole_copy_names_its_disk_too() {
+    simulate([0], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.stop_others().await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        assert!(world.runtime().timeout(5 * SECOND, scene.recover()).await.is_err());
+        let waits = scene.cluster.next_life(1).await.membership.disk_waits();
+        assert_eq!(waits, [DiskWait { need: Need::SoundLog, disks: scene.others }]);
     });
 }
 

@@ -17,7 +17,8 @@ use conclave_disk::Priority;
 use conclave_types::{BLOCK_SIZE, codec};
 
 use super::witness::{
-    Point, await_holders, awaits_second_copy, holders, incomplete_since, is_alone,
+    Point, await_holders, awaits_second_copy, gives_up_missing_disks, holders, incomplete_since,
+    is_alone,
 };
 use crate::metadata::catalog::{Catalog, Contents, Record};
 use crate::metadata::frame::{self, CheckpointNumber, Header};
@@ -62,7 +63,9 @@ pub(super) struct Found {
 struct Reading {
     /// It must pass through this point.
     noted: Point,
-    /// Nothing after that point has taken effect.
+    /// It must reach this one, which a server has taken.
+    receipted: Point,
+    /// Nothing after the noted point has taken effect.
     ends_there: bool,
     /// Disks that have yet to catch up are read too.
     with_returning: bool,
@@ -115,8 +118,13 @@ impl Log {
                 await_holders(node, &view, Need::LogEnd).await?;
                 continue;
             }
-            let reading =
-                Reading { noted, with_returning: needs_a_second_copy, ..Reading::default() };
+            // The copy that could have mended a dropped write may have returned blank or old.
+            let receipted = match needs_a_second_copy && !gives_up_missing_disks(node) {
+                true => Point::receipted(node).await?.unwrap_or_default(),
+                false => Point::default(),
+            };
+            let with_returning = needs_a_second_copy;
+            let reading = Reading { noted, receipted, with_returning, ..Reading::default() };
             let damage = match Self::read_as(node, reading).await {
                 _ if holders(node, &node.membership.view()).any(|it| it.since > view.epoch) => {
                     continue;
@@ -143,11 +151,11 @@ impl Log {
         view: &View,
         noted: Point,
     ) -> Result<Option<Found>, Error> {
-        let Some(last) = Point::receipted(node).await? else { return Ok(None) };
-        match Self::read_as(node, Reading { noted, ..Reading::default() }).await {
+        let Some(receipted) = Point::receipted(node).await? else { return Ok(None) };
+        match Self::read_as(node, Reading { noted, receipted, ..Reading::default() }).await {
             _ if holders(node, &node.membership.view()).any(|it| it.since > view.epoch) => Ok(None),
             Err(Error::Damaged(_)) => Ok(None),
-            found => Ok(Some(found?).filter(|found| found.log.point().reaches(last))),
+            found => found.map(Some),
         }
     }
 
@@ -238,7 +246,7 @@ impl Log {
             }
             records.iter().for_each(|record| catalog.apply(record));
         }
-        if !is_current {
+        if !is_current || !half.log.point().reaches(reading.receipted) {
             let damage = "no copy of the log has its last writes; see --give-up-damaged-log-ends";
             return Err(Error::Damaged(damage.to_owned()));
         }
@@ -318,16 +326,16 @@ impl Log {
         self.write_with_receipt(start, frame::filler(self.salt), self.point()).await
     }
 
-    /// The receipt is for `point`, and goes with the last piece: a tear need not be waited for.
+    /// The receipt is for `point`. A longer write has none, as it may be torn with no disk at fault, and
+    /// takes effect only by the single block that follows it.
     async fn write_with_receipt(
         &self,
         offset: u64,
         data: Bytes,
         point: Point,
     ) -> Result<(), Error> {
-        let (last, receipt) = (offset + data.len() as u64, point.as_receipt(&self.node));
-        let receipt = move |end| (end == last).then_some(receipt);
-        self.file.write_with_receipts(offset, data, receipt, Priority::Redo).await
+        let receipt = (data.len() == BLOCK_SIZE).then(|| point.as_receipt(&self.node));
+        self.file.write_with_receipts(offset, data, move |_| receipt, Priority::Redo).await
     }
 
     /// Sees to it that every place up to and including `end` holds a filler or a frame.

@@ -375,3 +375,47 @@ impl Resync<'_> {
         self.control.resyncs.lock().insert(self.disk, ResyncProgress { done_bytes, total_bytes });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use conclave_cluster::testing::disk_address;
+    use conclave_simulator::{Probe, simulate};
+
+    use super::*;
+    use crate::testing::{self, Shape};
+    use crate::{NewDisk, Options, Reshape};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn no_disk_comes_online_while_a_member_may_read_what_a_move_has_taken_away() {
+        simulate(0..2, |world| async move {
+            let cluster = testing::start(&world, Shape::new(2, 4), testing::settings()).await;
+            let life = cluster.next_life(3 - cluster.whole().await.control.node.0).await;
+            let file = life.layers.create("file", 4096, Options::database()).await.unwrap();
+            let old = file.access().await.unwrap().map.extents.mirrors(0)[0].disk;
+            let is_copied = conclave_runtime::Watched::new(None);
+            let shared = is_copied.clone();
+            world.observe(move |origin, Probe(name)| {
+                if *name == "storage: step move copied" && shared.read(Option::is_none) {
+                    origin.process.pause();
+                    shared.set(Some(origin.process.clone()));
+                }
+            });
+            cluster.shape.start_disk(&world, 5);
+            let (id, capacity_bytes) = (DiskId(5), cluster.shape.disk_capacity);
+            let new = NewDisk { id, address: disk_address(5), failure_group: 5, capacity_bytes };
+            let order = Reshape { add: Some(new), remove: Some(old), ..Reshape::default() };
+            life.layers.reshape(order).await.unwrap();
+            let control = is_copied.wait_for(Clone::clone).await;
+            let reading = file.access().await;
+            control.resume();
+            world.until(SECOND, || world.probe_count("storage: step move switched") > 0).await;
+            cluster.disk(old.0).restart();
+            world.sleep(5 * SECOND).await;
+            assert!(!life.membership.view().is_online(old));
+            drop(reading);
+            world.within(60 * SECOND, cluster.whole()).await;
+        });
+    }
+}

@@ -86,11 +86,15 @@ pub(super) fn is_alone(node: &Node, view: &View, count: impl Fn(&Disk) -> bool) 
 /// Whether a second copy that has not gone back cannot be read now, and may be later.
 pub(super) fn awaits_second_copy(node: &Node, view: &View) -> bool {
     let is_current = |disk: &Disk| disk.behind.is_none_or(|it| !it.rolled_back);
-    let is_given_up = node.membership.settings().give_up_missing_disks
-        && node.first_view.control == node.membership.me();
-    !is_given_up
+    !gives_up_missing_disks(node)
         && is_alone(node, view, |disk| disk.in_group() && is_current(disk))
         && holders(node, view).any(|disk| !disk.in_group() && is_current(disk))
+}
+
+/// The operator's word counts only for the takeover with which this member begins.
+pub(super) fn gives_up_missing_disks(node: &Node) -> bool {
+    node.membership.settings().give_up_missing_disks
+        && node.first_view.control == node.membership.me()
 }
 
 /// Waits for a view after `view`, in which a copy of the metadata may have come nearer.

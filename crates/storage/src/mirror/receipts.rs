@@ -35,3 +35,42 @@ impl Disks {
         Ok(client.receipts(&receipts).await.is_ok())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use conclave_cluster::Topic;
+    use conclave_cluster::testing::disk_address;
+    use conclave_runtime::Watched;
+    use conclave_simulator::{Probe, simulate};
+
+    use super::*;
+    use crate::testing::{self, Shape};
+    use crate::{NewDisk, Reshape};
+
+    #[test]
+    fn the_receipts_of_the_metadata_move_with_it() {
+        simulate(0..2, |world| async move {
+            let cluster = testing::start(&world, Shape::new(2, 3), testing::settings()).await;
+            let control = cluster.whole().await.control.node.0;
+            let group = cluster.next_life(3 - control).await.layers;
+            let is_moved = Watched::new(false);
+            let shared = is_moved.clone();
+            // Its next write would give the new copy a receipt too.
+            world.observe(move |origin, Probe(name)| {
+                if *name == "storage: step metadata moved" {
+                    origin.process.pause();
+                    shared.set(true);
+                }
+            });
+            cluster.shape.start_disk(&world, 4);
+            let (id, capacity_bytes) = (DiskId(4), cluster.shape.disk_capacity);
+            let new = NewDisk { id, address: disk_address(4), failure_group: 4, capacity_bytes };
+            let order = Reshape { add: Some(new), remove: Some(DiskId(3)), ..Reshape::default() };
+            group.reshape(order).await.unwrap();
+            is_moved.wait_for(|it| it.then_some(())).await;
+            let disks = &group.node().disks;
+            let last = disks.receipts(|_| true).await.unwrap().on(Topic::Metadata);
+            assert_eq!(disks.receipts(|it| it == id).await.unwrap().on(Topic::Metadata), last);
+        });
+    }
+}

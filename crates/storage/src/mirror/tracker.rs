@@ -277,6 +277,7 @@ impl Drop for TrackedWrite {
 #[cfg(test)]
 mod tests {
     use conclave_types::codec;
+    use futures::FutureExt;
 
     use super::*;
 
@@ -285,5 +286,18 @@ mod tests {
         let mut changes = Changes::default();
         changes.add(Grain::new(4 << 20), 0..4 << 40);
         assert!(changes.anywhere && codec::encode(&changes).len() < 8 << 20);
+    }
+
+    #[test]
+    fn an_heir_compares_in_full_a_disk_that_lacks_the_stamp_of_its_bequest() {
+        let (grain, stamp) = (Grain::new(4 << 20), |count| Stamp { epoch: Epoch(1), count });
+        let testator = Tracker::new(grain);
+        testator.after_stamp(stamp(2));
+        for inherit in [Tracker::inherit, Tracker::inherit_past] {
+            let heir = Tracker::new(grain);
+            inherit(&heir, &testator.bequeath(Epoch(1)));
+            let is_lost = |count| heir.drain(Some(stamp(count))).now_or_never().unwrap().anywhere;
+            assert!(is_lost(1) && !is_lost(2));
+        }
     }
 }

@@ -129,6 +129,10 @@ fn damage_every_copy(names: [&'static str; 3]) {
 /// Starts the disks of a cluster that has stopped, and has a new node try them.
 async fn refusal_to_open(cluster: &Cluster) -> Option<Error> {
     cluster.disks().iter().for_each(|disk| drop(disk.restart()));
+    refusal_of_a_newcomer(cluster).await
+}
+
+async fn refusal_of_a_newcomer(cluster: &Cluster) -> Option<Error> {
     let (newcomer, mut config) = (cluster.world.process("node9"), cluster.shape.config());
     let addresses = NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
     config.nodes.insert(NodeId(9), addresses);
@@ -257,6 +261,46 @@ fn so_is_a_change_that_it_has_dropped() {
         let (cluster, offset) = files_with_a_disk_away(&world, false).await;
         drop_change(&cluster, offset);
         assert_eq!(files_after_its_return(&cluster).await, 3);
+    });
+}
+
+#[test]
+fn if_the_other_returns_blank_that_is_an_error_until_the_operator_gives_it_up() {
+    simulate(0..2, |world| async move {
+        let (cluster, offset) = files_with_a_disk_away(&world, false).await;
+        drop_change(&cluster, offset);
+        cluster.drive(2).wipe();
+        cluster.disk(2).restart();
+        let refusal = refusal_of_a_newcomer(&cluster).await;
+        assert!(matches!(refusal, Some(Error::Damaged(_))), "a file is lost");
+        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 2);
+        cluster.node(1).restart();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_sound(&cluster).await;
+    });
+}
+
+#[test]
+fn it_is_no_error_if_the_control_node_merely_died_in_a_write() {
+    simulate(0..8, |world| async move {
+        let mut settings = testing::settings();
+        (settings.extent_size, settings.checkpoint_after_bytes) = (2 * BLOCK, 4 * BLOCK);
+        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
+        let (group, mut made) = (cluster.group(1).await, 0);
+        let create_for_ever = async {
+            while group.create(&format!("{made:0>100}"), 0, Options::plain()).await.is_ok() {
+                made += 1;
+            }
+        };
+        let life = PATIENCE / 10_000 * world.random_in(1..100) as u32;
+        world.runtime().timeout(life, create_for_ever).await.ok();
+        cluster.nodes().iter().for_each(Process::cut_power);
+        cluster.disk(2).kill();
+        cluster.drive(2).wipe();
+        cluster.disk(2).restart();
+        cluster.node(1).restart();
+        assert!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len() >= made);
     });
 }
 

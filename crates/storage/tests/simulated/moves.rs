@@ -97,6 +97,43 @@ fn a_move_is_given_up_if_its_target_loses_what_was_copied() {
 }
 
 #[test]
+fn so_it_is_if_a_member_dies_that_may_have_written_some_copies_only() {
+    simulate(0..2, |world| async move {
+        let (cluster, file, copies) = prepare(&world, Options::database()).await;
+        let other = cluster.node([3, 1][usize::from(cluster.control().await == 3)]);
+        let control = pause_at(&world, "storage: step move copied some");
+        let at = |rate| Reshape { bytes_per_second: Some(rate), ..replace(copies[0].disk.0, NEW) };
+        cluster.begin(&at(1)).await;
+        control.await.resume();
+        other.kill();
+        world.sleep(3 * SECOND).await;
+        cluster.carry_out(&at(1 << 20)).await;
+        assert_eq!(world.probe_count("storage: a move was given up"), 1);
+        other.restart();
+        assert_every_copy_is_whole(&cluster, &file).await;
+    });
+}
+
+#[test]
+fn a_stamp_follows_the_switch_before_the_old_copies_are_freed() {
+    simulate(0..2, |world| async move {
+        let (cluster, _, copies) = prepare(&world, Options::database()).await;
+        let stamp = async || {
+            let seen = conclave_cluster::observe(&world.runtime(), &cluster.shape.config()).await;
+            seen.unwrap().disks[&copies[1].disk].as_ref().unwrap().stamp
+        };
+        let switched = pause_at(&world, "storage: step move switched");
+        let told = pause_at(&world, "storage: step move switched everywhere");
+        cluster.begin(&replace(copies[0].disk.0, NEW)).await;
+        let control = switched.await;
+        let before = stamp().await;
+        control.resume();
+        told.await;
+        assert!(stamp().await > before);
+    });
+}
+
+#[test]
 fn a_target_that_goes_back_to_before_the_copy_is_compared_in_full() {
     simulate(0..6, |world| async move {
         let (cluster, file, copies) = prepare(&world, Options::database()).await;
