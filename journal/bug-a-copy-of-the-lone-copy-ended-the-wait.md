@@ -26,4 +26,6 @@ To make every hole before a receipt an error: a sound server can take a dying wr
 **Tests.** In redo's `lone_copies`: `nor_does_it_if_the_server_of_the_lone_one_has_forgotten_its_receipts`, `nor_does_a_mirror_that_leaves_again…`, `if_the_mirror_returns_blank…` and
 `a_full_ring_that_has_dropped_its_cut…`. In storage's `metadata`: `if_the_other_returns_blank…`. Each lost its commit or file before the fix.
 
+An attack on this fix found [three more ways](bug-a-restart-ended-the-error-for-a-dropped-write.md).
+
 **Cost.** An epoch in the record, and one for each disk that is away. The record has format 7, and disks of format 6 are refused. Without receipts, a wait can last until the last of two disks is back, where either used to end it.

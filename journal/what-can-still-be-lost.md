@@ -15,7 +15,7 @@ Telling more disks only raises how many must lie. For a log or the metadata that
 When the two disks fail in different ways, one dropping the write and the other going back, the first server's [receipt](bug-a-copy-of-the-lone-copy-ended-the-wait.md) makes it an error.
 Three cases stay silent, because each looks just like a history with one bad disk and no acknowledgement, from which the cluster must go on:
 
-- The first server has restarted, and forgotten. That is a power cut after which one disk is blank.
+- The first server has restarted before its receipt was asked for, and forgotten. That is a power cut after which one disk is blank.
 - The second disk has gone back by less than a stamp, and passes for restarted. That is a last write that reached only the first disk, which dropped it.
 - The first disk has kept a later write that was under way at the same time. That is a write which it refused, beside a blank disk.
 

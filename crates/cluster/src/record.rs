@@ -335,7 +335,9 @@ mod tests {
         // Format 6 did not say when a log last had a single copy.
         for format in [6, 99] {
             bytes[0] = format;
-            assert!(matches!(Record::decode(&bytes), Err(Error::UnknownFormat(it)) if it == format));
+            assert!(
+                matches!(Record::decode(&bytes), Err(Error::UnknownFormat(it)) if it == format)
+            );
         }
     }
 

@@ -21,12 +21,14 @@ use crate::{Config, DiskConfig, DiskState, Membership, NodeAddresses, Published,
 /// How long [`Cluster::start`] and the like wait, in simulated time, before they fail the test.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// The size of a cluster. Each disk is a failure group of its own, and the first ones vote.
+/// The size of a cluster. The first disks vote.
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub nodes: u16,
     pub disks: u16,
     pub vote_disks: u16,
+    /// The disks are dealt out to so many in turn. By default each is one of its own.
+    pub failure_groups: u16,
     /// In bytes. Simulated disks are sparse.
     pub disk_capacity: u64,
     pub settings: Settings,
@@ -38,7 +40,14 @@ impl Shape {
         // The layers' tests kill one node at step after step, and rests would only thin those faults out.
         // This crate's own tests have them, and so do those of whole instances.
         let settings = Settings { relapse_rest: Duration::ZERO, ..Settings::default() };
-        Self { nodes, disks, vote_disks, disk_capacity: 1 << 30, settings }
+        Self {
+            nodes,
+            disks,
+            vote_disks,
+            failure_groups: u16::MAX,
+            disk_capacity: 1 << 30,
+            settings,
+        }
     }
 
     /// Starts a disk server for the first time.
@@ -71,7 +80,7 @@ impl Shape {
     pub fn config(&self) -> Config {
         let disk = |number: u16| DiskConfig {
             address: disk_address(number),
-            failure_group: number,
+            failure_group: (number - 1) % self.failure_groups + 1,
             vote: number <= self.vote_disks,
         };
         Config {

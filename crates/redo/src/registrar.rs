@@ -456,7 +456,8 @@ impl Registrar {
             let (start, opened_in) = (directory.next_start, directory.opened_in);
             let is_receipted = opened_in >= self.membership.last_reopening();
             let log = Orphan { member, start, opened_in, is_receipted };
-            match seal::find_span(&self.runtime, ring, log, (&view, &notes), given_up).await? {
+            let me = (&self.runtime, &self.membership);
+            match seal::find_span(me, ring, log, (&view, &notes), given_up).await? {
                 _ if self.have_disks_changed_since(&view) => {}
                 Some(span) => return Ok(span),
                 None => {

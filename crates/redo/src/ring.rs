@@ -328,11 +328,25 @@ impl Ring {
         Ok((last > before).then(|| end - 1))
     }
 
-    /// Whether any current copy of any track has this block.
-    pub(crate) async fn has_block(&self, member: Member, number: u64) -> Result<bool, Error> {
-        let (mut found, _) = self.read_copies(Track::Ring, member, number..number + 1).await?;
-        self.look_in_hedge_logs(member, number, &mut found).await?;
-        Ok(matches!(found[0], Found::Block(..)))
+    /// Whether a block for which `track` has a receipt is on none of its copies, so that some device has
+    /// dropped it. That another track has it does not speak for the blocks before it. `None` if a disk that is
+    /// away may have it.
+    pub(crate) async fn is_dropped(
+        &self,
+        (member, track): (Member, Track),
+        number: u64,
+    ) -> Result<Option<bool>, Error> {
+        // The hedge logs share their receipts.
+        let gaps = self.gaps(number).await?.into_iter();
+        let mut is_dropped = Some(true);
+        for gap in gaps.filter(|gap| (gap.track == Track::Ring) == (track == Track::Ring)) {
+            let (found, _) = self.read_copies(gap.track, member, number..number + 1).await?;
+            if matches!(found[0], Found::Block(..)) {
+                return Ok(Some(false));
+            }
+            is_dropped = is_dropped.filter(|_| gap.has_all_copies);
+        }
+        Ok(is_dropped)
     }
 
     /// Looks for blocks of `member`'s log on whichever copy is handiest.

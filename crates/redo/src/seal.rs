@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
-use conclave_cluster::{Notes, Topic, View};
+use conclave_cluster::{Membership, Notes, Topic, View};
 use conclave_runtime::Runtime;
 use conclave_types::{Epoch, Member};
 use futures::future::try_join_all;
 
 use crate::block::{self, Header};
-use crate::ring::{CutMark, Found, GapState, Ring, Track};
+use crate::ring::{CutMark, Found, Gap, GapState, Ring, Track};
 use crate::witness::Progress;
 use crate::{Error, LogSpan, Lsn};
 
@@ -39,7 +39,7 @@ pub(crate) struct GivenUp {
 /// The extent of the log, unless only a disk that is not online in `view` could tell. On return every
 /// copy holds the blocks that were in flight and are part of it.
 pub(crate) async fn find_span(
-    runtime: &Runtime,
+    (runtime, membership): (&Runtime, &Membership),
     ring: &Ring,
     Orphan { member, start, opened_in, is_receipted }: Orphan,
     (view, notes): (&View, &Notes),
@@ -61,21 +61,21 @@ pub(crate) async fn find_span(
     let gaps = ring.gaps(end).await?;
     let (witnessed_in, old_copy_in) = (noted.epoch.max(opened_in), notes.on(Topic::OldCopy).0[0]);
     // Unless its writer lived to note it, the time with a single copy leaves only that copy's word.
-    let is_in_doubt = view.last_single_copy() > witnessed_in && !given_up.missing_disks;
-    for gap in gaps.iter().filter(|_| is_in_doubt) {
-        let taken = ring.last_taken((member, gap.track), end).await?;
-        let lacks_a_word =
-            gap.online_copies < 2 || view.lacks_a_disk_since_single_copy(witnessed_in);
-        if !gap.has_all_copies && (taken.is_some() || lacks_a_word && !is_receipted) {
-            return Ok(None);
-        } else if !gap.has_all_copies && lacks_a_word {
-            runtime.probe("redo: receipts vouch for a lone copy");
-        }
-        // A hole before that block proves nothing: a sound server may have refused a dying writer.
-        if let Some(taken) = taken.filter(|_| old_copy_in >= view.last_single_copy().0)
-            && !ring.has_block(member, taken).await?
-        {
-            give_up_end(ring, end, "may have been acknowledged, and is on no copy", given_up)?;
+    if view.last_single_copy() > witnessed_in && !given_up.missing_disks {
+        let doubt = Doubt {
+            is_receipted,
+            lacks_a_disk: view.lacks_a_disk_since_single_copy(witnessed_in),
+            has_old_copy: old_copy_in > witnessed_in.0,
+        };
+        match search.ask_servers(end, &gaps, doubt).await? {
+            Word::Whole => {}
+            Word::Unknown => return Ok(None),
+            Word::Dropped => {
+                // The receipts last only until their server restarts.
+                let note = Progress { blocks: end + 1, ..noted };
+                membership.raise_notes(&note.as_notes(member)).await?;
+                give_up_end(ring, end, "may have been acknowledged, and is on no copy", given_up)?;
+            }
         }
     }
     if search.lap.contains(&end) {
@@ -103,6 +103,25 @@ fn give_up_end(ring: &Ring, end: u64, flaw: &str, given_up: GivenUp) -> Result<(
     Ok(())
 }
 
+/// What is known of a log that may have had a single copy since its writer last noted its end.
+#[derive(Clone, Copy)]
+struct Doubt {
+    is_receipted: bool,
+    /// One that may have what that copy has dropped.
+    lacks_a_disk: bool,
+    /// A blank or old disk has come online since that note.
+    has_old_copy: bool,
+}
+
+/// What the disks' servers say of the place where such a log seems to end.
+enum Word {
+    Whole,
+    /// Only a disk that is away could tell.
+    Unknown,
+    /// A device has dropped a write, and the copy that could show whether that was acknowledged is lost.
+    Dropped,
+}
+
 struct Search<'a> {
     runtime: &'a Runtime,
     ring: &'a Ring,
@@ -112,6 +131,29 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    async fn ask_servers(&self, end: u64, gaps: &[Gap], doubt: Doubt) -> Result<Word, Error> {
+        let mut word = Word::Whole;
+        for gap in gaps {
+            let log = (self.member, gap.track);
+            let taken = self.ring.last_taken(log, end).await?;
+            let is_alone = !gap.has_all_copies && (gap.online_copies < 2 || doubt.lacks_a_disk);
+            if taken.is_some() && !gap.has_all_copies || is_alone && !doubt.is_receipted {
+                return Ok(Word::Unknown);
+            } else if is_alone {
+                self.runtime.probe("redo: receipts vouch for a lone copy");
+            }
+            // A hole before that block proves nothing: a sound server may have refused a dying writer.
+            if let Some(taken) = taken.filter(|_| doubt.has_old_copy) {
+                match self.ring.is_dropped(log, taken).await? {
+                    None => return Ok(Word::Unknown),
+                    Some(true) => word = Word::Dropped,
+                    Some(false) => {}
+                }
+            }
+        }
+        Ok(word)
+    }
+
     async fn find_late_block(&self) -> Result<Option<Header>, Error> {
         let (mut range, mut latest) = (self.lap.clone(), None);
         while range.end - range.start > self.ring.window() {

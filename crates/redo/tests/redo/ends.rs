@@ -23,6 +23,18 @@ pub async fn stop_disk_2(cluster: &Cluster) {
 }
 
 #[test]
+fn the_same_garbage_on_every_copy_of_the_last_block_is_an_error() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;
+        let (_, last) = fill(&cluster).await.pop().unwrap();
+        for (drive, offset) in both_copies_of(&cluster, &last) {
+            drive.poke(offset, &[0xa5; BLOCK_SIZE]);
+        }
+        assert_next_start_finds_damage(&cluster).await;
+    });
+}
+
+#[test]
 fn a_ring_without_its_hedge_logs_is_an_error() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 2, 2, ring_of(1 << 20)).await;

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use conclave_cluster::{DiskState, DiskWait, Need, Note, Published, Topic};
-use conclave_disk::{ControlClient, RESERVED_BYTES};
+use conclave_disk::{ControlClient, Priority, RESERVED_BYTES};
 use conclave_redo::{Error, Lsn};
 use conclave_simulator::{Process, World, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 use futures::future::join_all;
 
 use crate::damage::{copies_of, fill, ring_of};
-use crate::{Cluster, SECOND, commit, read_all, restart, start};
+use crate::{Cluster, Layers, SECOND, commit, read_all, restart, start};
 
 type Records = Vec<(Lsn, Vec<u8>)>;
 
@@ -240,6 +240,46 @@ fn if_the_mirror_returns_blank_the_commit_is_an_error_until_the_operator_gives_i
         assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
         scene.cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
         assert!(scene.recover().await.unwrap() == scene.written[..1]);
+    });
+}
+
+/// If the mirror does, the log is single once more. If both do, the receipts are gone.
+#[test]
+fn it_stays_an_error_when_disks_restart() {
+    simulate([0, 2, 4, 6], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.drive(scene.others[0].0).wipe();
+        assert!(scene.recover_while_others_return().await.is_err());
+        scene.cluster.disk(scene.others[0].0).restart();
+        if world.seed() % 4 == 2 {
+            scene.cluster.disk(scene.lone.0).restart();
+        }
+        world.sleep(10 * SECOND).await;
+        let found = world.within(60 * SECOND, scene.recover()).await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
+    });
+}
+
+#[test]
+fn a_later_block_in_a_hedge_log_does_not_hide_it() {
+    simulate([0, 2], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let Layers { group, redo } = scene.cluster.next_life(2).await.layers;
+        let offset = scene.commit().await;
+        commit(&redo, b"another").await.unwrap();
+        let later = offset + BLOCK_SIZE as u64;
+        let block = scene.cluster.drive(scene.lone.0).peek(later, BLOCK_SIZE);
+        let hedge_logs = group.open_file("db/sidings-2").await.unwrap();
+        hedge_logs.write(2 * BLOCK_SIZE as u64, block, Priority::Redo).await.unwrap();
+        [later, offset].into_iter().for_each(|at| scene.drop_write(at));
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.drive(scene.others[0].0).wipe();
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
     });
 }
 

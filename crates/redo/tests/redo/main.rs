@@ -5,6 +5,7 @@ mod damage;
 mod ends;
 mod faults;
 mod hedge_logs;
+mod liar;
 mod lone_copies;
 mod set_aside;
 mod space;

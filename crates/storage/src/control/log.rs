@@ -137,6 +137,11 @@ impl Log {
                 return Self::start_afresh(found, noted).await;
             }
             if holders(node, &view).all(Disk::in_group) && node.membership.view() == view {
+                // The receipts last only until their server restarts.
+                let unreceipted = Reading { receipted: Point::default(), ..reading };
+                if Self::read_as(node, unreceipted).await.is_ok() {
+                    receipted.note(node).await?;
+                }
                 return Err(damage);
             }
             // An error would stop every instance, and none would be left to take that disk back.

@@ -273,6 +273,8 @@ fn if_the_other_returns_blank_that_is_an_error_until_the_operator_gives_it_up() 
         cluster.disk(2).restart();
         let refusal = refusal_of_a_newcomer(&cluster).await;
         assert!(matches!(refusal, Some(Error::Damaged(_))), "a file is lost");
+        let refusal = refusal_to_open(&cluster).await;
+        assert!(matches!(refusal, Some(Error::Damaged(_))), "a restart has lost the file");
         cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
         assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 2);
         cluster.node(1).restart();

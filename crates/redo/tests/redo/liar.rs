@@ -1,0 +1,524 @@
+//! One disk drops writes, or returns blank or old, while disks and nodes come and go in any order.
+//! No commit and no file may vanish in silence, and all that honest disks hold must come back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
+use conclave_cluster::{Membership, Published, View};
+use conclave_disk::RESERVED_BYTES;
+use conclave_redo::{Error, Lsn, Redo, Settings};
+use conclave_runtime::{Runtime, Watched};
+use conclave_simulator::{BlocksWritten, Drive, Lane, Process, Snapshot, World, simulate};
+use conclave_storage::{DiskGroup, NewDisk, Options, Reshape};
+use conclave_types::{BLOCK_SIZE, DiskId, Member};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::{Cluster, Layers, SECOND, commit, read_all};
+
+/// What clients were told.
+#[derive(Default)]
+struct Ledger {
+    acknowledged: BTreeMap<Member, Lsn>,
+    /// Where each log was found to end. It may have been retired since.
+    recovered: BTreeMap<Member, Lsn>,
+    files: BTreeSet<String>,
+    last_error: Option<Error>,
+}
+
+impl Ledger {
+    fn assert_no_commit_is_lost(&self) {
+        for (member, end) in &self.recovered {
+            assert!(self.acknowledged.get(member) <= Some(end), "a commit of {member} is lost");
+        }
+    }
+}
+
+/// What every life of every node does.
+#[derive(Clone)]
+struct Clients {
+    ledger: Arc<Mutex<Ledger>>,
+    /// Each round of commits and changes to files begins when this rises.
+    rounds: Watched<u64>,
+}
+
+impl Clients {
+    /// An instance that cannot open says why, and is started again.
+    async fn open(
+        self,
+        runtime: Runtime,
+        membership: Membership,
+        settings: Settings,
+    ) -> Result<Layers, Error> {
+        let open = async {
+            let group = DiskGroup::open(&runtime, &membership, storage_settings()).await?;
+            let redo =
+                Redo::open(runtime.clone(), membership.clone(), group.clone(), settings).await?;
+            Ok(Layers { group, redo })
+        };
+        let opened = open.await.inspect_err(|error| self.report(error));
+        let Ok(Layers { group, redo }) = opened.clone() else {
+            runtime.sleep(3 * SECOND).await;
+            membership.leave().await;
+            return opened;
+        };
+        let (me, it) = (membership.me(), self.clone());
+        runtime.spawn(it.commit_in_rounds(runtime.clone(), me, redo.clone()));
+        runtime.spawn(self.clone().make_files(runtime.clone(), me, group.clone()));
+        runtime.spawn(self.clone().recover_for_ever(runtime.clone(), membership, (group, redo)));
+        opened
+    }
+
+    fn report(&self, error: &Error) {
+        if *error != Error::Evicted {
+            self.ledger.lock().last_error = Some(error.clone());
+        }
+    }
+
+    async fn next_round(&self) -> u64 {
+        let last = self.rounds.read(|it| *it);
+        self.rounds.wait_for(|it| (*it > last).then_some(*it)).await
+    }
+
+    async fn commit_in_rounds(self, runtime: Runtime, me: Member, redo: Redo) {
+        let commit_some = async |_| {
+            for _ in 0..runtime.random_in(1..3) {
+                let end = commit(&redo, &vec![7; runtime.random_in(1..6000) as usize]).await?;
+                let mut ledger = self.ledger.lock();
+                let last = ledger.acknowledged.entry(me).or_default();
+                *last = end.max(*last);
+                ledger.assert_no_commit_is_lost();
+            }
+            Ok::<_, Error>(())
+        };
+        loop {
+            self.next_round().await;
+            let cuts = runtime.random_in(0..3) == 0;
+            if cuts && redo.cut(redo.durable_position()).await.is_err()
+                || try_join_all((0..runtime.random_in(1..4)).map(commit_some)).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    async fn make_files(self, runtime: Runtime, me: Member, group: DiskGroup) {
+        loop {
+            let name = format!("{me} {}", self.next_round().await);
+            if runtime.random_in(0..2) == 0
+                && group.create(&name, 0, Options::database()).await.is_ok()
+            {
+                self.ledger.lock().files.insert(name);
+            }
+        }
+    }
+
+    async fn recover_for_ever(
+        self,
+        runtime: Runtime,
+        membership: Membership,
+        (group, redo): (DiskGroup, Redo),
+    ) {
+        loop {
+            let view = membership.view();
+            if let Err(error) = self.recover(&view, &group, &redo).await {
+                self.report(&error);
+            }
+            if membership.view_after(view.epoch).await.is_err() {
+                return;
+            }
+            runtime.yield_now().await;
+        }
+    }
+
+    async fn recover(&self, view: &View, group: &DiskGroup, redo: &Redo) -> Result<(), Error> {
+        let made = self.ledger.lock().files.clone();
+        let files = BTreeSet::from_iter(group.names("").await?);
+        assert!(files.is_superset(&made), "files are lost: {:?}", made.difference(&files));
+        self.ledger.lock().files.extend(files);
+        let spans = redo.sealed_logs().await?;
+        for &span in &spans {
+            match read_all(redo, span, 16 * BLOCK_SIZE).await {
+                Err(Error::Cut) if self.ledger.lock().recovered.contains_key(&span.member) => {}
+                outcome => drop(outcome?),
+            }
+            let first = *self.ledger.lock().recovered.entry(span.member).or_insert(span.end);
+            assert_eq!(first, span.end, "two recoveries disagree");
+            self.ledger.lock().assert_no_commit_is_lost();
+            redo.retire(span.member).await?;
+        }
+        let ledger = self.ledger.lock();
+        for member in ledger.acknowledged.keys().filter(|it| view.has_evicted(**it)) {
+            assert!(ledger.recovered.contains_key(member), "the log of {member} is lost");
+        }
+        Ok(())
+    }
+}
+
+fn storage_settings() -> conclave_storage::Settings {
+    conclave_storage::Settings {
+        extent_size: 128 << 10,
+        metadata_size_max: 256 << 10,
+        ..Default::default()
+    }
+}
+
+async fn start(world: &World, clients: Clients) -> Cluster {
+    let shapes = [(2, 1, 2), (4, 3, 2), (5, 1, 5), (5, 5, 5), (6, 3, 3), (8, 3, 8)];
+    let (disks, vote_disks, failure_groups) = shapes[world.seed() as usize % shapes.len()];
+    let shape =
+        Shape { vote_disks, failure_groups, disk_capacity: 64 << 20, ..Shape::new(2, disks) };
+    let settings = Settings {
+        capacity_bytes: *world.choose(&[128 << 10, 128 << 10, 300 << 10]),
+        hedge_after: *world.choose(&[Duration::from_micros(100), SECOND / 200]),
+        ..Settings::default()
+    };
+    let format = |runtime, membership| async move {
+        conclave_storage::format(&runtime, &membership, storage_settings()).await.unwrap();
+    };
+    let open =
+        move |runtime, membership| clients.clone().open(runtime, membership, settings.clone());
+    Cluster::start(world, shape, format, open).await
+}
+
+/// What the disk that lies held at some moment.
+struct Past {
+    whole: Snapshot,
+    blocks: BTreeMap<u64, Bytes>,
+}
+
+impl Past {
+    fn put_back(&self, drive: &Drive, offset: u64) {
+        drive.poke(offset, self.blocks.get(&offset).map_or(&[0; BLOCK_SIZE], |block| block));
+    }
+}
+
+/// What has become of the disk that lies.
+#[derive(Default)]
+struct Liar {
+    pasts: Vec<Arc<Past>>,
+    /// While it has this, no write sticks.
+    frozen_at: Option<Arc<Past>>,
+    has_lied: bool,
+    has_gone_back: bool,
+    /// It may have been the only online copy of some log.
+    was_alone: bool,
+    was_written_alone: bool,
+}
+
+struct Play {
+    cluster: Cluster,
+    clients: Clients,
+    id: DiskId,
+    liar: Arc<Mutex<Liar>>,
+    /// The disks that share an extent of some log with it.
+    others: Vec<u16>,
+    newest: Watched<Arc<View>>,
+}
+
+impl Play {
+    async fn set(world: &World) -> Self {
+        let clients = Clients { ledger: Arc::default(), rounds: Watched::new(0) };
+        let cluster = start(world, clients.clone()).await;
+        let life = cluster.next_life(1).await;
+        let mut others = some_lane(&cluster, &life.layers.group).await;
+        // The lower disks have the votes, so the others can leave.
+        others.sort_unstable();
+        let id = DiskId(others.remove(usize::from(world.chance(0.2))));
+        let newest = Watched::new(life.membership.view());
+        let play = Self { cluster, clients, id, liar: Arc::default(), others, newest };
+        play.watch();
+        play.remember();
+        if play.cluster.shape.disks >= 4 && world.chance(0.3) {
+            play.replace_a_disk(&life.layers.group).await;
+        }
+        play
+    }
+
+    fn watch(&self) {
+        let (world, id) = (&self.cluster.world, self.id);
+        let is_alone = move |view: &View| view.single_copy_since().is_some() && view.is_online(id);
+        let (liar, newest) = (self.liar.clone(), self.newest.clone());
+        world.observe(move |_, Published { view, .. }| {
+            if newest.read(|it| it.epoch < view.epoch) {
+                newest.set(view.clone());
+                liar.lock().was_alone |= is_alone(view);
+            }
+        });
+        let (liar, newest) = (self.liar.clone(), self.newest.clone());
+        world.observe(move |_, event: &conclave_disk::Event| {
+            if matches!(event, conclave_disk::Event::Written { disk, .. } if *disk == id) {
+                liar.lock().was_written_alone |= newest.read(|it| is_alone(it));
+            }
+        });
+        let (liar, drive) = (self.liar.clone(), self.cluster.drive(id.0));
+        world.observe(move |_, BlocksWritten { path, offset, data, .. }| {
+            let is_hit = path.ends_with(format!("disk{id}")) && *offset >= RESERVED_BYTES;
+            if let Some(past) = liar.lock().frozen_at.as_ref().filter(|_| is_hit) {
+                let places = (*offset..offset + data.len() as u64).step_by(BLOCK_SIZE);
+                places.for_each(|at| past.put_back(&drive, at));
+            }
+        });
+    }
+
+    /// Slowly, so that the moves go on among the faults.
+    async fn replace_a_disk(&self, group: &DiskGroup) {
+        let (shape, world) = (&self.cluster.shape, &self.cluster.world);
+        let old = DiskId(*world.choose(&[self.id.0, self.others[0]]));
+        let (id, failure_group) =
+            (DiskId(shape.disks + 1), shape.config().disks[&old].failure_group);
+        self.cluster.start_disk(id.0);
+        let (address, capacity_bytes) = (disk_address(id.0), shape.disk_capacity);
+        let add = Some(NewDisk { id, address, failure_group, capacity_bytes });
+        let bytes_per_second = Some(*world.choose(&[64 << 10, 1 << 20]));
+        let order = Reshape { add, remove: Some(old), bytes_per_second, ..Reshape::default() };
+        group.reshape(order).await.unwrap();
+    }
+
+    fn remember(&self) -> Arc<Past> {
+        let drive = self.cluster.drive(self.id.0);
+        let blocks = data_of(&drive).map(|at| (at, drive.peek(at, BLOCK_SIZE))).collect();
+        let past = Arc::new(Past { whole: drive.snapshot(), blocks });
+        self.liar.lock().pasts.push(past.clone());
+        past
+    }
+
+    fn lie(&self) -> Arc<Past> {
+        let (world, mut liar) = (&self.cluster.world, self.liar.lock());
+        liar.has_lied = true;
+        if world.chance(0.7) { liar.pasts.last().unwrap() } else { world.choose(&liar.pasts) }
+            .clone()
+    }
+
+    /// All since some moment, or some of them. Its server notices nothing.
+    fn drop_writes(&self) {
+        let (world, drive) = (&self.cluster.world, self.cluster.drive(self.id.0));
+        let (past, share) = (self.lie(), *world.choose(&[1.0, 1.0, 0.5]));
+        data_of(&drive).filter(|_| world.chance(share)).for_each(|at| past.put_back(&drive, at));
+    }
+
+    fn begin_or_end_dropping(&self) {
+        let (now, mut liar) = (self.remember(), self.liar.lock());
+        liar.has_lied = true;
+        liar.frozen_at = liar.frozen_at.take().xor(Some(now));
+    }
+
+    fn go_back(&self) {
+        let (disk, drive) = (self.cluster.disk(self.id.0), self.cluster.drive(self.id.0));
+        disk.kill();
+        let (past, is_blank) = (self.lie(), self.cluster.world.chance(0.3));
+        drive.restore(if is_blank { Snapshot::default() } else { past.whole.clone() });
+        disk.restart();
+        let mut liar = self.liar.lock();
+        (liar.has_gone_back, liar.frozen_at) = (true, None);
+    }
+
+    /// It may end with writes under way.
+    async fn work(&self) {
+        self.remember();
+        self.clients.rounds.update(|it| *it += 1);
+        let world = &self.cluster.world;
+        let limit = *world.choose(&[SECOND / 200, SECOND / 20, SECOND / 20]);
+        world.sleep(world.random_duration(Duration::ZERO..limit)).await;
+    }
+
+    fn others(&self) -> Vec<Process> {
+        self.others.iter().map(|it| self.cluster.disk(*it)).collect()
+    }
+
+    fn stop(&self, process: &Process) {
+        let ways = [Process::kill, Process::kill, Process::cut_power, Process::pause];
+        self.cluster.world.choose(&ways)(process);
+    }
+
+    /// The last writes are dropped, and most who know of them stop at once.
+    async fn strike(&self) {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        // Blocks that are bound for other disks may then be acknowledged from a hedge log alone.
+        let is_aloof = |disk: &u16| *disk != self.id.0 && !self.others.contains(disk);
+        if world.chance(0.3) {
+            for disk in (1..=cluster.shape.disks).filter(is_aloof).map(|it| cluster.disk(it)) {
+                cluster.nodes().iter().for_each(|node| world.cut_lane(node, &disk, Lane::DiskData));
+            }
+        }
+        self.work().await;
+        self.drop_writes();
+        let victims = [cluster.nodes(), self.others()].concat();
+        victims.iter().filter(|_| world.chance(0.85)).for_each(|it| self.stop(it));
+        world.repair_network();
+    }
+
+    async fn act(&self) {
+        let (cluster, world, others) = (&self.cluster, &self.cluster.world, self.others());
+        let (nodes, other) = (cluster.nodes(), world.choose(&others));
+        // Nothing could show that the only vote disk has gone back.
+        let may_go_back = self.newest.read(|view| !view.vote_disks().eq([self.id]));
+        let event = world.random_in(0..22);
+        tracing::info!(event, liar = %self.id, "the next event");
+        match event {
+            0 => self.work().await,
+            1 => self.drop_writes(),
+            2 => self.begin_or_end_dropping(),
+            3 => self.strike().await,
+            4 if may_go_back => self.go_back(),
+            4..8 => drop(cluster.disk(self.id.0).restart()),
+            8..10 => self.stop(other),
+            10 => drop(other.restart()),
+            11..16 => other.revive(),
+            16 => self.stop(world.choose(&nodes)),
+            17 => drop(world.choose(&nodes).restart()),
+            18 => nodes.iter().for_each(Process::revive),
+            19 => world.choose(&cluster.disks()).revive(),
+            20 => self.stop(world.choose(&cluster.disks())),
+            _ => {
+                let mut all = [cluster.nodes(), cluster.disks()].concat();
+                all.retain(Process::is_running);
+                all.iter().for_each(Process::cut_power);
+                all.iter().for_each(Process::revive);
+            }
+        }
+    }
+
+    async fn act_often(&self, times: Range<u64>) {
+        for _ in 0..self.cluster.world.random_in(times) {
+            self.act().await;
+            self.pause().await;
+        }
+    }
+
+    /// Not at all, until just after some epoch, or until all has settled.
+    async fn pause(&self) {
+        let world = &self.cluster.world;
+        let nodes = self.cluster.nodes();
+        if world.chance(0.8) && !nodes.iter().any(Process::is_running) {
+            world.choose(&nodes).revive();
+        }
+        let later = self.newest.read(|it| it.epoch.0) + world.random_in(1..3);
+        let epoch = self.newest.wait_for(|it| (it.epoch.0 >= later).then_some(()));
+        match world.random_in(0..4) {
+            0 => {}
+            1 => world.sleep(4 * SECOND).await,
+            _ => {
+                world.runtime().timeout(4 * SECOND, epoch).await.ok();
+                let limit = *world.choose(&[SECOND / 1000, SECOND / 30]);
+                world.sleep(world.random_duration(Duration::ZERO..limit)).await;
+            }
+        }
+    }
+
+    /// Whether every log and file is recovered, once all disks are back and all nodes have restarted.
+    async fn comes_back(&self) -> bool {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        self.liar.lock().frozen_at = None;
+        cluster.nodes().iter().for_each(Process::kill);
+        world.heal();
+        let recover = async {
+            loop {
+                let view = cluster.whole().await;
+                let Layers { group, redo } = cluster.next_life(1).await.layers;
+                match self.clients.recover(&view, &group, &redo).await {
+                    Err(Error::Evicted) => {}
+                    outcome => return outcome.inspect_err(|it| self.clients.report(it)).is_ok(),
+                }
+            }
+        };
+        world.runtime().timeout(PATIENCE / 2, recover).await.unwrap_or(false)
+    }
+
+    /// Whether docs/guarantees.md lets the cluster stay down.
+    async fn has_an_excuse(&self, has_written_alone: bool) -> bool {
+        let (runtime, config) = (self.cluster.world.runtime(), self.cluster.shape.config());
+        let view = conclave_cluster::observe(&runtime, &config).await.unwrap().view.unwrap();
+        let is_last =
+            |set: &Vec<DiskId>| set.iter().filter(|it| view.is_online(**it)).eq([&self.id]);
+        let (liar, ledger) = (self.liar.lock(), self.clients.ledger.lock());
+        let error = ledger.last_error.as_ref().map(Error::to_string);
+        liar.has_gone_back && view.mirror_sets.iter().any(is_last)
+            || liar.has_lied && has_written_alone && error.is_some()
+            || liar.has_lied
+                && liar.was_alone
+                && error.is_some_and(|it| it.contains("is damaged on every copy"))
+    }
+}
+
+/// The disks of the first extent of a ring, of hedge logs or of the metadata.
+async fn some_lane(cluster: &Cluster, group: &DiskGroup) -> Vec<u16> {
+    let files = group.list().await.unwrap();
+    let file = cluster.world.choose(&files);
+    if cluster.world.chance(0.8) {
+        return file.extents().next().unwrap().iter().map(|it| it.disk.0).collect();
+    }
+    let has_metadata = |disk: &u16| {
+        let (drive, name) = (cluster.drive(*disk), file.name.as_bytes());
+        data_of(&drive).any(|at| drive.peek(at, 512).windows(name.len()).any(|it| it == name))
+    };
+    (1..=cluster.shape.disks).filter(has_metadata).collect()
+}
+
+fn data_of(drive: &Drive) -> impl Iterator<Item = u64> + use<> {
+    drive.used_blocks().into_iter().filter(|at| *at >= RESERVED_BYTES)
+}
+
+async fn one_disk_lies(world: World) {
+    let play = Play::set(&world).await;
+    play.act_often(0..3).await;
+    if world.chance(0.7) {
+        world.heal();
+        // One of three copies may be stale.
+        if play.others.len() > 1 && world.chance(0.7) {
+            play.stop(world.choose(&play.others()));
+        }
+        world.sleep(4 * SECOND).await;
+    }
+    play.strike().await;
+    play.pause().await;
+    play.act_often(1..10).await;
+    let was_written_alone = play.liar.lock().was_written_alone;
+    assert!(
+        play.comes_back().await || play.has_an_excuse(was_written_alone).await,
+        "the cluster stays down: {:?}",
+        play.clients.ledger.lock().last_error
+    );
+}
+
+#[test]
+fn nothing_vanishes_in_silence_in_any_order_of_faults_around_one_disk_that_lies() {
+    simulate(0..24, one_disk_lies);
+}
+
+/// The server of the disk that dropped the writes keeps running, and so keeps its receipts.
+#[test]
+fn nor_if_the_other_copies_then_return_blank() {
+    simulate(0..12, |world| async move {
+        let play = Play::set(&world).await;
+        let (cluster, others) = (&play.cluster, play.others());
+        play.work().await;
+        world.sleep(SECOND).await;
+        let past = play.remember();
+        play.work().await;
+        let victims = [cluster.nodes(), others.clone()].concat();
+        victims.iter().filter(|_| world.chance(0.85)).for_each(Process::kill);
+        let drive = cluster.drive(play.id.0);
+        data_of(&drive).for_each(|at| past.put_back(&drive, at));
+        for _ in 0..world.random_in(1..8) {
+            play.pause().await;
+            let (other, node) =
+                (*world.choose(&play.others), world.choose(&cluster.nodes()).clone());
+            match world.random_in(0..6) {
+                0..3 if play.newest.read(|view| !view.vote_disks().eq([DiskId(other)])) => {
+                    cluster.disk(other).kill();
+                    cluster.drive(other).wipe();
+                    cluster.disk(other).restart();
+                }
+                0..4 => cluster.disk(other).kill(),
+                4 => cluster.disk(other).revive(),
+                _ => drop(node.restart()),
+            }
+        }
+        play.comes_back().await;
+    });
+}
