@@ -63,3 +63,15 @@ A further independent review read 4970921, 6e85678 and 3c410fb. It planted no bu
 | `a_disk_that_goes_back_brings_back_no_page_without_its_last_changes` | Stricter. It expected an error, and now demands the page at its last version. |
 | `known_issue_a_write_that_has_no_mark_yet_…`, replaced | Stricter. The state that it forged can no longer arise. Its successor kills a real writer, and must pass. |
 | `a_disk_that_goes_back_a_moment_…` looks at the header twice | As strict. It only makes sure of its premise, that no stamp followed the image. |
+
+## With the receipts
+
+One more independent review compared these.
+
+| test | the review found |
+|---|---|
+| `the_same_garbage_on_every_copy_of_the_last_block_is_an_error`, removed | **Wrongly, and it is back.** No other test has equal garbage on every copy, and the change to `rot_of_one_copy…` above rests on it. It passes. |
+| `zeros_over_the_start_of_a_ring_are_an_error`, merged into `a_directory_that_has_turned_to_zeros…` | As strict. The same three blocks are zeroed under two seeds, and the same error is demanded. |
+| `the_operator_can_give_those_disks_up` now drops a commit first | Rightly changed: without that there is no wait any more. It also demands that the wait names its disks. |
+| the known issue of a writer that dies with the mirrors of its log | Stricter: it must now pass, within 5 s, with writes under way. |
+| the model moves votes only in an epoch that a member has seen settled | As strict for the earlier scenarios, by reading: they move votes from epoch 1, which is published and has both nodes. |

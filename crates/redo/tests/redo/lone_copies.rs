@@ -283,6 +283,22 @@ fn a_later_block_in_a_hedge_log_does_not_hide_it() {
     });
 }
 
+/// All that is left is just as after a power cut before the commit, and one blank disk.
+#[test]
+#[should_panic(expected = "a commit is lost")]
+fn known_issue_a_dropped_commit_is_missed_after_a_restart_beside_a_blank_mirror() {
+    simulate([0], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit_and_drop().await;
+        [scene.cluster.nodes(), scene.cluster.disks()].concat().iter().for_each(Process::kill);
+        scene.cluster.drive(scene.others[0].0).wipe();
+        scene.cluster.disks().iter().for_each(Process::revive);
+        scene.cluster.node(1).restart();
+        let found = world.within(60 * SECOND, scene.recover()).await;
+        assert!(found.is_err() || found == Ok(scene.written), "a commit is lost");
+    });
+}
+
 /// Writes are under way on every track when the writer dies.
 #[test]
 fn a_mirror_that_returns_blank_is_no_error_beside_a_copy_that_is_whole() {
