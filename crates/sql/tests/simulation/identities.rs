@@ -213,6 +213,29 @@ fn a_copy_that_also_replaces_a_view_keeps_no_writer_of_its_source_waiting() {
     });
 }
 
+/// Only a table's identifiers can be given anew at the commit, if others have taken them meanwhile.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_large_work_may_make_a_sequence_while_others_make_tables() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(LARGE).await;
+        let create = async {
+            loop {
+                b.run("CREATE TEMP TABLE scratch () ON COMMIT DROP").await;
+                world.sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let text = "INSERT INTO t SELECT generate_series(201, 3000);
+            ALTER TABLE t ADD number serial; SELECT pg_sleep(1)";
+        tokio::select! {
+            biased;
+            _ = a.run(text) => {}
+            () = create => {}
+        }
+    });
+}
+
 #[test]
 fn a_copy_of_a_locked_table_may_replace_a_view() {
     simulate(0..1, |world| {

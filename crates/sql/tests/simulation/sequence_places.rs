@@ -39,6 +39,27 @@ fn a_whole_transaction_reserves_no_values_that_another_has_drawn() {
     });
 }
 
+/// Nothing keeps others from drawing between its `nextval` and its commit, so every run is lost.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_block_can_be_reserved_beside_a_client_that_keeps_drawing() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE SEQUENCE s").await;
+        let draw = async {
+            loop {
+                b.run("SELECT nextval('s')").await;
+                world.sleep(std::time::Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = a.run("SELECT setval('s', nextval('s') + 99); SELECT pg_sleep(1)") => {}
+            () = draw => {}
+        }
+    });
+}
+
 #[test]
 fn a_restart_further_on_does_not_go_back_behind_the_draws_of_others() {
     simulate(0..2, |world| async move {
