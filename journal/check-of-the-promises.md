@@ -133,3 +133,29 @@ all of `secrets`, an encrypted series with `--keep` and `--remove`, and restores
 of the shared machine, while some 70 of their threads stood ready to run. In proportion, 40,000 take about twelve cores of a debug build. Keeping its readers apart from its writers, which queue
 at the control node, gained nothing, and was taken back. The scenario never made a heartbeat late, so `--late-heartbeats` now holds all up for 5 s, and kills the hub behind them.
 On 2.6 cores that evicted nobody at 10,000 I/Os a second, and the dead hub was out in 1.2 s; but seven requests got 57P03 after the heartbeats were quick again, as on any saturated machine.
+
+## On the fixes since 49c9f45
+
+Another independent review repeated the check: strict, with debug assertions, a quarter of the default load and four clusters at once, at a machine's load of 100 to 200.
+
+| commit | what ran | lost, or wrong |
+|---|---|---|
+| dc255d3 | every trade, and every fault but `thousands-of-epochs`: 30 rounds, 267 episodes, 4.4 million commits | **Nothing.** |
+| the same | four new trades, and two new faults | [A reserved block held another's values](bug-a-block-is-overtaken-before-its-commit.md) (P57). That is mended. |
+| with that fix | 48 storms, a third of them beside all trades: 1.0 million commits | **Nothing.** |
+| 4ab6b3b | 84 storms with fresh seeds, likewise: 1.7 million commits | **Nothing.** |
+
+**New work,** for the kinds of request behind the newest bugs. The trades are `reservations` (`setval` beside `nextval`), `sweeps` (a loop over balances), `archives` (columns that only
+their schemas tell apart) and `registers` (`LOCK` and advisory locks). The trades now also meet a loss of contact with the vote disks. `kill-machine` and `kill-machine-and-lose-writes` leave a log one copy.
+Four fixes were taken out by hand, and the audit caught each: ordered draws, loops that read as they go, the release of locks without contact, and receipts. `archives` was not tried in that way.
+
+No process crashed or hung, and no healthy instance was evicted. These promises were broken:
+
+| promise | what happened |
+|---|---|
+| P31 | Drains stalled payments for 0.27 to 0.6 s, and up to 1.8 s beside the trades. In the calm between two faults the slowest payments took as long: up to 0.6 s, and 1.4 s. |
+| P30, P31, P32 | Once each, beside all trades: 2.03 s for a dead hub, 3.2 s for an old disk, and 10.2 s for a 57P03, of which 1.5 s came before the fault. |
+| P56 | Large work that also creates a sequence or a routine lost all its runs to other clients' new tables. Adding a `serial` column never committed in two rounds, which broke Exercised. |
+| P56, P70 | A reservation lost all its runs to clients that kept drawing, and got 57P03 with no fault. That cluster was so slow that payments took seconds. |
+
+The first two are the machine's load. The others show in the simulator too, and are known issues now. docs/promises.md has every line of the saved list unchanged, and each judge that it names exists.
