@@ -144,6 +144,7 @@ Another independent review repeated the check: strict, with debug assertions, a 
 | the same | four new trades, and two new faults | [A reserved block held another's values](bug-a-block-is-overtaken-before-its-commit.md) (P57). That is mended. |
 | with that fix | 48 storms, a third of them beside all trades: 1.0 million commits | **Nothing.** |
 | 4ab6b3b | 84 storms with fresh seeds, likewise: 1.7 million commits | **Nothing.** |
+| 37d0db8 | 40 storms, half of them in scrubs, and the faults of lone copies and rot: 1.3 million commits | **Nothing.** |
 
 **New work,** for the kinds of request behind the newest bugs. The trades are `reservations` (`setval` beside `nextval`), `sweeps` (a loop over balances), `archives` (columns that only
 their schemas tell apart) and `registers` (`LOCK` and advisory locks). The trades now also meet a loss of contact with the vote disks. `kill-machine` and `kill-machine-and-lose-writes` leave a log one copy.
@@ -157,5 +158,6 @@ No process crashed or hung, and no healthy instance was evicted. These promises 
 | P30, P31, P32 | Once each, beside all trades: 2.03 s for a dead hub, 3.2 s for an old disk, and 10.2 s for a 57P03, of which 1.5 s came before the fault. |
 | P56 | Large work that also creates a sequence or a routine lost all its runs to other clients' new tables. Adding a `serial` column never committed in two rounds, which broke Exercised. |
 | P56, P70 | A reservation lost all its runs to clients that kept drawing, and got 57P03 with no fault. That cluster was so slow that payments took seconds. |
+| P45 | Once, at 37d0db8, `scrub` ended with 0 and `check` then found five bad copies in one extent. Probably a disk had left and returned within one step, which a pass does not notice. |
 
-The first two are the machine's load. The others show in the simulator too, and are known issues now. docs/promises.md has every line of the saved list unchanged, and each judge that it names exists.
+The first two are the machine's load. The next two show in the simulator too, and are known issues now. docs/promises.md has every line of the saved list unchanged, and each judge that it names exists.
