@@ -144,7 +144,7 @@ Another independent review repeated the check: strict, with debug assertions, a 
 | the same | four new trades, and two new faults | [A reserved block held another's values](bug-a-block-is-overtaken-before-its-commit.md) (P57). That is mended. |
 | with that fix | 48 storms, a third of them beside all trades: 1.0 million commits | **Nothing.** |
 | 4ab6b3b | 84 storms with fresh seeds, likewise: 1.7 million commits | **Nothing.** |
-| 37d0db8 | 40 storms, half of them in scrubs, and the faults of lone copies and rot: 1.3 million commits | **Nothing.** |
+| 37d0db8 | 46 storms, 21 of them in scrubs, and the faults of lone copies and rot: 1.4 million commits | **Nothing.** |
 
 **New work,** for the kinds of request behind the newest bugs. The trades are `reservations` (`setval` beside `nextval`), `sweeps` (a loop over balances), `archives` (columns that only
 their schemas tell apart) and `registers` (`LOCK` and advisory locks). The trades now also meet a loss of contact with the vote disks. `kill-machine` and `kill-machine-and-lose-writes` leave a log one copy.
