@@ -13,4 +13,5 @@ hundreds of wide numbers.
 
 **Tests.** `rights::a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled`; three cases in `hostile::no_text_or_routine_outlasts_a_timeout_by_a_second`.
 
-**Cost.** That limit, beyond which is 53400.
+**Cost.** That limit, beyond which is 53400. An independent review found that it also refused `SET search_path` or a timeout then. It now counts only
+the application's own settings (`a_session_that_is_full_of_its_own_settings_can_still_change_ours`).

@@ -43,3 +43,10 @@ counted in seconds, and so failed when an idle machine made and renewed them wit
 | `every_secret_can_be_changed_while_the_cluster_serves` | It waits a second before the renewal. | Sound. An expiry counts in seconds, and no assertion changed. |
 
 `the_clients_get_no_memory_that_the_machine_lacks` had never been run. It passes.
+
+## Those that the fixes for cancellation, reserves, the lobby and growing tables changed
+
+An independent review compared `hostile.rs`, `security.rs`, `rights.rs`, `limits.rs`, `connections.rs` and `backup.rs` with 49c9f45. They only gained tests.
+
+`known_issue_saturated_machines_give_space_back_in_ten_seconds` had been given six seeds, of which only some showed the issue. Its machines now lag by 800 ms, not 500,
+and it runs two. Each of twelve seeds shows the issue, against the same bound.

@@ -15,7 +15,7 @@ use crate::{Severity, User};
 /// Of parameters with a dot in their names, which are the application's own.
 const CUSTOM_BYTES_MAX: usize = 64 << 10;
 /// Each `SET` copies them all.
-const PARAMETERS_MAX: usize = 512;
+const CUSTOM_PARAMETERS_MAX: usize = 512;
 
 /// Each name of a statement is looked up in all of them.
 const SCHEMAS_MAX: usize = 100;
@@ -355,7 +355,7 @@ impl Configuration {
         }
         let mut room = (CUSTOM_BYTES_MAX / 2).saturating_sub(self.shown_bytes());
         for name in other.shown.keys().filter(|it| it.contains('.')) {
-            let has_room = name.len() <= room && known.shown.len() < PARAMETERS_MAX / 2;
+            let has_room = name.len() <= room && known.shown.len() < CUSTOM_PARAMETERS_MAX / 2;
             if has_room && !self.shown.contains_key(name) {
                 room -= name.len();
                 Arc::make_mut(&mut known).shown.insert(name.clone(), String::new());
@@ -439,7 +439,9 @@ impl Configuration {
             Kind::Span => self.set_timeout(name, parse_milliseconds(&lower).ok_or_else(invalid)?),
             Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
         };
-        let is_full = self.shown.len() >= PARAMETERS_MAX && !self.shown.contains_key(name);
+        let custom_count = || self.shown.keys().filter(|it| it.contains('.')).count();
+        let is_new = name.contains('.') && !self.shown.contains_key(name);
+        let is_full = is_new && custom_count() >= CUSTOM_PARAMETERS_MAX;
         if is_full || self.shown_bytes() + name.len() + shown.len() > CUSTOM_BYTES_MAX {
             fail!(CONFIGURATION_LIMIT_EXCEEDED, "the session's parameters take too much room");
         }

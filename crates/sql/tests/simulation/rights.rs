@@ -630,3 +630,14 @@ fn a_batch_of_steps_that_read_nothing_gives_way_and_can_be_cancelled() {
         assert_eq!(bank.refusal(&set(1000)).await, "53400");
     });
 }
+
+#[test]
+fn a_session_that_is_full_of_its_own_settings_can_still_change_ours() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 1).await;
+        let mut client = connect(&cluster, 1).await;
+        client.run(&String::from_iter((0..512).map(|n| format!("SET own.s{n} = 1;")))).await;
+        assert_eq!(client.refusal("SET own.more = 1").await, "53400");
+        client.run("SET statement_timeout = '1s'; SET search_path = public; RESET ROLE").await;
+    });
+}
