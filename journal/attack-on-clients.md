@@ -34,7 +34,7 @@ Work is counted where someone has thought of it. The likeliest further hole is a
 | many roles; the handshake; an instance that is not serving | [connections and spill](bug-many-roles-take-all-connections.md), [the nonce](bug-a-handshake-has-half-a-nonce.md), unwatched parsing |
 | the new limits | 512 settings also kept built-in ones out. 131,072 statements bind only where they average under eight tokens |
 | a trigger's routine of 60,000 lines, stopped at six points of its compiling; every cache that stopped work can reach, by reading | nothing is kept |
-| a pursuit beside merges, reused pages and the writer's death (`a_pursuit_misses_no_row…`) | nothing: each copy is judged by its own fences |
+| a pursuit beside merges, reused pages and the writer's death (`a_pursuit_misses_no_row…`) | no wrong answer in 30 seeds, but in two [`check` never ended](bug-a-report-chases-a-growing-table.md) |
 | 220,000 mutants of the compatibility cases, of which a tenth were accepted; 25 probes as a role | no crash, no XX000, no right exceeded |
 
 **Left, by reading.** A role's large text is planned while it has its turn at parsing, so one with very many costly statements can delay other roles' large messages.
