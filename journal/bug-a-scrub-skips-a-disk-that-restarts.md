@@ -12,4 +12,8 @@ While a disk is still away the command says so and ends with 0, as `check` does.
 
 An independent review found that the command then told only of its last pass's repairs. It adds them up (`a_scrub_that_is_repeated_tells_of_all_its_repairs`).
 
+The audit then saw the same once more, at 37d0db8, with five copies in one extent. A disk had left and returned within one step, which a look before and after cannot see.
+A step now asks whether any disk has changed its state since the epoch in which it began. `a_pass_knows_of_a_disk_that_left_and_returned_within_one_step` failed without that.
+It shows the pass's ignorance, but not the rot that was left: in the simulator the disk's resync always mended it.
+
 **Cost.** A scrub during which a disk restarts takes twice as long.

@@ -218,3 +218,22 @@ fn a_pass_keeps_to_its_rate_and_goes_on_after_deaths_and_restarts() {
     });
     coverage.assert_reached(&["scrub: a new control node went on with a pass"]);
 }
+
+#[test]
+fn a_pass_knows_of_a_disk_that_left_and_returned_within_one_step() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 2, |settings| settings.storage.extent_size = 1 << 20).await;
+        // So many repairs make the step over this extent last for seconds.
+        let (drive, first) = copies_of(&cluster, DATA_FILE, 0).await.remove(0);
+        (0..256).for_each(|page| drive.poke(first + page * BLOCK_SIZE as u64, &[0xa5; BLOCK_SIZE]));
+        let is_rotten = |disk: &u16| cluster.drive(*disk).peek(first, 8) == [0xa5; 8][..];
+        let disk = (1..=4).find(is_rotten).unwrap();
+        order(&cluster, FAST).await;
+        world.until(PATIENCE, || !is_rotten(&disk)).await;
+        cluster.disk(disk).kill();
+        world.sleep(SECOND * 3 / 4).await;
+        cluster.disk(disk).revive();
+        let pass = until(&cluster, |scrub| scrub.running.is_none()).await.last.unwrap();
+        assert!(pass.missed_copies, "{pass:?}");
+    });
+}

@@ -9,6 +9,7 @@ use conclave_pages::Pages;
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_storage::{DiskGroup, FileMap};
 use conclave_transaction::Database;
+use conclave_types::Epoch;
 
 use super::bookmark::Bookmark;
 use super::step::Findings;
@@ -88,8 +89,7 @@ impl Worker {
 
     /// Checks one extent, and rests for as long as the rate demands.
     async fn step(&self, mut pass: Pass, files: &[Arc<FileMap>]) {
-        let started = self.runtime.now();
-        pass.missed_copies |= self.lacks_a_disk();
+        let (started, epoch) = (self.runtime.now(), self.membership.view().epoch);
         let is_new = pass.file.is_empty();
         let mut findings = match is_new {
             true => self.persist("the metadata", || self.scrub_metadata()).await,
@@ -102,14 +102,16 @@ impl Worker {
             findings.add(self.persist(&what, || self.scrub_part(file, bytes.clone())).await);
             pass.offset = bytes.end;
         }
-        pass.missed_copies |= self.lacks_a_disk();
+        pass.missed_copies |= self.has_lacked_a_disk_since(epoch);
         let (bytes, number) = (findings.bytes_read, pass.number);
         self.finish_step(pass, findings, file.is_none());
         self.rest(started, bytes, number).await;
     }
 
-    fn lacks_a_disk(&self) -> bool {
-        self.membership.view().disks.values().any(|disk| disk.state != DiskState::Online)
+    /// A disk can leave and return while one step waits for it.
+    fn has_lacked_a_disk_since(&self, epoch: Epoch) -> bool {
+        let view = self.membership.view();
+        view.disks.values().any(|disk| disk.state != DiskState::Online || disk.since > epoch)
     }
 
     async fn persist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Findings
