@@ -13,10 +13,7 @@ The first, third and fourth were known issues, whose tests failed. Moves of 150,
 and in when a key is free. PostgreSQL's manual (7.8.4) calls that order unpredictable, and its merge join has ours:
 `postgresql_too_may_complete_a_change_in_with_before_a_join_reads_it` replaces the test that expected the other.
 
-**Still open: `last_value` ahead of the last draw.** Once a sequence is busy an instance takes a run of values, and `last_value` is its end, with or without a `WITH`:
-a lone client that draws twice within 50 ms reads 3. PostgreSQL does that only under `CACHE`. The fourth test uses a sequence of its own transaction, of which no runs are taken,
-and its earlier form is `known_issue_the_last_value_of_a_busy_sequence_is_its_last_draw`. The last draw cannot be shown in its place: a client that
-sets the sequence by it would have the rest of the run given twice, and only a commit for each draw would do without runs.
+The fourth test uses a sequence of its own transaction. Its earlier form also met [a `last_value` that was ahead of the last draw](bug-last-value-was-ahead.md).
 
 **Cost.** A statement that reads a sequence and draws from it goes row by row, within the limits of an ordinary transaction.
 

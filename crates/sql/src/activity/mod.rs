@@ -21,7 +21,7 @@ pub(crate) use self::deadlock::{Cycle, find_cycle};
 pub(crate) use self::progress::Meter;
 pub use self::progress::{Progress, Stage};
 pub(crate) use self::survey::{
-    Signal, blocking_pids, end_stocks, rest_of, send_signal, serve, survey, waiter_for,
+    Signal, blocking_pids, end_stocks, rest_of, send_signal, serve, surplus_of, survey, waiter_for,
 };
 use crate::catalog::Oid;
 use crate::{Canceller, Engine, TransactionStatus, User};

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::deadlock::Waits;
 use super::{Pid, Report, Waiter};
 use crate::catalog::{Oid, Rights};
-use crate::execute::{Executor, interruptible};
+use crate::execute::{Executor, RunEnd, interruptible};
 use crate::stop::{Flow, error, fail};
 use crate::{Engine, Severity};
 
@@ -46,6 +46,8 @@ enum Question {
     Rest(Oid),
     /// That of the sequence with this tree.
     EndStock(TreeId),
+    /// For what it has not used of the run with which this row ends.
+    Surplus(RunEnd),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,8 @@ enum Answer {
     Rest(Duration),
     /// With the epoch in which the members last changed, as far as it knows.
     StockEnded(Epoch),
+    /// The last value before those that it has given up.
+    Surplus(Option<i64>),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -84,6 +88,9 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     if let Question::EndStock(tree) = *question {
         engine.stocks().end(tree);
         return Answer::StockEnded(engine.database().membership().view().members_since);
+    }
+    if let Question::Surplus(end) = question {
+        return Answer::Surplus(engine.stocks().give_up(end));
     }
     if let Question::Waits = question {
         return Answer::Waits(Waits::of(engine));
@@ -188,6 +195,15 @@ pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
 pub(crate) async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
     ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
+}
+
+/// Has whoever holds this run give up the rest of it. Returns the last value before those, unless it is slow to answer.
+pub(crate) async fn surplus_of(engine: &Engine, end: RunEnd) -> Option<i64> {
+    if let Some(kept) = engine.stocks().give_up(&end) {
+        return Some(kept);
+    }
+    let kept = |answer| if let Answer::Surplus(kept) = answer { kept } else { None };
+    ask_briefly(engine, &Question::Surplus(end)).await.find_map(kept)
 }
 
 /// Once this returns, no member gives a value that it had taken from the sequence before the call. It waits

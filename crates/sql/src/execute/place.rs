@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use super::sequence::{
     ROW_KEY, await_ranges_ahead, commit_last, decode_last, give_back, within_limits,
 };
+use super::surplus::Turns;
 use super::tape::{Position, Source};
 use super::{Executor, Origin, Work};
 use crate::Engine;
@@ -329,6 +330,7 @@ impl Executor<'_> {
         }
         // A range that the run's own draws have called for must not pass for another's later on.
         await_ranges_ahead(self.engine, sequence).await;
+        Box::pin(self.take_back_surplus(sequence)).await?;
         loop {
             let latest = self.follow(sequence).await?;
             match self.look_at(&latest).await {
@@ -768,9 +770,10 @@ impl Executor<'_> {
 
     async fn put_row_back(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
         for _ in 0..TRIES_TO_GO_BACK {
-            let stood = self.last_taken(sequence).await?;
+            let stood = (self.turns_of(sequence).await?, self.last_taken(sequence).await?);
             end_stocks(self.engine, sequence.tree).await?;
-            if write_row(self.engine, sequence, place, |last| last == stood).await? {
+            if write_row(self.engine, sequence, place, |turns, last| (turns, last) == stood).await?
+            {
                 return Ok(());
             }
         }
@@ -816,7 +819,7 @@ impl Executor<'_> {
             let detail = "It has drawn values after a setval() back, and cannot be run again.";
             return Err(Stop::Lost(not_serializable(detail)));
         }
-        let is_unused = |last| !Place::stored(sequence, last).has_given(sequence, moved.limit());
+        let is_unused = |_, last| !Place::stored(sequence, last).has_given(sequence, moved.limit());
         let is_written = write_row(engine, sequence, place, is_unused).await?;
         is_written.then_some(()).ok_or_else(|| moved.overtaken())
     }
@@ -1060,17 +1063,20 @@ async fn write_row(
     engine: &Engine,
     sequence: &Sequence,
     place: Place,
-    admits: impl Fn(Option<i64>) -> bool,
+    admits: impl Fn(Turns, Option<i64>) -> bool,
 ) -> Flow<bool> {
     let mut transaction = engine.database().begin();
     loop {
         let attempt = async {
             let catalog = engine.read_catalog(&mut transaction).await?;
-            if catalog.sequence_by_id(place.id).is_none_or(|it| it.tree != sequence.tree)
-                || !admits(last_in(&mut transaction, sequence).await?)
-            {
+            if catalog.sequence_by_id(place.id).is_none_or(|it| it.tree != sequence.tree) {
                 return Ok(false);
             }
+            let turns = Turns::read(&mut transaction, sequence).await?;
+            if !admits(turns, last_in(&mut transaction, sequence).await?) {
+                return Ok(false);
+            }
+            turns.count_another(&mut transaction, sequence)?;
             commit_last(&mut transaction, sequence, place.in_row(sequence)).await.map(|()| true)
         };
         match attempt.await {

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Executor;
 use super::place::Place;
+use super::surplus::{RunEnd, Turns, shorten_run};
 use super::tape::Source;
 use crate::Engine;
 use crate::catalog::{Catalog, Object, Sequence, SequenceId, parse_name, spell_fully};
@@ -39,8 +40,8 @@ pub(crate) struct Stocks(Mutex<HashMap<(TreeId, [i64; 3]), Stock>>);
 
 #[derive(Default)]
 struct Stock {
-    /// The next value of each range, and how many are left of it.
-    ranges: VecDeque<(i128, i64)>,
+    /// The next value of each range, how many are left of it, and the row's [`Turns`] when it was taken.
+    ranges: VecDeque<(i128, i64, Turns)>,
     /// From when this many are left of the last range, another is taken.
     low_mark: i64,
     range_length: i64,
@@ -61,19 +62,38 @@ impl Stock {
     /// Also says whether the next range is now due.
     fn take(&mut self, increment: i64) -> Option<(i64, bool)> {
         let is_last_range = self.ranges.len() == 1;
-        let (next, left) = self.ranges.front_mut()?;
+        let (next, left, _) = self.ranges.front_mut()?;
         let value = i64::try_from(*next).expect("a range lies within the sequence's limits");
         let is_low = is_last_range && *left == self.low_mark;
         (*next, *left) = (*next + i128::from(increment), *left - 1);
-        self.ranges.pop_front_if(|(_, left)| *left == 0);
+        self.ranges.pop_front_if(|(_, left, _)| *left == 0);
         self.last_given = Some(value);
         Some((value, is_low))
+    }
+
+    /// Drops the unbroken run of values that ends at `last`, and returns the value before them.
+    fn give_up(&mut self, increment: i64, last: i64, turns: Turns) -> Option<i64> {
+        if self.last_taken != Some(last) {
+            return None;
+        }
+        let (increment, mut kept) = (i128::from(increment), i128::from(last));
+        while let Some((next, ..)) = self.ranges.pop_back_if(|&mut (next, left, own)| {
+            own == turns && next + i128::from(left - 1) * increment == kept
+        }) {
+            kept = next - increment;
+        }
+        let kept = i64::try_from(kept).ok()?;
+        if kept != last {
+            // What is given up may be lost, so the next range is short.
+            (self.last_taken, self.range_length) = (Some(kept), 0);
+        }
+        Some(kept)
     }
 
     /// Drops the ranges after which another instance has taken one, given the `last` value that any has taken.
     fn drop_overtaken(&mut self, increment: i64, last: i64) {
         let (increment, mut later, mut kept) = (i128::from(increment), None, 0);
-        for &(next, left) in self.ranges.iter().rev() {
+        for &(next, left, _) in self.ranges.iter().rev() {
             let end = next + i128::from(left) * increment;
             if (end - i128::from(last)).signum() != increment.signum() && later != Some(end) {
                 break;
@@ -139,6 +159,11 @@ impl Stocks {
             let Stock { refilled, ahead, endings, .. } = std::mem::take(stock);
             *stock = Stock { refilled, ahead, endings: endings + 1, ..Stock::default() };
         }
+    }
+
+    /// See [`Stock::give_up`]. Absent if another instance took the last range.
+    pub fn give_up(&self, end: &RunEnd) -> Option<i64> {
+        self.0.lock().get_mut(&(end.tree, end.steps))?.give_up(end.steps[0], end.last, end.turns)
     }
 
     pub fn forget_dropped(&self, catalog: &Catalog) {
@@ -311,9 +336,12 @@ impl Executor<'_> {
 
 impl Stocks {
     fn with<R>(&self, sequence: &Sequence, work: impl FnOnce(&mut Stock) -> R) -> R {
-        let key = (sequence.tree, [sequence.increment, sequence.minimum, sequence.maximum]);
-        work(self.0.lock().entry(key).or_default())
+        work(self.0.lock().entry((sequence.tree, steps_of(sequence))).or_default())
     }
+}
+
+pub(super) fn steps_of(sequence: &Sequence) -> [i64; 3] {
+    [sequence.increment, sequence.minimum, sequence.maximum]
 }
 
 /// A value from the stock, if there is one.
@@ -367,7 +395,7 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     let wanted = wanted.max(sequence.cache);
     let endings = engine.stocks().with(sequence, |stock| stock.endings);
     let mut transaction = engine.database().begin();
-    let (first, length) = loop {
+    let (first, length, turns) = loop {
         match take_range(engine, &mut transaction, sequence, wanted).await {
             Err(Stop::Conflict) => transaction.restart().await?,
             // It was dropped, so the transaction that still sees it is out of date.
@@ -379,7 +407,7 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
             return;
         }
         (stock.range_length, stock.taken_at) = (wanted, Some(engine.runtime().now()));
-        stock.ranges.push_back((first, length));
+        stock.ranges.push_back((first, length, turns));
         stock.last_taken =
             Some((first + i128::from(length - 1) * i128::from(sequence.increment)) as i64);
         let is_long = length >= RANGE_TO_TAKE_AHEAD && wanted > sequence.cache;
@@ -388,18 +416,19 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     Ok(())
 }
 
-/// Returns the range's first value and its length, or nothing if the sequence no longer exists.
+/// Returns the range's first value, its length and the row's turns, or nothing if the sequence no longer exists.
 async fn take_range(
     engine: &Engine,
     transaction: &mut Transaction,
     sequence: &Sequence,
     wanted: i64,
-) -> Flow<Option<(i128, i64)>> {
+) -> Flow<Option<(i128, i64, Turns)>> {
     let catalog = engine.read_catalog(transaction).await?;
     if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
         return Ok(None);
     }
     let increment = i128::from(sequence.increment);
+    let turns = Turns::read(transaction, sequence).await?;
     let stored =
         decode_last(sequence, transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?)?;
     let next = stored.map_or(sequence.first, |last| i128::from(last) + increment);
@@ -412,7 +441,7 @@ async fn take_range(
     let length = ((end - first) / increment / 64).clamp(1, wanted.into());
     let last = i64::try_from(first + (length - 1) * increment).expect("it lies within the limits");
     commit_last(transaction, sequence, last).await?;
-    Ok(Some((first, length as i64)))
+    Ok(Some((first, length as i64, turns)))
 }
 
 pub(super) async fn commit_last(
@@ -445,31 +474,13 @@ async fn await_refill(engine: &Engine, sequence: &Sequence) {
 pub(super) async fn give_back(engine: &Engine, sequence: &Sequence, drawn: i64) -> Flow<bool> {
     await_refill(engine, sequence).await;
     let unused_until = engine.stocks().with(sequence, |stock| {
-        let left: i64 = stock.ranges.drain(..).map(|(_, left)| left).sum();
-        let end = i128::from(drawn) + i128::from(left) * i128::from(sequence.increment);
-        let last_taken = stock.last_taken.take().filter(|&last| end == last.into());
-        last_taken.filter(|_| stock.last_given == Some(drawn))
+        let run = stock.last_taken.zip(stock.ranges.back().map(|&(.., turns)| turns));
+        let kept = run.and_then(|(last, turns)| stock.give_up(sequence.increment, last, turns));
+        stock.ranges.clear();
+        stock.last_taken = None;
+        run.filter(|_| kept == Some(drawn) && stock.last_given == Some(drawn))
     });
-    let mut transaction = engine.database().begin();
-    loop {
-        let attempt = async {
-            let catalog = engine.read_catalog(&mut transaction).await?;
-            if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
-                return Ok(false);
-            }
-            let row = transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?;
-            match decode_last(sequence, row)? {
-                Some(last) if last != drawn && Some(last) == unused_until => {
-                    commit_last(&mut transaction, sequence, drawn).await.map(|()| true)
-                }
-                last => Ok(last == Some(drawn)),
-            }
-        };
-        match attempt.await {
-            Err(Stop::Conflict) => transaction.restart().await?,
-            outcome => return outcome,
-        }
-    }
+    shorten_run(engine, sequence, unused_until, drawn).await
 }
 
 pub(super) fn decode_last(sequence: &Sequence, row: Option<&[u8]>) -> Flow<Option<i64>> {

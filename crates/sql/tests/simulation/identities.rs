@@ -272,8 +272,7 @@ fn a_foreign_key_goes_with_the_unique_key_that_it_was_made_on() {
     });
 }
 
-/// The parts take turns, so each row sees the sequence as its own draw has left it. Once the sequence is
-/// committed, an instance may take a run of its values, and `last_value` is then the end of that.
+/// The parts take turns, so each row sees the sequence as its own draw has left it.
 #[test]
 fn a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row() {
     simulate(0..1, |world| async move {
@@ -288,8 +287,7 @@ fn a_sequence_that_is_read_beside_a_change_in_with_moves_row_by_row() {
 
 /// PostgreSQL's `last_value` is ahead of the last draw only under `CACHE`.
 #[test]
-#[should_panic(expected = "later draws show")]
-fn known_issue_the_last_value_of_a_busy_sequence_is_its_last_draw() {
+fn the_last_value_of_a_busy_sequence_is_its_last_draw() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run("CREATE SEQUENCE ids; CREATE TABLE t (id int DEFAULT nextval('ids'), n int)").await;

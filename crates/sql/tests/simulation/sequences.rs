@@ -260,3 +260,60 @@ fn a_value_that_was_shown_survives_a_writer_who_draws_none() {
         });
     }
 }
+
+const BUSY: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextval('s') UNIQUE)";
+const LEAD: &str = "SELECT last_value - (SELECT max(id) FROM t) FROM s";
+
+fn draws(count: u64) -> String {
+    format!("INSERT INTO t SELECT FROM generate_series(1, {count})")
+}
+
+#[test]
+fn last_value_is_the_last_draw_on_any_instance_and_looking_leaves_no_gap() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(BUSY).await;
+        for count in [2, 1, 5, 50, 300] {
+            a.run(&draws(count)).await;
+            assert_eq!(a.run(LEAD).await, "0");
+            a.run(&draws(count)).await;
+            world.sleep(Duration::from_secs(1)).await;
+            assert_eq!(b.run(LEAD).await, "0");
+        }
+        assert_eq!(a.run("SELECT max(id) - count(*) FROM t").await, "0");
+    });
+}
+
+#[test]
+fn looks_at_last_value_beside_draws_miss_no_value_and_have_none_given_twice() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(BUSY).await;
+        let client = async |number: u64| {
+            let mut own = connect(&cluster, 1 + number as u16 % 2).await;
+            for turn in 0..25 {
+                let text = format!("{} RETURNING id", draws(1 + (number + 7 * turn) % 40));
+                let ids = own.query(&text).await.expect("no value is given twice");
+                if (number + turn).is_multiple_of(3) {
+                    let text = format!("SELECT last_value >= {} FROM s", ids[ids.len() - 1]);
+                    assert_eq!(own.run(&text).await, "t");
+                }
+            }
+        };
+        join_all((0..4).map(client)).await;
+        assert_sound(&cluster, 2).await;
+    });
+}
+
+/// It takes nothing back, since a dump must not wait.
+#[test]
+#[should_panic(expected = "it is ahead")]
+fn known_issue_a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run(BUSY).await;
+        a.run(&draws(50)).await;
+        a.run("BEGIN READ ONLY").await;
+        assert_eq!(a.run(LEAD).await, "0", "it is ahead");
+    });
+}
