@@ -15,4 +15,12 @@ windows and set operations. The catalog's texts have "C". A routine's variables 
 collation (`Modifier::Collated`, new in the catalog's format 8), and so have `LIKE`, `%TYPE` and the table's row type. `COLLATE "default"` overrules it up to the next
 column, subquery or call. The last lines of `written::collations` differed before. A change of such a column's type writes its table anew.
 
-**Left.** A domain has no room for a collation: `CREATE TABLE AS` refuses it, and a record's field of a domain loses it. The catalog does not show a column's, so a dump loses it.
+**Domains and dumps.** An independent review found these still wrong. The end of `written::collations` and `clients::a_dump_keeps_the_collation…` test them.
+
+| how it showed | fix |
+|---|---|
+| A record's field of a domain lost it, and so did `LIKE` of a view | `Modifier::CollatedDomain`, also new in format 8. `CREATE TABLE AS` no longer refuses it |
+| A dump lost it | The catalog shows it, and a column may say `COLLATE "C"` |
+| `s text DEFAULT 'a' COLLATE "C"` was accepted and meant nothing: the default had swallowed the column's clause | A `COLLATE` outside brackets ends the default |
+| A dump of `SET DEFAULT a AND b` did not restore, and one with `COLLATE` would have changed the column | Such a default is shown in parentheses |
+| `COLLATE "default"` on a column or a domain of `name` meant nothing | 0A000; also on a domain over a domain, and on a change to one |

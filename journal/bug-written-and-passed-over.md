@@ -23,5 +23,8 @@ for its relatives, field by field, and compared some 650 statements with Postgre
 
 **Cost.** No relation may have the name of one in `pg_catalog`. An aggregate that one of the user's functions could take the place of needs `pg_catalog.` before it.
 
-**Left, with no wrong value.** An unused `WITH` query or window is not checked. Some contradictory options are accepted, and the last counts.
+**Reviewed.** Another independent review generated 200,000 updates, deletes and queries over joins, `LATERAL`, `USING`, views and subqueries whose names hide each other.
+One differed, by a fault of PostgreSQL 15.20 (a correlated test of `rank()` under `DISTINCT`; with `OFFSET 0` it agrees).
+
+**Left, with no wrong value.** A lateral item of `UPDATE … FROM` may use a name that the target has too, which PostgreSQL rejects. An unused `WITH` query or window is not checked. Some contradictory options are accepted, and the last counts.
 `COPY` reads a view. `SET column.field`, `f(row)` for a field, and `DROP PROCEDURE` with its outputs unmarked get 42xxx.

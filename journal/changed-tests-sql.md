@@ -40,3 +40,14 @@ An independent review ran these against PostgreSQL 15.
 
 The review itself gave `with_large_table` a quarter of its rows and of its memory, which takes the largest test from 35 CPU-seconds to 13. A known issue on the same table shows that
 going row by row still gets 54000. It also moved a mended line of `known_issue_all_of_postgresqls_regression_sql…` to `cases/collations.sql`.
+
+## The changes of b855162c
+
+Another independent review read these.
+
+| test | change | verdict |
+|---|---|---|
+| `known_issue_all_of_postgresqls_regression_sql_gives_its_answers` | It lost `SELECT upper(s) FROM t`. | Sound. That case is mended, and `written::collations` demands PostgreSQL's answer to it. All other statements must still differ. |
+| `with_large_table` | 1,000 rows and 256 KiB, for 4,000 and 1 MiB. | As strict. The table is still twice the memory, has long values, and gets 54000 in the known issue that shares it. The sums are exact. |
+
+Since then `small_answers.sql` expects the refusal of a column's `COLLATE "POSIX"`, no longer of `"C"`, which `written::collations` compares with PostgreSQL.

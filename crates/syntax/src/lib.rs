@@ -49,6 +49,11 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     Parser::whole(text, Parser::expression)
 }
 
+/// Whether this expression may be a column's or a domain's default without parentheses, also in PostgreSQL.
+pub fn fits_after_default(text: &str) -> Result<bool> {
+    Parser::whole(text, Parser::fits_after_default)
+}
+
 /// Parses the body of a PL/pgSQL routine. Positions count from the start of the body.
 pub fn parse_block(text: &str) -> Result<ast::Block> {
     Parser::whole(text, Parser::routine_body)

@@ -289,6 +289,11 @@ pub enum Modifier {
         collation: Collation,
         length: u32,
     },
+    /// The same for one of a domain.
+    CollatedDomain {
+        collation: Collation,
+        oid: u32,
+    },
 }
 
 impl DeclaredType {
@@ -314,7 +319,10 @@ impl DeclaredType {
     }
 
     pub fn domain(self) -> Option<u32> {
-        if let Some(Modifier::Domain(oid)) = self.modifier { Some(oid) } else { None }
+        match self.modifier {
+            Some(Modifier::Domain(oid) | Modifier::CollatedDomain { oid, .. }) => Some(oid),
+            _ => None,
+        }
     }
 
     pub fn without_domain(self) -> Self {
@@ -323,28 +331,33 @@ impl DeclaredType {
 
     pub fn collation(self) -> Collation {
         match self.modifier {
-            Some(Modifier::Collated { collation, .. }) => collation,
+            Some(
+                Modifier::Collated { collation, .. } | Modifier::CollatedDomain { collation, .. },
+            ) => collation,
             _ => Collation::Default,
         }
     }
 
-    /// Unchanged for a domain, which has no room for one.
     pub fn with_collation(self, collation: Collation) -> Self {
         let plain = self.without_collation();
         let is_text = self.base.element().unwrap_or(self.base) != Type::Name;
-        let length = match plain.modifier {
+        let modifier = match plain.modifier {
             _ if collation == Collation::Default || !is_text => return plain,
-            None => 0,
-            Some(Modifier::Length(length)) => length,
+            None => Modifier::Collated { collation, length: 0 },
+            Some(Modifier::Length(length)) => Modifier::Collated { collation, length },
+            Some(Modifier::Domain(oid)) => Modifier::CollatedDomain { collation, oid },
             Some(_) => return plain,
         };
-        Self { modifier: Some(Modifier::Collated { collation, length }), ..self }
+        Self { modifier: Some(modifier), ..self }
     }
 
     pub fn without_collation(self) -> Self {
         match self.modifier {
             Some(Modifier::Collated { length, .. }) => {
                 Self { modifier: (length > 0).then_some(Modifier::Length(length)), ..self }
+            }
+            Some(Modifier::CollatedDomain { oid, .. }) => {
+                Self { modifier: Some(Modifier::Domain(oid)), ..self }
             }
             _ => self,
         }
@@ -358,7 +371,7 @@ impl DeclaredType {
     /// The modifier as a row description gives it.
     pub fn wire_modifier(self) -> i32 {
         match self.modifier {
-            None | Some(Modifier::Domain(_)) => -1,
+            None | Some(Modifier::Domain(_) | Modifier::CollatedDomain { .. }) => -1,
             Some(Modifier::Collated { .. }) => self.without_collation().wire_modifier(),
             Some(Modifier::Length(length)) => length as i32 + 4,
             Some(Modifier::Numeric { precision, scale }) => {
@@ -379,7 +392,9 @@ impl fmt::Display for DeclaredType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.base;
         match self.modifier {
-            None | Some(Modifier::Domain(_)) => name.fmt(formatter),
+            None | Some(Modifier::Domain(_) | Modifier::CollatedDomain { .. }) => {
+                name.fmt(formatter)
+            }
             Some(Modifier::Collated { .. }) => self.without_collation().fmt(formatter),
             Some(_) if let Some(element) = self.element() => write!(formatter, "{element}[]"),
             Some(Modifier::Length(length)) => write!(formatter, "{name}({length})"),

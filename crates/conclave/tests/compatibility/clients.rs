@@ -311,6 +311,22 @@ fn dumps_go_in_and_out() {
 }
 
 #[test]
+fn a_dump_keeps_the_collation_of_a_column_that_was_made_from_a_name() {
+    let cluster = start_cluster(false);
+    psql(
+        &cluster,
+        1,
+        "create domain word as text; create table t as select x, x::word y from concat('é'::name) x;
+        alter table t alter x set default 'a', add z text default 'é', add b bool;
+        alter table t alter z set default 'é' collate \"C\", alter b set default true and false",
+    );
+    let script =
+        "set -eo pipefail; dump=$(pg_dump --clean); psql -Xq --set=ON_ERROR_STOP=1 <<<\"$dump\"";
+    run(&cluster, 1, "bash", &["-c", script]);
+    assert_eq!(psql(&cluster, 2, "select upper(x), upper(y), upper(z) from t"), "é|é|É");
+}
+
+#[test]
 fn a_dump_has_each_object_after_what_it_needs() {
     let cluster = start_cluster(false);
     let load = "psql -Xq --set=ON_ERROR_STOP=1";

@@ -20,6 +20,7 @@ impl Definer<'_, '_> {
         let plain = |name: &str, declared| ast::ColumnDefinition {
             name: name.to_owned(),
             declared: TypeName::BuiltIn(declared),
+            collation: None,
             not_null: false,
             default: None,
         };

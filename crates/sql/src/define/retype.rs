@@ -44,7 +44,7 @@ impl<'s> Retype<'s> {
 fn only_widens(from: DeclaredType, to: DeclaredType) -> bool {
     let is_roomier = match (from.modifier, to.modifier) {
         // Its indexes and generated columns may come to have other values.
-        (Some(Modifier::Collated { .. }), _) => false,
+        (Some(Modifier::Collated { .. } | Modifier::CollatedDomain { .. }), _) => false,
         (_, None) => true,
         (Some(Modifier::Length(old)), Some(Modifier::Length(new))) => {
             old <= new && to.base == Type::Varchar

@@ -96,7 +96,8 @@ impl Definer<'_, '_> {
         for (position, (field, output)) in fields.iter().zip(&query.outputs).enumerate() {
             columns.push(ast::ColumnDefinition {
                 name: names.get(position).unwrap_or(&field.name).clone(),
-                declared: ast::TypeName::BuiltIn(stored_type(output, &self.executor.work.context)?),
+                declared: ast::TypeName::BuiltIn(stored_type(output, &self.executor.work.context)),
+                collation: None,
                 not_null: false,
                 default: None,
             });
@@ -121,8 +122,10 @@ impl Definer<'_, '_> {
         table: &mut Table,
         definition: &ast::ColumnDefinition,
     ) -> Flow<()> {
-        let ast::ColumnDefinition { name, declared, not_null, default } = definition.clone();
+        let ast::ColumnDefinition { name, declared, collation, not_null, default } =
+            definition.clone();
         let declared = self.column_type(&name, &declared)?;
+        let declared = collation.map_or(Ok(declared), |it| collated(declared, it))?;
         table.refuse_taken(&name)?;
         if table.columns.len() == COLUMNS_MAX {
             fail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
@@ -451,12 +454,20 @@ pub(super) fn formula(
 }
 
 /// That of a column which is made of this output, with the collation that it has now.
-fn stored_type(output: &Expression, context: &Context) -> Result<DeclaredType> {
+fn stored_type(output: &Expression, context: &Context) -> DeclaredType {
     let is_ascii = output.collation.is_ascii(context);
-    if is_ascii && output.declared.domain().is_some() && output.base() != Type::Name {
-        unsupported!("a column of a domain that is made from a name");
+    output.declared.with_collation(if is_ascii { Collation::Ascii } else { Collation::Default })
+}
+
+/// That of a column which names its collation.
+fn collated(declared: DeclaredType, collation: Collation) -> Result<DeclaredType> {
+    match declared.base.element().unwrap_or(declared.base) {
+        Type::Name if collation != Collation::Ascii => {
+            unsupported!("the default collation for a name")
+        }
+        base if base.is_string() => Ok(declared.with_collation(collation)),
+        base => fail!(DATATYPE_MISMATCH, "collations are not supported by type {base}"),
     }
-    Ok(output.declared.with_collation(if is_ascii { Collation::Ascii } else { Collation::Default }))
 }
 
 fn remark(part: &ast::IndexColumn) -> String {

@@ -75,12 +75,20 @@ fn normal_choice(table: &Table, text: &str) -> Option<String> {
         .then(|| format!("{} = ANY (ARRAY[{choices}])", quote(name)))
 }
 
+/// A default as a dump may write it. `SET DEFAULT` takes any expression, but a column's definition does not.
+pub(super) fn enclosed(text: &str) -> String {
+    match conclave_syntax::fits_after_default(text) {
+        Ok(false) => format!("({text})"),
+        _ => text.to_owned(),
+    }
+}
+
 pub(crate) fn default(table: &Table, column: &Column) -> Result<Option<String>> {
     let Some(default) = &column.default else { return Ok(None) };
     Ok(match default {
         ColumnDefault::Generated(it) => Some(format!("({})", formula(table, it)?)),
         ColumnDefault::Text(text) => {
-            normal_literal(text, column.declared.base).or_else(|| Some(text.clone()))
+            normal_literal(text, column.declared.base).or_else(|| Some(enclosed(text)))
         }
         ColumnDefault::Serial { sequence } => {
             Some(format!("nextval({}::regclass)", literal(&spell_fully(sequence))))

@@ -1,7 +1,7 @@
 //! The rows of the system tables. One walk of the catalog serves for any of them.
 
 use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
-use conclave_value::{Context, DeclaredType, Result, Type, Value};
+use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
 
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
@@ -19,6 +19,7 @@ const HEAP: Oid = 2;
 const BTREE: Oid = 403;
 const GIN: Oid = 2742;
 const DEFAULT_COLLATION: Oid = 100;
+const C_COLLATION: Oid = 950;
 
 /// Adds a row to a table, if that is the one being made.
 macro_rules! put {
@@ -67,8 +68,13 @@ fn operator_class(base: Type) -> Oid {
     10000 + Type::BUILT_IN.iter().position(|it| *it == base).unwrap_or(0) as Oid
 }
 
-fn collation(base: Type) -> Oid {
-    if base.element().unwrap_or(base).is_string() { DEFAULT_COLLATION } else { 0 }
+fn collation(declared: impl Into<DeclaredType>) -> Oid {
+    let declared = declared.into();
+    match declared.base.element().unwrap_or(declared.base) {
+        base if base == Type::Name || declared.collation() == Collation::Ascii => C_COLLATION,
+        base if base.is_string() => DEFAULT_COLLATION,
+        _ => 0,
+    }
 }
 
 fn storage(base: Type) -> &'static str {
@@ -145,7 +151,7 @@ impl Describer<'_> {
         for (name, oid) in LANGUAGES {
             put!(self, pg_language, oid: oid, lanname: name, lanispl: name != "sql", lanpltrusted: true);
         }
-        for (name, oid) in [("default", DEFAULT_COLLATION), ("C", 950)] {
+        for (name, oid) in [("default", DEFAULT_COLLATION), ("C", C_COLLATION)] {
             put!(self, pg_collation, oid: oid, collname: name, collprovider: "c");
         }
         put!(self, pg_am, oid: HEAP, amname: "heap", amtype: "t");
@@ -323,11 +329,12 @@ impl Describer<'_> {
 
     fn domain(&mut self, it: &Domain) {
         let (oid, base, namespace) = (it.declared().oid(), it.over.base, self.namespace(&it.name));
+        let default = it.default.as_deref().map(deparse::enclosed);
         put!(self, pg_type, oid: oid, typname: unqualified(&it.name), typnamespace: namespace, typtype: "d",
             typlen: i32::from(base.size()), typbyval: (1..=8).contains(&base.size()), typcategory: category(base),
             typdelim: ",", typstorage: storage(base), typcollation: collation(base), typnotnull: it.not_null,
             typbasetype: it.over.oid(), typtypmod: it.over.wire_modifier(), typndims: i32::from(base.element().is_some()),
-            typdefault: it.default.as_ref(), typdefaultbin: it.default.as_ref());
+            typdefault: default.as_ref(), typdefaultbin: default.as_ref());
         for check in &it.checks {
             put!(self, pg_constraint, oid: check.oid, conname: &check.name, contype: "c", connamespace: namespace,
                 contypid: oid, convalidated: !check.is_unproven, conbin: format!("({})", deparse::bare(&check.condition.text)),
@@ -369,7 +376,7 @@ impl Describer<'_> {
             attndims: i32::from(base.element().is_some()), attstorage: storage(base), attalign: "i",
             atthasdef: default.is_some() && identity.is_empty(), attidentity: identity,
             attgenerated: if matches!(default, Some(ColumnDefault::Generated(_))) { "s" } else { "" },
-            attcollation: collation(base));
+            attcollation: collation(declared));
     }
 
     fn table(&mut self, object: &Object, table: &Table) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Statements that change the schema or the roles.
 
-use conclave_value::{DeclaredType, Type};
+use conclave_value::{Collation, DeclaredType, Type};
 
 use super::{Expr, Sourced};
 
@@ -48,6 +48,7 @@ pub enum OnCommit {
 pub struct ColumnDefinition {
     pub name: String,
     pub declared: TypeName,
+    pub collation: Option<Collation>,
     /// Also set for serial and identity columns, but not for those of the primary key.
     pub not_null: bool,
     pub default: Option<ColumnDefault>,

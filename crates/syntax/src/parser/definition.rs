@@ -165,12 +165,14 @@ impl Parser<'_> {
             Some(base) => ColumnDefinition {
                 name,
                 declared: TypeName::BuiltIn(base.into()),
+                collation: None,
                 not_null: true,
                 default: Some(ColumnDefault::Serial),
             },
             None => ColumnDefinition {
                 name,
                 declared: self.type_name()?,
+                collation: None,
                 not_null: false,
                 default: None,
             },
@@ -181,7 +183,9 @@ impl Parser<'_> {
             if self.eat("not null") {
                 column.not_null = true;
             } else if self.eat("collate") {
-                self.lasting_collation()?;
+                if column.collation.replace(self.column_collation()?).is_some() {
+                    return Err(self.invalid("multiple COLLATE clauses not allowed"));
+                }
             } else if self.eat("null") {
                 nullable = true;
             } else if let Some(default) = self.column_default()? {
@@ -207,9 +211,7 @@ impl Parser<'_> {
 
     fn column_default(&mut self) -> Result<Option<ColumnDefault>> {
         if self.eat("default") {
-            return Ok(Some(ColumnDefault::Expr(
-                self.sourced(|parser| parser.expression_above(Precedence::Not))?,
-            )));
+            return Ok(Some(ColumnDefault::Expr(self.default_value()?)));
         }
         if self.at("generated always as (") {
             self.expect("generated always as")?;
@@ -612,7 +614,7 @@ impl Parser<'_> {
                 AlterAction::SetDefault { column, default: self.after("set default", expression)? }
             } else if self.eat("type") || self.eat("set data type") {
                 let declared = self.type_name()?;
-                self.after("collate", Self::lasting_collation)?;
+                self.after("collate", |parser| parser.own_collation(&declared))?;
                 AlterAction::SetType { column, declared, using: self.after("using", expression)? }
             } else if self.eat("set statistics") || self.eat("set storage") {
                 self.option_value().map(|_| AlterAction::Tune(Some(column)))?

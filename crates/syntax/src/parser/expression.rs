@@ -3,7 +3,7 @@
 use conclave_value::{Collation, Result, Type, Value};
 
 use super::Parser;
-use crate::ast::{Expr, ExprKind, FunctionCall};
+use crate::ast::{Expr, ExprKind, FunctionCall, Sourced, TypeName};
 use crate::lexer::{Kind, syntax_error};
 
 /// From the loosest binding to the tightest.
@@ -101,6 +101,7 @@ impl Parser<'_> {
             ("*" | "/" | "%", _) => Precedence::Product,
             ("^", _) => Precedence::Power,
             ("at", "time") => Precedence::TimeZone,
+            ("collate", _) if self.declared_collation == Some(self.next) => return None,
             ("collate", _) => Precedence::Collation,
             ("::", _) => Precedence::Cast,
             ("operator", "(") => Precedence::OtherOperator,
@@ -175,12 +176,53 @@ impl Parser<'_> {
         }
     }
 
-    /// That of a column or a domain. Nothing keeps it, so it must be ours in all respects.
-    pub(super) fn lasting_collation(&mut self) -> Result<()> {
+    /// That of a new column. "C" is what a dump says of one that was made from a `name`.
+    pub(super) fn column_collation(&mut self) -> Result<Collation> {
         match self.collation()? {
-            true => Err(self.unsupported("this collation for a column or a domain")),
-            false => Ok(()),
+            true if self.tokens[self.next - 1].text == "C" => Ok(Collation::Ascii),
+            true => Err(self.unsupported("this collation for a column")),
+            false => Ok(Collation::Default),
         }
+    }
+
+    /// That of a domain, or of a column's new type. Nothing keeps it, so the type must have it anyway.
+    pub(super) fn own_collation(&mut self, of: &TypeName) -> Result<()> {
+        let is_text = matches!(of, TypeName::BuiltIn(it) if it.base.element().unwrap_or(it.base) != Type::Name);
+        match self.collation()? {
+            false if is_text => Ok(()),
+            _ => Err(self.unsupported("this collation for a domain or a new type")),
+        }
+    }
+
+    /// What follows `DEFAULT` in a column or a domain. A `COLLATE` outside any brackets is theirs, and ends it.
+    pub(super) fn default_value(&mut self) -> Result<Sourced<Expr>> {
+        self.declared_collation = self.find_outside_brackets(&["collate"]);
+        self.sourced(|parser| parser.expression_above(Precedence::Not))
+    }
+
+    /// See [`crate::fits_after_default`].
+    pub fn fits_after_default(&mut self) -> Result<bool> {
+        const OPERATORS: &[&str] = &[
+            "and", "at", "between", "collate", "ilike", "in", "is", "isnull", "like", "not",
+            "notnull", "or", "similar",
+        ];
+        let fits = self.find_outside_brackets(OPERATORS).is_none();
+        self.expression().map(|_| fits)
+    }
+
+    /// The first token of the default that begins here which is one of these words.
+    fn find_outside_brackets(&self, words: &[&str]) -> Option<usize> {
+        let mut depth = 0u32;
+        for ahead in 0..self.tokens.len() - self.next {
+            match (self.symbol_at(ahead), depth) {
+                (word, 0) if words.contains(&word) => return Some(self.next + ahead),
+                ("," | ";" | "default" | ")" | "]" | "end", 0) => break,
+                ("(" | "[" | "case", _) => depth += 1,
+                (")" | "]" | "end", _) => depth -= 1,
+                _ => {}
+            }
+        }
+        None
     }
 
     /// For a subquery or an operation on letters, which began at this size.

@@ -46,6 +46,8 @@ pub(crate) struct Parser<'a> {
     mentions: Vec<(String, usize)>,
     /// The size when a collation that knows only ASCII was last named in an expression.
     ascii_collation: Option<usize>,
+    /// The last `COLLATE` that was found to follow a default, by its token. It is no operator.
+    declared_collation: Option<usize>,
     /// The table that `SELECT INTO` names, until the statement ends.
     selected_into: Option<String>,
 }
@@ -127,6 +129,7 @@ impl<'a> Parser<'a> {
             common_tables: Vec::new(),
             mentions: Vec::new(),
             ascii_collation: None,
+            declared_collation: None,
             selected_into: None,
         };
         let tree = parse(&mut parser)?;

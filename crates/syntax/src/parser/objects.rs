@@ -3,7 +3,6 @@
 use conclave_value::Result;
 
 use super::Parser;
-use super::expression::Precedence;
 use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::Kind;
@@ -118,12 +117,11 @@ impl Parser<'_> {
         while !self.at_statement_end() {
             let name = self.after("constraint", Self::name)?;
             if self.eat("collate") {
-                self.lasting_collation()?;
+                self.own_collation(&base)?;
             } else if let Some(is) = self.eat_one_of(&[("not null", true), ("null", false)]) {
                 actions.push(DomainAction::SetNotNull(is));
             } else if self.eat("default") {
-                let value = self.sourced(|parser| parser.expression_above(Precedence::Not))?;
-                actions.push(DomainAction::SetDefault(Some(value)));
+                actions.push(DomainAction::SetDefault(Some(self.default_value()?)));
             } else {
                 actions.push(self.domain_check(name)?);
             }

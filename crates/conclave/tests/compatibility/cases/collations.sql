@@ -47,3 +47,21 @@ SELECT upper(n::text COLLATE "default"), upper(n || s COLLATE "default"), upper(
 SELECT upper(x), upper(x || n), upper((SELECT s COLLATE "default") || n) FROM (SELECT id, n, s, n::text COLLATE "default" AS x FROM t) q ORDER BY id
 SELECT 1 COLLATE "C"
 refused: SELECT upper(n COLLATE "default") FROM t
+-- A domain keeps it as well.
+CREATE DOMAIN word AS text CHECK (upper(VALUE) <> 'Ö'); CREATE VIEW words AS SELECT id, n::text::word AS x FROM t
+DO $$ DECLARE r record; BEGIN SELECT x INTO r FROM words WHERE id = 2; ASSERT upper(r.x) = 'é' AND pg_typeof(r.x)::text = 'word'; END $$
+CREATE TABLE made AS TABLE words; CREATE TABLE liked (LIKE words); INSERT INTO liked TABLE made; SELECT upper(x), upper((l).x), pg_typeof(x) FROM liked l ORDER BY id
+INSERT INTO made VALUES (3, 'ö')
+ALTER DOMAIN word ADD CHECK (VALUE <> 'é')
+DROP DOMAIN word
+ALTER TABLE made ALTER x TYPE word; SELECT upper(x) FROM made ORDER BY id
+-- The catalog shows it, and a column may name it, also after a default.
+SELECT attname, attcollation, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid IN ('t'::regclass, 'kept'::regclass, 'liked'::regclass) AND attnum > 0 ORDER BY 1, 2, 3
+SELECT column_name, collation_schema, collation_name FROM information_schema.columns WHERE table_name IN ('t', 'kept') ORDER BY 1, 2, 3
+CREATE TABLE named (a text COLLATE "C", b varchar(2) DEFAULT 'é' || 'é' COLLATE pg_catalog."C", c text DEFAULT ('é' COLLATE "C"), d word DEFAULT 'é' COLLATE "C" NOT NULL, e text DEFAULT CASE WHEN true THEN 'é' COLLATE "C" END)
+INSERT INTO named (a) VALUES ('é'); ALTER TABLE named ADD f char(2) DEFAULT 'é' COLLATE "C"; SELECT upper(a), upper(b), upper(c), upper(d), upper(e), upper(f) FROM named
+CREATE TABLE wrong (n int COLLATE "C")
+CREATE TABLE wrong (s text COLLATE "C" COLLATE "C")
+refused: CREATE TABLE wrong (n name COLLATE "default")
+refused: CREATE DOMAIN wrong AS name COLLATE "default"
+refused: CREATE DOMAIN wrong AS text DEFAULT 'é' COLLATE "C"

@@ -27,7 +27,7 @@ select count(*) from t where (nextval('s'), nextval('s'), k) >= (4, 0, 0)
 select currval('s'), (1, null) < (2, 0), (1, null) <= (1, 0), (1, 2, 3) > (1, 2, 2), (2, 1) between (1, 5) and (2, 1)
 
 -- Collations in which only ASCII has a case
-refused: create table named (name text collate "C")
+refused: create table named (name text collate "POSIX")
 refused: select lower('É' collate "C")
 refused: select 'É' collate "C" ilike 'é'
 refused: select lower(name) from (select 'É' collate "C" as name) s
