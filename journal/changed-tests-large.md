@@ -20,3 +20,19 @@ An independent review compared these with their old forms.
 | `a_snapshot_stops_no_writer_when_no_more_may_be_spilled` | The same, without a call that no longer exists. |
 | `savepoints_that_stay_do_not_limit_the_number_of_batches` | The same body, which must now pass. |
 | `stalls::a_new_table_is_loaded_while_others_are_created` | The same body, which must now pass. (The review's own change.) |
+
+## With the fixes for `setval` and for copies
+
+Another independent review compared these with their old forms.
+
+| test | verdict |
+|---|---|
+| `a_transaction_that_cannot_run_again_reserves_what_it_shows` | As strict. It demanded two refusals that PostgreSQL does not give. The draws that were refused must now be distinct, or exactly 2, and the 0A000 within one statement stays. It could not see [a value that an open transaction keeps](bug-a-value-from-before-a-reload.md), which now has its own test. |
+| `setval_follows_the_rows_that_it_was_computed_from` | As strict about values. The open form committed only because its answered `setval` was still private, which was the bug. It must now get 40001, and the old answer is demanded of the same work sent whole. |
+| `a_late_row_is_not_numbered_from_where_the_draft_has_moved_its_sequence` | The same, for its last case alone. In both, an open transaction that used to commit is refused: a cost of [that fix](bug-a-setval-was-private.md). |
+| `a_block_that_is_reserved_in_two_transactions_is_nobody_elses`, `a_setval_in_large_work_is_seen_at_once`, `a_setval_ends_all_stocks_although_its_transaction_cannot_run_again` | Stricter. Each was an expected failure, and must now pass, in more cases. |
+| `a_request_locks_over_a_thousand_tables_one_by_one` | The same body, which must now pass. |
+| `known_issue_a_copy_of_a_busy_table_cannot_also_replace_a_view` | Back in its first form. The test that replaced it went with the fix that was undone, and its long form now checks that no writer waits. |
+| `a_copy_that_somebody_has_missed_lacks_no_earlier_commit` | Stricter than the expected failure that it replaces: the same history, with ten more ways to look, none of which may wait. |
+
+The fix for a lone client's replay only added tests.

@@ -373,7 +373,7 @@ pub(crate) struct Sequence {
     pub oid: Oid,
     pub id: SequenceId,
     pub name: String,
-    /// Holds one row, the last value handed to any instance; or none, and then `first` is next.
+    /// Holds one row, the last value handed to any instance or the next (`Place::decode`); or none, and then `first` is next.
     pub tree: TreeId,
     pub base: Type,
     pub start: i64,

@@ -16,7 +16,7 @@ use crate::catalog::{
     Absence, Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold,
     write_change,
 };
-use crate::execute::{Executor, altered_names, bars_for, note_names};
+use crate::execute::{Executor, Renewals, altered_names, bar, note_names};
 use crate::stop::{Flow, Stop, not_serializable};
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
@@ -31,10 +31,12 @@ pub(crate) struct Settled {
     held: Vec<TreeId>,
     /// The altered names that it has not barred, and that nobody may miss.
     unbarred: Vec<Absence>,
+    renewals: Renewals,
 }
 
 impl Changer<'_, '_> {
     pub async fn settle_draft(&mut self) -> Flow<Settled> {
+        let renewals = Renewals::prepare(self.executor).await?;
         let work = &mut *self.executor.work;
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
         let changes = work.catalog.changes_since(&base, &keys);
@@ -55,13 +57,12 @@ impl Changer<'_, '_> {
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
         let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
-        let is_unmissed = self.is_unmissed(&base, &names).await?;
-        let has_tables = held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read));
-        let mut unbarred = Vec::new();
-        match has_tables && is_unmissed {
-            true => unbarred.clone_from(&names),
-            false => held.extend(bars_for(&names)),
+        let mut unbarred = self.unbarred(&base, &names, &read);
+        let is_unmissed = self.is_unmissed(&base, &unbarred).await?;
+        if !is_unmissed || !held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+            unbarred.clear();
         }
+        held.extend(names.iter().filter(|it| !unbarred.contains(it)).copied().map(bar));
         if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
@@ -83,7 +84,13 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held, unbarred })
+        Ok(Settled { base, changes, held, unbarred, renewals })
+    }
+
+    /// Those of the names that it had not barred at its snapshot.
+    fn unbarred(&self, base: &Catalog, names: &[Absence], only_read: &[TreeId]) -> Vec<Absence> {
+        let is_barred = |name| self.suffices(base.hold_on(bar(name)), only_read);
+        names.iter().copied().filter(|&name| !is_barred(name)).collect()
     }
 
     /// Whether nobody can have been told since the snapshot that there is no such name.
@@ -111,7 +118,7 @@ impl Changer<'_, '_> {
             return Ok(());
         }
         let names = altered_names(&changes);
-        if bars_for(&names).iter().all(is_held) || self.is_unmissed(&base, &names).await? {
+        if self.is_unmissed(&base, &self.unbarred(&base, &names, &read)).await? {
             return Ok(());
         }
         let work = &mut *self.executor.work;
@@ -266,7 +273,8 @@ impl Settled {
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
-        note_names(transaction, &self.unbarred, catalog.version).await?;
+        catalog = self.renewals.write(transaction, catalog).await?;
+        note_names(transaction, &self.held, &self.unbarred, catalog.version).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)

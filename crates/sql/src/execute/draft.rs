@@ -195,6 +195,10 @@ impl Work {
         self.draft.is_some()
     }
 
+    pub fn is_draft_with_changes(&self) -> bool {
+        self.is_draft() && (self.transaction.has_writes() || self.has_set_by_row())
+    }
+
     pub fn draft(&mut self) -> &mut Draft {
         self.draft.as_deref_mut().expect("it is a draft")
     }
@@ -266,7 +270,7 @@ impl Work {
         self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
         (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
         if self.has_only_newcomers(engine) {
-            self.draft().newcomers = Newcomers::Expected;
+            self.draft().newcomers.expect();
         }
     }
 

@@ -6,7 +6,7 @@ use super::order::Order;
 use super::place::{Pending, Places};
 use super::stream::FinishedPortals;
 use super::tape::Positions;
-use super::{Drawn, Executor, Origin, Work};
+use super::{Drawn, Executor, Origin, Renewals, Work};
 use crate::ChangeStage;
 use crate::stop::{Flow, Stop};
 
@@ -72,6 +72,7 @@ impl Executor<'_> {
         !work.drawn.own.is_empty()
             || work.has_pending_setval()
             || work.has_guards()
+            || work.has_set_by_row()
             || work.is_behind_its_setvals()
     }
 
@@ -89,8 +90,11 @@ impl Executor<'_> {
         }
         self.follow_reserved_moves().await?;
         self.work.adopt_moves();
-        if !self.work.is_draft() && !self.work.check_guards(None).await? {
-            return Err(Stop::Conflict);
+        if !self.work.is_draft() {
+            if !self.work.check_guards(None).await? {
+                return Err(Stop::Conflict);
+            }
+            Renewals::prepare(self).await?.apply(self.work).await?;
         }
         self.store_places().await
     }

@@ -23,6 +23,7 @@ mod place;
 mod promise;
 mod query;
 mod reach;
+mod renewal;
 mod sequence;
 mod sights;
 mod signal;
@@ -56,11 +57,12 @@ pub(crate) use self::deferred::{Deferred, Duty};
 pub(crate) use self::draft::{Concern, Condition, Filler, Rebuild, Space, Watch};
 pub(crate) use self::interrupts::Interrupts;
 pub(crate) use self::newcomers::{
-    Newcomers, altered_names, bars_for, note_names, remove_void_announcements,
+    Newcomers, altered_names, bar, note_names, remove_void_announcements,
 };
 pub(crate) use self::oversight::{Excuses, Naps, Rests, Title};
 pub(crate) use self::query::{Cursor, Producer, Returned, TableReader};
 use self::query::{Filling, Matches, Memo, Shared};
+pub(crate) use self::renewal::Renewals;
 pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;

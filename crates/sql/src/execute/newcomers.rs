@@ -8,8 +8,11 @@
 //! *remark*, and goes on. If none is about its own names, it keeps its place. Otherwise it catches up, and *bars* the names
 //! for its last round; or, if what it has read has changed, for all of another run. Only those who miss a barred name wait.
 //!
-//! All three are holds, on trees that do not exist. A report whose remark comes after the commit finds a *note* of
-//! the names instead, and runs again.
+//! That run is announced anew, for any further names. **A draft that waits for somebody keeps no names barred against
+//! others,** or else whoever has a lock that it needs could stop all listings.
+//!
+//! All three are holds, on trees that do not exist. A report whose remark comes after the commit, or that has waited
+//! for a bar, finds a *note* of the commit instead, and runs again.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +22,7 @@ use conclave_types::codec;
 use super::hold::{Holds, change_holds, removal};
 use super::{Executor, Work};
 use crate::Engine;
+use crate::activity::waiter_for;
 use crate::catalog::{
     ABSENCES_MAX, Absence, Catalog, Change, Exclusion, Hold, Object, SchemaVersion, is_temporary,
     schema_name,
@@ -29,18 +33,18 @@ use crate::stop::{Flow, Stop};
 const NOTE_PREFIX: u8 = 10;
 /// Names share so many notes, so that none needs to be removed.
 const NOTES: u64 = 65521;
+/// The one note of all commits with barred names.
+const NOTE_OF_BARS: &[u8] = &[NOTE_PREFIX];
 
 /// What a draft does about its new relations, before each run.
 #[derive(Default)]
-pub(crate) enum Newcomers {
-    #[default]
-    Unknown,
-    Expected,
-    Announced(Holds),
-    Barred(Vec<TreeId>),
+pub(crate) struct Newcomers {
+    is_expected: bool,
+    announcement: Option<Holds>,
+    bars: Vec<TreeId>,
 }
 
-fn bar(absence: Absence) -> TreeId {
+pub(crate) fn bar(absence: Absence) -> TreeId {
     TreeId::imaginary(absence.0)
 }
 
@@ -70,41 +74,42 @@ pub(crate) fn altered_names(changes: &[Change]) -> Vec<Absence> {
     names.into_iter().chain(listing).collect()
 }
 
-/// For the commit, as of `version`, of a draft that has kept its place without barring these names.
+/// For the commit, as of `version`, of a draft with these `held` trees and `unbarred` names.
 pub(crate) async fn note_names(
     transaction: &mut Transaction,
-    names: &[Absence],
+    held: &[TreeId],
+    unbarred: &[Absence],
     version: SchemaVersion,
 ) -> Flow<()> {
-    for key in names.iter().copied().map(note_key) {
+    let of_bars = held.iter().any(|it| it.is_imaginary()).then(|| NOTE_OF_BARS.to_vec());
+    for key in unbarred.iter().copied().map(note_key).chain(of_bars) {
         transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
         transaction.put(TreeId::ROOT, &key, &codec::encode(&version))?;
     }
     Ok(())
 }
 
-pub(crate) fn bars_for(names: &[Absence]) -> Vec<TreeId> {
-    names.iter().copied().map(bar).collect()
-}
-
 impl Newcomers {
+    pub fn expect(&mut self) {
+        self.is_expected = true;
+    }
+
     pub fn owns(&self, hold: &Hold) -> bool {
-        matches!(self, Self::Announced(own) if own.includes(hold))
+        self.announcement.as_ref().is_some_and(|own| own.includes(hold))
     }
 
     /// For the next run, after one in which these names may have been missed.
     pub fn escalate(&mut self, names: &[Absence]) {
-        *self = match self {
-            Self::Unknown => Self::Expected,
-            _ => Self::Barred(bars_for(names)),
-        };
+        let bars = names.iter().copied().map(bar).filter(|_| self.is_expected).collect();
+        *self = Self { is_expected: true, announcement: None, bars };
     }
 
-    /// Whether the catalog has its announcement, and no remark about any of these names.
+    /// Whether the catalog has its announcement, and no remark about any of these names, or about all.
     pub fn are_unmissed(&self, catalog: &Catalog, names: &[Absence]) -> bool {
-        let Self::Announced(own) = self else { return false };
+        let Some(own) = &self.announcement else { return false };
+        let is_unmissed = |&name| catalog.hold_on(remark(own.token, name)).is_none();
         catalog.hold_on(announcement(own.token)).is_some()
-            && names.iter().all(|&name| catalog.hold_on(remark(own.token, name)).is_none())
+            && names.iter().chain([&Absence::ALL]).all(is_unmissed)
     }
 }
 
@@ -130,21 +135,32 @@ impl Work {
 impl Executor<'_> {
     /// Must precede a draft's snapshot.
     pub async fn prepare_for_newcomers(&mut self) -> Flow<()> {
-        match &self.work.draft().newcomers {
-            Newcomers::Unknown | Newcomers::Announced(_) => {}
-            Newcomers::Expected => {
-                let own = Holds::new(self.engine);
-                let (member, token) = (self.engine.database().me(), own.token);
-                let (tree, excludes) = (announcement(token), Exclusion::Drafts);
-                let hold = Hold { tree, member, token, excludes };
-                change_holds(self.engine, |_| vec![(tree, Some(hold))]).await?;
-                self.work.draft().newcomers = Newcomers::Announced(own);
-            }
-            Newcomers::Barred(bars) => {
-                let bars = bars.clone();
-                self.engine.runtime().probe("sql: a draft barred its new names for a run");
-                self.hold_before_run(&bars, Exclusion::Readers).await?;
-            }
+        let bars = self.work.draft().newcomers.bars.clone();
+        if !bars.is_empty() {
+            self.engine.runtime().probe("sql: a draft barred its new names for a run");
+            self.hold_before_run(&bars, Exclusion::Readers).await?;
+        }
+        if let Newcomers { is_expected: true, announcement: None, .. } = self.work.draft().newcomers
+        {
+            let own = Holds::new(self.engine);
+            let (member, token) = (self.engine.database().me(), own.token);
+            let (tree, excludes) = (announcement(token), Exclusion::Drafts);
+            let hold = Hold { tree, member, token, excludes };
+            change_holds(self.engine, |_| vec![(tree, Some(hold))]).await?;
+            self.work.draft().newcomers.announcement = Some(own);
+        }
+        Ok(())
+    }
+
+    /// For one that waits for another. Its commit then finds that they are gone, and has it run again.
+    pub(super) async fn yield_bars(&mut self) -> Flow<()> {
+        let (engine, Some(token)) = (self.engine, self.hold_token()) else { return Ok(()) };
+        let is_bar = |it: &Hold| it.tree.is_imaginary() && it.token == token;
+        if engine.latest_catalog().holds().any(is_bar) && waiter_for(engine, token).await.is_some()
+        {
+            engine.runtime().probe("sql: a draft that waits gave up its barred names");
+            change_holds(engine, |catalog| removal(catalog, is_bar)).await?;
+            engine.current_catalog().await?;
         }
         Ok(())
     }
@@ -159,8 +175,10 @@ impl Executor<'_> {
     pub async fn settle_absences(&mut self) -> Flow<()> {
         let seen = self.work.catalog.clone();
         let absences = seen.unsettled_absences();
-        if let Some(bar) = self.bar_in(&seen, &absences) {
-            return self.wait_out(bar).await;
+        for &absence in &absences {
+            if let Some(bar) = self.bar_in(&seen, &[absence]) {
+                self.outlast_bar(bar).await?;
+            }
         }
         let due = self.remarks_due_in(&seen, &absences);
         if !due.is_empty() {
@@ -169,6 +187,18 @@ impl Executor<'_> {
         }
         seen.settle_absences(&absences);
         Ok(())
+    }
+
+    /// A report goes on from its snapshot if the bar has ended without a commit.
+    async fn outlast_bar(&mut self, bar: Hold) -> Flow<()> {
+        let outcome = self.wait_out(bar).await;
+        let is_report = self.work.transaction.is_on_snapshot() && !self.work.is_draft();
+        if !is_report || !matches!(outcome, Err(Stop::Conflict)) {
+            return outcome;
+        }
+        // The wait may have met a conflict of its own. And the note must be read after the bar's end.
+        let has_ended = self.engine.current_catalog().await?.hold_on(bar.tree) != Some(bar);
+        if has_ended && !self.is_noted_since(NOTE_OF_BARS).await? { Ok(()) } else { outcome }
     }
 
     pub fn bar_in(&self, catalog: &Catalog, absences: &[Absence]) -> Option<Hold> {
@@ -206,13 +236,17 @@ impl Executor<'_> {
     /// Whether a draft may have committed one of the names since the run's snapshot, with a place before that.
     async fn has_missed_a_commit(&mut self, absences: &[Absence]) -> Flow<bool> {
         for key in absences.iter().copied().map(note_key) {
-            let note = self.read_apart(TreeId::ROOT, &key).await?;
-            let noted = note.and_then(|it| codec::decode::<SchemaVersion>(&it).ok());
-            if noted > Some(self.work.effects.order.version) {
+            if self.is_noted_since(&key).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    async fn is_noted_since(&mut self, key: &[u8]) -> Flow<bool> {
+        let note = self.read_apart(TreeId::ROOT, key).await?;
+        let noted = note.and_then(|it| codec::decode::<SchemaVersion>(&it).ok());
+        Ok(noted > Some(self.work.effects.order.version))
     }
 }
 

@@ -12,6 +12,7 @@
 //! A transaction that cannot run again would not survive the change of schema. It moves the sequence's row instead,
 //! and asks every member to end its stock. **A row goes back only if no range has been taken from it since all stocks
 //! were ended,** so whoever dies in between, no stock holds values that the row will give again.
+//! Its commit ends what open transactions have drawn (`renewal`).
 //!
 //! Others go on drawing meanwhile. Where a new place rests on what they have not drawn, a [`Guard`] has
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
@@ -29,7 +30,7 @@ use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
 use super::sequence::{
-    ROW_KEY, await_ranges_ahead, commit_last, decode_last, give_back, within_limits,
+    ROW_KEY, await_ranges_ahead, commit_row, decode_last, give_back, within_limits,
 };
 use super::surplus::Turns;
 use super::tape::{Position, Source};
@@ -44,6 +45,7 @@ use crate::stop::{Flow, Stop, fail, not_serializable, unsupported};
 const SETTINGS_OF_SMALL_WORK: usize = 8;
 /// How often a sequence's row is to be put back while others keep drawing from it.
 const TRIES_TO_GO_BACK: usize = 8;
+const NOT_CALLED: u8 = 0;
 
 /// Where a sequence stands.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -81,8 +83,6 @@ pub(super) struct Move {
     is_answered: bool,
     /// Where its call ends on the tape.
     position: Position,
-    /// Others go by it already. It is pending only because a row cannot say that its value is yet to be given.
-    is_in_row: bool,
 }
 
 #[derive(Clone)]
@@ -166,12 +166,28 @@ impl Place {
         Self { id: sequence.id, last, is_called }
     }
 
-    fn next(self, sequence: &Sequence) -> i128 {
+    /// A row has the last value, and one more byte if that is yet to be given.
+    pub(super) fn decode(sequence: &Sequence, row: Option<&[u8]>) -> Flow<Self> {
+        match row.map(<[u8]>::split_first_chunk) {
+            None => Ok(Self::stored(sequence, None)),
+            Some(Some((last, []))) => Ok(Self::stored(sequence, Some(i64::from_le_bytes(*last)))),
+            Some(Some((last, [NOT_CALLED]))) => {
+                Ok(Self { id: sequence.id, last: i64::from_le_bytes(*last), is_called: false })
+            }
+            Some(_) => fail!(DATA_CORRUPTED, "sequence \"{}\" is damaged", sequence.name),
+        }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        self.last.to_le_bytes().into_iter().chain((!self.is_called).then_some(NOT_CALLED)).collect()
+    }
+
+    pub(super) fn next(self, sequence: &Sequence) -> i128 {
         i128::from(self.last) + i128::from(if self.is_called { sequence.increment } else { 0 })
     }
 
-    /// What a row says after which the same value is next.
-    fn in_row(self, sequence: &Sequence) -> i64 {
+    /// The last value, as if it had been given, after which the same one is next.
+    pub(super) fn in_row(self, sequence: &Sequence) -> i64 {
         i64::try_from(self.next(sequence) - i128::from(sequence.increment)).unwrap_or(self.last)
     }
 
@@ -271,13 +287,6 @@ impl Work {
         if self.effects.places.left.contains(&sequence.tree) { Err(Stop::Again) } else { Ok(()) }
     }
 
-    /// Must precede a draw or a `setval`, which goes on from wherever others have brought the sequence.
-    pub(super) fn leave_to_row(&mut self, tree: TreeId) {
-        if self.effects.places.pending.get(&tree).is_some_and(|it| it.is_in_row) {
-            self.effects.places.pending.remove(&tree);
-        }
-    }
-
     /// Where the sequence stands for this run, if not where it does for others.
     fn own_place(&self, tree: TreeId) -> Option<Place> {
         let pending = || self.effects.places.pending.get(&tree).map(|it| it.to);
@@ -323,7 +332,6 @@ impl Executor<'_> {
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         self.work.require_sequence(sequence)?;
         self.work.note_sequence_in_draft(sequence.tree);
-        self.leave_if_drawn_from(sequence.tree).await?;
         self.go_on_from_setval(sequence.tree).await?;
         if let Some(own) = self.work.own_place(sequence.tree) {
             return Ok(own);
@@ -384,7 +392,7 @@ impl Executor<'_> {
 
     async fn go_on_from_setval(&mut self, tree: TreeId) -> Flow<()> {
         match self.work.effects.places.pending.get(&tree) {
-            Some(moved) if self.carries_out_setvals() && !moved.is_in_row => {
+            Some(moved) if self.carries_out_setvals() => {
                 let moved = moved.clone();
                 Box::pin(self.carry_out(&moved)).await
             }
@@ -408,8 +416,8 @@ impl Executor<'_> {
                 track,
             ));
         }
-        let row = self.last_taken(sequence).await?;
-        let place = Place::stored(sequence, row);
+        let row = self.read_apart(sequence.tree, ROW_KEY).await?;
+        let place = Place::decode(sequence, row.as_deref())?;
         for part in [row.is_some().into(), place.last, place.is_called.into()] {
             self.work.tape.record_anew(source, self.work.statement, part);
         }
@@ -454,7 +462,6 @@ impl Executor<'_> {
 
     /// It leaves the same on the tape whether or not it has been carried out, so that kept loads fit either way.
     async fn set_shared(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        self.work.leave_to_row(sequence.tree);
         let (source, has_seen) = (Source::Setting(place.id), self.has_seen(place.id));
         let is_owed = self.work.tape.draws.owes(source);
         if is_owed {
@@ -575,7 +582,7 @@ impl Executor<'_> {
             self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
         let sequence = Arc::new(sequence.clone());
         let position = Position::default();
-        Ok(Move { sequence, from, to, reserves, is_answered, position, is_in_row: false })
+        Ok(Move { sequence, from, to, reserves, is_answered, position })
     }
 
     /// Ends the run.
@@ -699,8 +706,7 @@ impl Executor<'_> {
     /// Carries out the pending moves, on which no value rests.
     async fn publish_moves(&mut self) -> Flow<()> {
         let pending = self.work.effects.places.pending.values();
-        let due = pending
-            .filter(|it| !it.is_in_row && self.fits_for_others(it.to) && self.is_on_tape(it));
+        let due = pending.filter(|it| self.fits_for_others(it.to) && self.is_on_tape(it));
         let moves = Vec::from_iter(due.map(|it| Move { is_answered: false, ..it.clone() }));
         if moves.is_empty() {
             return Ok(());
@@ -723,7 +729,7 @@ impl Executor<'_> {
     /// Has the sequences' rows stand for the pending moves that cannot be carried out.
     async fn reserve_moves(&mut self, goes_on: bool) -> Flow<()> {
         let is_due = |(it, place): &(&Move, Place)| {
-            !it.is_in_row && (it.is_relied_on(*place) || (goes_on && self.fits_for_others(*place)))
+            it.is_relied_on(*place) || (goes_on && self.fits_for_others(*place))
         };
         let due = self.work.moves().filter(is_due);
         for (moved, place) in Vec::from_iter(due.map(|(it, place)| (it.clone(), place))) {
@@ -754,6 +760,9 @@ impl Executor<'_> {
             end_stocks(self.engine, tree).await?;
         }
         self.engine.runtime().probe("sql: set a sequence by its row alone");
+        let set = &mut self.work.tape.set_by_row;
+        set.retain(|(id, _)| *id != place.id);
+        set.push((place.id, tree));
         if self.work.is_replayable && self.is_on_tape(&moved) {
             self.note_carried_out(&moved);
         }
@@ -762,9 +771,6 @@ impl Executor<'_> {
         places.note_draw(tree);
         places.looks.retain(|it| it.sequence.id != place.id);
         places.pending.remove(&tree);
-        if !place.is_called {
-            places.pending.insert(tree, Move { from: place, to: place, is_in_row: true, ..moved });
-        }
         Ok(())
     }
 
@@ -782,22 +788,8 @@ impl Executor<'_> {
         Err(Stop::Lost(not_serializable(detail)))
     }
 
-    /// Forgets a move that is in its row, once somebody has drawn the value that it has left to be given.
-    async fn leave_if_drawn_from(&mut self, tree: TreeId) -> Flow<()> {
-        let moved = self.work.effects.places.pending.get(&tree).filter(|it| it.is_in_row);
-        if let Some(Move { sequence, to, .. }) = moved.cloned()
-            && self.last_taken(&sequence).await? != Some(to.in_row(&sequence))
-        {
-            self.work.leave_to_row(tree);
-        }
-        Ok(())
-    }
-
     /// Others may have drawn on from a place that their row has had. The commit need only end their stocks.
     pub(super) async fn follow_reserved_moves(&mut self) -> Flow<()> {
-        for tree in Vec::from_iter(self.work.effects.places.pending.keys().copied()) {
-            self.leave_if_drawn_from(tree).await?;
-        }
         let reserved = self.work.moves().filter(|(it, place)| it.from == it.to && it.to == *place);
         let reserved = Vec::from_iter(reserved.map(|(it, _)| it.clone()));
         for moved in reserved.into_iter().filter(|it| it.is_answered) {
@@ -1077,7 +1069,7 @@ async fn write_row(
                 return Ok(false);
             }
             turns.count_another(&mut transaction, sequence)?;
-            commit_last(&mut transaction, sequence, place.in_row(sequence)).await.map(|()| true)
+            commit_row(&mut transaction, sequence, &place.encode()).await.map(|()| true)
         };
         match attempt.await {
             Err(Stop::Conflict) => transaction.restart().await?,

@@ -198,7 +198,6 @@ impl Executor<'_> {
         )?;
         self.refuse_if_read_only("nextval()")?;
         self.work.note_sequence_in_draft(sequence.tree);
-        self.work.leave_to_row(sequence.tree);
         let value = match self.counts_in_memory(&sequence) {
             true => self.draw_in_memory(&sequence).await?,
             false => self.draw_shared(&sequence).await?,
@@ -429,9 +428,9 @@ async fn take_range(
     }
     let increment = i128::from(sequence.increment);
     let turns = Turns::read(transaction, sequence).await?;
-    let stored =
-        decode_last(sequence, transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?)?;
-    let next = stored.map_or(sequence.first, |last| i128::from(last) + increment);
+    let row = transaction.get(sequence.tree, ROW_KEY, Intent::Write).await?;
+    let stands = Place::decode(sequence, row)?;
+    let next = if row.is_some() { stands.next(sequence) } else { sequence.first };
     let first = match within_limits(sequence, next) {
         Ok(first) => i128::from(first),
         Err(stop) => return transaction.confirm().await.map_err(Stop::from).and(Err(stop)),
@@ -440,16 +439,16 @@ async fn take_range(
     let end = i128::from(if increment > 0 { sequence.maximum } else { sequence.minimum });
     let length = ((end - first) / increment / 64).clamp(1, wanted.into());
     let last = i64::try_from(first + (length - 1) * increment).expect("it lies within the limits");
-    commit_last(transaction, sequence, last).await?;
+    commit_row(transaction, sequence, &last.to_le_bytes()).await?;
     Ok(Some((first, length as i64, turns)))
 }
 
-pub(super) async fn commit_last(
+pub(super) async fn commit_row(
     transaction: &mut Transaction,
     sequence: &Sequence,
-    last: i64,
+    row: &[u8],
 ) -> Flow<()> {
-    transaction.put(sequence.tree, ROW_KEY, &last.to_le_bytes())?;
+    transaction.put(sequence.tree, ROW_KEY, row)?;
     Ok(transaction.commit().await.map_err(|error| match error {
         // At worst some values are skipped. The caller's transaction has had no effect.
         Error::Unknown => Error::Unavailable,
@@ -484,8 +483,7 @@ pub(super) async fn give_back(engine: &Engine, sequence: &Sequence, drawn: i64) 
 }
 
 pub(super) fn decode_last(sequence: &Sequence, row: Option<&[u8]>) -> Flow<Option<i64>> {
-    let damaged = |_| error!(DATA_CORRUPTED, "sequence \"{}\" is damaged", sequence.name);
-    Ok(row.map(<[u8; 8]>::try_from).transpose().map_err(damaged)?.map(i64::from_le_bytes))
+    row.map(|_| Ok(Place::decode(sequence, row)?.in_row(sequence))).transpose()
 }
 
 /// The value that is given when `next` is due.

@@ -13,7 +13,7 @@ use conclave_transaction::{Intent, Transaction, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::Executor;
-use super::sequence::{ROW_KEY, commit_last, decode_last, steps_of};
+use super::sequence::{ROW_KEY, commit_row, decode_last, steps_of};
 use crate::Engine;
 use crate::activity::surplus_of;
 use crate::catalog::Sequence;
@@ -111,7 +111,7 @@ pub(super) async fn shorten_run(
             match decode_last(sequence, row)? {
                 Some(last) if last != kept && Some((last, turns)) == end => {
                     turns.count_another(&mut transaction, sequence)?;
-                    commit_last(&mut transaction, sequence, kept).await.map(|()| true)
+                    commit_row(&mut transaction, sequence, &kept.to_le_bytes()).await.map(|()| true)
                 }
                 last => Ok(last == Some(kept)),
             }

@@ -41,6 +41,8 @@ pub(crate) struct Tape {
     pub(crate) signals: Signals,
     pub(super) sights: Sights,
     pub(super) handovers: super::place::Handovers,
+    /// The sequences that it has set by their rows alone, and their trees.
+    pub(super) set_by_row: Vec<(SequenceId, TreeId)>,
     /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
     pub(super) answers_early: bool,
 }
@@ -186,6 +188,7 @@ impl Tape {
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
             && self.holds.is_none()
+            && self.set_by_row.is_empty()
             && self.signals.is_empty()
             && self.sights.memory_bytes() == 0
             && self.draws.bases.len() <= 1024

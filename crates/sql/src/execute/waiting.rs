@@ -2,7 +2,7 @@
 //!
 //! A waiter may have things that it would not have in PostgreSQL at this point: locks and rows of a lost run,
 //! locks that it has unlocked, and rows of a table whose `LOCK` did not wait for it. It gives those up at its
-//! first checks. A cycle is a deadlock only if it lasts longer than that.
+//! first checks, as it does names that it has barred. A cycle is a deadlock only if it lasts longer than that.
 
 use std::time::Duration;
 
@@ -54,6 +54,7 @@ impl Executor<'_> {
         let is_due = now >= wait.next_check;
         self.release_unclaimed_locks(is_due).await?;
         if is_due {
+            Box::pin(self.yield_bars()).await?;
             self.check_for_deadlock(wait).await?;
             wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
         }

@@ -582,8 +582,7 @@ impl Script {
                 return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
             }
         }
-        let work = &executor.work;
-        if ending == Ending::Committed && work.is_draft() && work.transaction.has_writes() {
+        if ending == Ending::Committed && executor.work.is_draft_with_changes() {
             let commit = commit_draft(&mut executor, &mut self.phase);
             return Box::pin(commit).await.map(|()| (ending, failed));
         }

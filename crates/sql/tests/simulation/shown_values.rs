@@ -575,6 +575,126 @@ fn a_transaction_that_cannot_run_again_may_leave_a_value_to_be_given() {
 }
 
 #[test]
+fn others_see_at_once_that_such_a_value_is_yet_to_be_given() {
+    let cases =
+        [("", 3), ("", 500), ("INCREMENT -2", -7), ("MINVALUE -9223372036854775808", i64::MIN)];
+    for ((options, place), is_killed) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            b.run(&format!("CREATE SEQUENCE s {options}; {DRAW}")).await;
+            a.run("BEGIN").await;
+            outgrow_replay(&mut a).await;
+            a.run(&format!("SELECT setval('s', '{place}', false)")).await;
+            if is_killed {
+                cluster.node(1).kill();
+                world.sleep(Duration::from_secs(8)).await;
+            }
+            assert_eq!(b.run("SELECT last_value, is_called FROM s").await, format!("{place}|f"));
+            assert_eq!(b.run("SELECT nextval('s')").await, place.to_string());
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+/// All that is drawn once the call has been answered lies beyond its place, so no stock has outlived it.
+#[test]
+fn no_value_is_given_twice_after_such_a_setval_whoever_dies_during_it() {
+    const INSERT: &str = "INSERT INTO u SELECT FROM generate_series(1, 30) RETURNING id";
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE SEQUENCE s CACHE 100; CREATE TABLE u (id bigint DEFAULT nextval('s'))").await;
+        let mut others = Vec::new();
+        for node in 1..=3 {
+            others.push(connect(&cluster, node).await);
+            others[usize::from(node - 1)].run(INSERT).await;
+        }
+        a.run("BEGIN").await;
+        outgrow_replay(&mut a).await;
+        let (place, victim) = (*world.choose(&[5, 150, 1000]), *world.choose(&[1u16, 2, 3]));
+        let set = format!("SELECT setval('s', {place}, {})", world.choose(&[false, true]));
+        let kill = async {
+            world
+                .sleep(Duration::from_micros(*world.choose(&[0, 200, 500, 1000, 2000, 5000])))
+                .await;
+            cluster.node(victim).kill();
+            world.sleep(Duration::from_secs(12)).await;
+        };
+        let mut is_answered = false;
+        tokio::select! {
+            biased;
+            () = kill => {}
+            () = async { is_answered = a.query(&set).await.is_ok(); std::future::pending().await } => {}
+        }
+        others.remove(usize::from(victim - 1));
+        let mut given = Vec::new();
+        for turn in 0..20 {
+            given.push(others[turn % 2].run(INSERT).await);
+        }
+        assert_distinct(&Vec::from_iter(given.iter().map(String::as_str)));
+        let least = given.iter().flat_map(|it| it.split(' ')).flat_map(str::parse::<i64>).min();
+        assert!(!is_answered || least >= Some(place), "{least:?} came after {set}");
+    });
+}
+
+/// In PostgreSQL the reload would have waited for the insert. Here that comes after it, and so after its `setval`.
+#[test]
+fn an_insert_that_comes_after_a_reload_keeps_no_value_from_before() {
+    const FILL: &str = "INSERT INTO u SELECT FROM generate_series(1, 100)";
+    let reloads = [("TRUNCATE u", 20), ("LOCK u; DELETE FROM u", 20), ("TRUNCATE u", 900)];
+    for ((empty, count), rows) in reloads.into_iter().flat_map(|it| [(it, 1), (it, 3000)]) {
+        simulate(0..1, move |world| async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            b.run(&format!("CREATE TABLE u (id serial); {FILL}")).await;
+            b.run(&format!("BEGIN; INSERT INTO u SELECT FROM generate_series(1, {rows})")).await;
+            a.run(&format!("BEGIN; {empty}; INSERT INTO u SELECT generate_series(1, {count})"))
+                .await;
+            outgrow_replay(&mut a).await;
+            a.run("SELECT setval('u_id_seq', max(id)) FROM u").await;
+            a.run("COMMIT").await;
+            b.run("COMMIT").await;
+            b.run(FILL).await;
+            let twice = a.run("SELECT count(*) - count(DISTINCT id) FROM u").await;
+            assert_eq!(twice, "0", "given twice: {empty}, {count}, {rows}");
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_transaction_that_has_set_a_row_commits_beside_draws_and_repeats_none() {
+    for large in ["SELECT", LARGE[0], LARGE[1], LARGE[2], "LOCK t; ALTER SEQUENCE s CACHE 3"] {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {large}")).await;
+            outgrow_replay(&mut a).await;
+            a.run("SELECT setval('s', 500)").await;
+            let draw = async {
+                let mut given = Vec::new();
+                for _ in 0..40 {
+                    given.push(b.run(DRAW).await);
+                    world.sleep(Duration::from_millis(1)).await;
+                }
+                given.join(" ")
+            };
+            let commit = async {
+                world.sleep(Duration::from_millis(10)).await;
+                a.query("COMMIT").await
+            };
+            let (given, outcome) = join(draw, commit).await;
+            // Only a draft's commit can try again.
+            let may_lose = ["SELECT", LARGE[0]].contains(&large);
+            assert_eq!(outcome.err().filter(|it| !may_lose || it != "40001"), None, "{large}");
+            assert_distinct(&[&given, &a.run(DRAW).await]);
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
 fn a_lone_migration_may_use_a_sequence_again_after_it_has_set_another() {
     let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
     for (large, look) in LARGE.into_iter().flat_map(|it| looks.map(|look| (it, look))) {

@@ -1,5 +1,6 @@
 //! Drafts, patches, batches and rewrites obey the rules that ordinary transactions do.
 
+mod barred_names;
 mod holds;
 mod late_rows;
 mod memory;
