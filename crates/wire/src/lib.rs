@@ -16,8 +16,8 @@
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing
 //!    that it reads afterwards. So a client that gets 57P01 knows that its request had no effect.
-//! 6. The long requests of all roles that ask for too much, and floods of logins, together get
-//!    half of the threads. (`throttle`)
+//! 6. The long requests of all roles that ask for too much together get half of the threads.
+//!    So does a flood of logins, but no login waits behind such a request. (`throttle`)
 //! 7. Logins and refusals make the log grow only by short lines, and at a bounded rate. (`audit`)
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.

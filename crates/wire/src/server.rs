@@ -148,11 +148,11 @@ impl Server {
         let runtime = scope.runtime().clone();
         let listener = runtime.listen(&listen)?;
         let address = listener.address().to_owned();
-        let gate = Gate::new(&runtime);
         let shared = Arc::new(Shared {
             lobby: Lobby::new(settings.logins_max),
-            strangers: Throttle::new(&runtime, &gate, Duration::ZERO, 0),
-            gate,
+            // A role's call can keep its place for seconds, and a login needs one for each of its steps.
+            strangers: Throttle::new(&runtime, &Gate::new(&runtime), Duration::ZERO, 0),
+            gate: Gate::new(&runtime),
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             parsing: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             secrets: Mutex::new(Secrets { verifier, salt_key, tls }.into()),
@@ -348,5 +348,44 @@ impl Drop for Registration {
         if held > 1 {
             state.shares.insert(role, (held - 1, throttle));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_simulator::simulate;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Computing takes no time in the simulator, so the places are taken by hand.
+    #[test]
+    fn logins_that_are_held_back_wait_for_no_roles_long_call() {
+        simulate(0..1, async |world| {
+            let config = Config {
+                listen: "node1:5432".into(),
+                administrator: "root".into(),
+                password: "secret".into(),
+                salt_key: [7; 32],
+                tls: None,
+                settings: Settings::default(),
+            };
+            let cluster = conclave_transaction::testing::start(
+                &world,
+                1,
+                conclave_transaction::Settings::small(),
+                async |_, _| (),
+            );
+            let runtime = cluster.await.next_life(1).await.runtime;
+            let server = Server::start(&runtime, config).unwrap();
+            let _long_calls = server.shared.gate.fill().await;
+            server.shared.strangers.charge(Duration::from_secs(1));
+
+            let mut stream = world.runtime().connect(&server.address).await.unwrap();
+            let asks_for_tls = [0, 0, 0, 8, 4, 210, 22, 47];
+            stream.write_all(&asks_for_tls).await.unwrap();
+            let answer = world.within(Duration::from_secs(1), stream.read_u8()).await;
+            assert_eq!(answer.unwrap(), b'N');
+        });
     }
 }

@@ -22,7 +22,7 @@ const DEBT_MAX: Duration = Duration::from_millis(50);
 /// How long the gate stays after the last excess.
 const PROBATION: Duration = Duration::from_secs(2);
 
-/// What all who are held back pass through: half of the threads.
+/// What those who are held back pass through: half of the threads. The roles share one, and logins have another.
 #[derive(Clone)]
 pub(crate) struct Gate {
     width: usize,
@@ -54,6 +54,11 @@ impl Gate {
     pub fn new(runtime: &Runtime) -> Self {
         let width = (runtime.parallelism() / 2).max(1);
         Self { width, places: Arc::new(Semaphore::new(width)) }
+    }
+
+    #[cfg(test)]
+    pub async fn fill(&self) -> impl Sized {
+        self.places.acquire_many(self.width as u32).await
     }
 }
 
