@@ -234,12 +234,11 @@ impl Knowledge {
 
     /// Late heartbeats say nothing of the last seconds. Where blocks pass them, the trial is what beats instead.
     fn has_stopped_behind_late_heartbeats(&self, watch: &DiskWatch) -> bool {
-        let Settings { suspicion, disk_timeout, .. } = self.settings;
-        let since = |moment: Instant| self.now - moment.max(self.awake_since);
-        let has_stopped = |trial: &Trial| {
-            trial.asked.is_some_and(|at| since(at) >= suspicion)
-                && trial.answered_at().is_some_and(|at| since(at) >= disk_timeout)
-        };
+        // The pause between two probes is not the disk's silence.
+        let is_overdue =
+            |asked: Instant| self.now - asked.max(self.awake_since) >= self.settings.disk_timeout;
+        let has_stopped =
+            |trial: &Trial| trial.last_answer.is_some() && trial.asked.is_some_and(is_overdue);
         watch.trial.as_ref().is_some_and(has_stopped)
             && !watch.link.allowance.is_zero()
             && self.blocks_pass_the_queue()

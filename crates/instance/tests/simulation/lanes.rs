@@ -183,6 +183,24 @@ fn payments_go_on_while_a_disk_is_silent_behind_late_heartbeats() {
     });
 }
 
+/// A pause that a disk survives beside prompt heartbeats must not put it out beside late ones.
+#[test]
+fn a_disk_stays_through_a_hiccup_behind_late_heartbeats() {
+    simulate(0..2, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage.delay_all_heartbeats(2 * SECOND).await;
+        let membership = stage.cluster.stack(1).unwrap().membership.clone();
+        let epoch = membership.view().epoch;
+        for disk in stage.cluster.disks() {
+            disk.pause();
+            world.sleep(1850 * MILLISECOND).await;
+            disk.resume();
+            world.sleep(world.random_duration(3 * SECOND..4 * SECOND)).await;
+        }
+        assert_eq!(membership.view().epoch, epoch, "{:?}", membership.history().last());
+    });
+}
+
 /// Each in turn seems to be the one at fault, and goes. But the last stays, and then it is the disk that goes.
 #[test]
 fn a_disk_that_loses_its_instances_one_by_one_cannot_put_them_all_out() {
