@@ -7,6 +7,6 @@ such as the parsing of a huge statement. So one role could keep others out, and 
 
 **Fix.** Logins have a gate of their own.
 
-**Test.** `server::logins_that_are_held_back_wait_for_no_roles_long_call`. The first test is unchanged. It took 30 s of its 90 beside other work on every core.
+**Test.** `server::logins_that_are_held_back_wait_for_no_roles_long_call`. The first test is unchanged. It took 30 s of its 90 beside other work on every core, and now passes within 54 with seven tasks to a core.
 
 **Cost.** A flood of logins and greedy roles each get half of the threads' worth, beside the workers. They had one half between them.

@@ -50,3 +50,11 @@ An independent review compared `hostile.rs`, `security.rs`, `rights.rs`, `limits
 
 `known_issue_saturated_machines_give_space_back_in_ten_seconds` had been given six seeds, of which only some showed the issue. Its machines now lag by 800 ms, not 500,
 and it runs two. Each of twelve seeds shows the issue, against the same bound.
+
+## Checked by a further independent review
+
+| test | change | verdict |
+|---|---|---|
+| `known_issue_saturated_machines_give_space_back_in_ten_seconds` | 800 ms of lag and two seeds, for 500 ms and six. | Sound. The bound is the same and the fault worse, so a fix must do more. It has fewer seeds, but each shows the issue. |
+| `a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again` | Its `check` ran only after the writer had stopped. | **Looser, and mended.** It also runs beside the writer again, and must find nothing if it ends within 5 s. That it may not end has a known issue of its own. |
+| `an_object_of_the_older_format_is_read` | Removed with the catalog's format 8. | Rightly: such an object is now refused with its catalog. `a_catalog_of_the_last_format_is_refused` demands that, of a version that is otherwise well formed. |

@@ -35,3 +35,10 @@ Changed with [seed 3000700](bug-seed-3000700.md) and the known issues that were 
 |---|---|
 | The wait for the operator who changes disks was 90 s, in every simulation that has one. It is 45 s, plus the planned bytes at the drawn rate, plus 1 s for each move that has ended, up to one for each planned extent (`disks::await_operator`). Clients keep their 90 s. | **The test was wrong:** a seed draws rates and sizes that alone need over a minute. The new wait is longer only for work that was planned and done. It is shorter for small changes, and a standstill now fails after 30 s. |
 | The known issues of a disk behind late heartbeats, and of a mesh beside a node that hardly runs, became plain. | Each has its old case as seed 0, and the same limit. The first now holds every payment of 20 s to it. |
+
+A further independent review checked these two.
+
+| change | the review found |
+|---|---|
+| the wait for the operator | The old one **was wrong**, as a seed's rate alone can need longer. The new one was **looser in one way, now mended**: it took the rate from the cluster's own report, so a change that ignored the rate it was given earned time by that. It now takes at least the rate that was asked for. It still trusts the planned bytes, and lets a large plan be slower than before, which nothing forbids. In about 70 seeds its limit was 56 to 149 s, and the wait at most 16. |
+| the two former known issues | As strict: the same faults, and the same limits. |

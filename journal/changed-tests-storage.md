@@ -75,3 +75,6 @@ One more independent review compared these.
 | `the_operator_can_give_those_disks_up` now drops a commit first | Rightly changed: without that there is no wait any more. It also demands that the wait names its disks. |
 | the known issue of a writer that dies with the mirrors of its log | Stricter: it must now pass, within 5 s, with writes under way. |
 | the model moves votes only in an epoch that a member has seen settled | As strict for the earlier scenarios, by reading: they move votes from epoch 1, which is published and has both nodes. |
+
+`a_mark_whose_write_never_came_loses_nothing` now delays the answer to the mark by 5 ms. The old test **was wrong**: it looked less often than it believed, so its kill could come
+after a page that was rightly written. An independent review found the new one **as strict**. With the page sent at the same time as its mark it fails in all four seeds, and without that it passes 24.

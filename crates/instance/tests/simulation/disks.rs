@@ -99,9 +99,10 @@ async fn carry_out(run: &Run, request: Reshape) {
         match async { attach().await?.rebalancing().await }.await {
             Ok(None) => return,
             Ok(Some(it)) if !std::mem::replace(&mut is_planned, true) => {
+                // A change that takes a lower rate than it was given must not earn time by that.
+                let rate = it.bytes_per_second.max(request.bytes_per_second.unwrap_or_default());
                 run.reshaping_plan.update(|plan| {
-                    plan.copying +=
-                        SECOND.mul_f64(it.total_bytes as f64 / it.bytes_per_second as f64);
+                    plan.copying += SECOND.mul_f64(it.total_bytes as f64 / rate as f64);
                     plan.extents += it.total_bytes / run.shape.settings.storage.extent_size;
                 });
             }

@@ -185,6 +185,11 @@ fn the_last_row_of_a_growing_table_is_found() {
     });
 }
 
+async fn is_sound(cluster: &SimulatedCluster) -> bool {
+    let session = Session::attach(&cluster.world.runtime(), &cluster.deployment, None).await;
+    session.unwrap().check(false).await.unwrap().sound
+}
+
 /// A pursuit's guesses may by then be free, or parts of another table, or with a member that has died.
 #[test]
 fn a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again() {
@@ -243,14 +248,15 @@ fn a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again() {
                 }
             }
             assert!(answered >= 8, "only {answered} were answered");
+            // Beside the writer a check may never end, which is a known issue. But it must not cry wolf.
+            assert!(world.runtime().timeout(BOUND, is_sound(&cluster)).await.unwrap_or(true));
         };
         tokio::select! {
             biased;
             _ = async { tokio::join!(biased; crash, read) } => {}
             () = write => unreachable!("the keys never end"),
         }
-            let session = Session::attach(&world.runtime(), &cluster.deployment, None).await;
-            assert!(session.unwrap().check(false).await.unwrap().sound);
+        assert!(is_sound(&cluster).await);
     })
     .assert_reached(&["tree: a reader pursued a row of splits"]);
 }
