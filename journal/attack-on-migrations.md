@@ -21,20 +21,30 @@ Random checks ran for 15 minutes each on 49c9f45, with nothing avoided. Sessions
 - four that wrote nothing, and so came before the other client;
 - three that copied a table in large work, and lacked a later commit. That was a known issue.
 
-What still differs, beside what docs/sql.md lists:
-
-- We accept some things that PostgreSQL refuses: a change of type under a view whose answer keeps its type,
-  `DISCARD ALL` in an implicit block, and a second `Execute` of a change, which does nothing.
-- Messages name a table outside `public` with its schema.
-
 ## A second review
 
 It attacked those fixes with about 350 written statements, and with 1,700 random sets of routines, triggers, keys, cursors and savepoints, of which 400 were made to run again
 by another instance. It mended [loops](bug-a-loop-saw-the-wrong-moment.md), [variables](bug-variables-took-other-values.md), [triggers](bug-triggers-went-on-from-replaced-rows.md),
 [literal times](bug-a-literal-time-moved-with-the-zone.md), [settings](bug-an-undone-setting-was-forgotten.md) and [schemas of columns](bug-a-column-of-the-wrong-schema.md).
-Second runs, and 791 more migrations beside writers, showed no difference. These are left, and store no other value:
+Second runs, and 791 more migrations beside writers, showed no difference.
 
-- We accept a variable that has the name of a relation or of a column in `ON CONFLICT`; `TRUNCATE` or `CREATE INDEX` with checks pending; and an upsert whose trigger has written its row unchanged.
+## A third review
+
+It attacked the second's fixes with about 150 written messages, and reserved 1,800 blocks of a sequence in nine ways beside clients that drew without the lock. It mended
+[the rights of a cascade](bug-a-cascade-had-the-administrators-rights.md), [rows that were worked out ahead](bug-a-function-ran-beyond-its-limit.md), [a function that stopped early](bug-a-void-function-stopped-at-its-first-row.md),
+[literal times](bug-a-literal-time-moved-with-the-zone.md) and [blocks of two sequences](bug-a-block-is-overtaken-before-its-commit.md). `DISCARD ALL` in an implicit block now gets 25001, and an upsert whose trigger has written its row unchanged gets 0A000.
+A change of type under a view is now refused.
+2,400 more interleavings showed no difference. Of 2,880 more migrations, four met PostgreSQL's own 42804, and two had the other serial order: one wrote nothing, and one copied a table.
+
+## What still differs
+
+Beside what docs/sql.md lists. `written::known_issue_every_mistake_gets_postgresqls_error` has one of each. They were not mended, since PostgreSQL fails
+in all but the messages and notices, and a stricter rule here could refuse what it accepts.
+
+- We accept a variable that has the name of a relation or of a column in `ON CONFLICT`;
+  `TRUNCATE`, `ALTER TABLE` or `CREATE INDEX` with checks pending, which are still made at the commit; a join that finds a row again after its trigger has changed it instead;
+  and a second `Execute` of a change, which does nothing.
+- Messages name a table outside `public` with its schema.
 - A cursor that has failed is gone (34000), where PostgreSQL keeps it to give 55000.
 - If a deferred check fails an implicit commit, the notices of its last statement are dropped.
 - `SET CONSTRAINTS` in a block within one that fails is undone, which PostgreSQL forgets to do.

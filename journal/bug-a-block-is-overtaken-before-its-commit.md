@@ -11,3 +11,9 @@ in the same one. Sent as a whole message, its commit checked only that nobody ha
 **Test.** `shown_values::a_block_that_is_overtaken_while_its_second_transaction_runs_is_nobody_elses`, in which 2 was given twice before.
 
 **Cost.** Such a `setval` gets 40001 in a slightly longer window.
+
+## With two sequences
+
+An independent review drew from a second sequence before the `setval`, which then skipped another client's value without an error. The session remembered only its very last draw under a lock.
+It now remembers the last of each sequence. The test is `a_block_under_a_lock_is_nobody_elses_although_another_sequence_was_drawn_from_since`.
+A hub's reply has that list in place of the one value, within protocol 35.

@@ -11,5 +11,17 @@ A cursor with such a literal gets 0A000 in another zone.
 
 **Cost.** A statement that is sent to the hub has one more field, within protocol 35.
 
-**Still open.** In a routine, and for `'now'`, PostgreSQL's answer rests on when that session last planned, which any change of a schema or a function may cause.
-Our programs are shared by all sessions. Refusing every literal time in a routine would break far more than it mends. It is a known issue.
+## `'now'`, and routines
+
+**How it showed.** A prepared `'now'` gave each run's time, and a routine read a literal in each run's zone. PostgreSQL keeps the first value of both.
+
+**Fix.** A prepared statement remembers its time too (`plan::Moment`), and is read again when a schema is made or dropped. Programs are shared by all sessions, so a session remembers when it first ran
+each instruction with such a literal, and gets 0A000 if the value would be another (`routine::Readings`). A literal with its own zone no longer counts, also in a cursor.
+
+**Test.** `written::literal_times`. Its script differed before.
+
+**Cost.** A routine that reaches such a literal cannot run on the hub. One with `'now'` is refused in a session's second transaction, where PostgreSQL gives the time of the first.
+What a statement takes to the hub has the time too, within protocol 35.
+
+**Still open.** PostgreSQL also reads again after `ANALYZE`, which it runs by itself whenever it likes, and keeps the literals of a function in SQL only if it has inlined that into a plan which it keeps.
+No rule can follow that. Refusing every such literal would break the many statements whose value never changes. It is a known issue.

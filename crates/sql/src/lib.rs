@@ -34,7 +34,8 @@
 //!    in several places is spooled (`plan::Spooled`), unless it `is_repeatable`. A routine's search
 //!    path holds for all that runs inside it.
 //!    **Nothing is done ahead of need if anything could tell:** a change in `WITH` (`change::interleave`),
-//!    a cursor's rows (`Executor::may_read_ahead`), a loop's (`routine::loops`), or the error that a spool meets.
+//!    a cursor's rows (`Executor::may_read_ahead`), a loop's (`routine::loops`), those of a function in a select list
+//!    (`routine::Paused`), or the error that a spool meets.
 //! 7. **Forwarded work runs at most once.** The origin runs it itself only after a reply that says
 //!    that nothing happened, or after the layer below has proved as much.
 //! 8. **Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and

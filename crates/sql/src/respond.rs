@@ -221,7 +221,7 @@ impl<'e, 'a> Responder<'e, 'a> {
 
     /// PostgreSQL has read a cursor's literals when it is opened, and we read them for each row.
     fn context_of_literals(&self, plan: &Plan) -> Option<Context> {
-        plan.uses.has_moments.then(|| self.executor.work.context.clone())
+        plan.uses.has_moments().then(|| self.executor.work.context.clone())
     }
 
     /// Answers with up to `limit` more rows, or with all that are left if it is zero.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_syntax::ast;
 use conclave_types::{HashMap, codec};
-use conclave_value::{Result, TimeZone, Type, fuel};
+use conclave_value::{Result, Type, fuel};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ use crate::bind::bind;
 use crate::catalog::Catalog;
 use crate::execute::Interrupts;
 use crate::memory::{GRAIN, Reservation};
-use crate::plan::Plan;
 use crate::plan::effort::{BINDING_FUEL, PART_FUEL};
+use crate::plan::{Moment, Plan};
 use crate::stop::{Flow, fail};
 
 /// A longer statement is unlikely to come again, and its plan is large.
@@ -35,8 +35,8 @@ pub(crate) struct Template {
     pub text: String,
     /// Those of its first parameters. They may be unknown.
     pub types: Vec<Type>,
-    /// That in which its literals are read, if not the one in which it runs.
-    pub zone: Option<TimeZone>,
+    /// That at which its literals are read, if not the one at which it runs.
+    pub read_at: Option<Moment>,
 }
 
 #[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
@@ -55,7 +55,7 @@ pub(crate) struct Statement {
 
 impl Template {
     pub fn new(text: String, types: Vec<Type>) -> Self {
-        Self { text, types, zone: None }
+        Self { text, types, read_at: None }
     }
 
     fn fingerprint(&self) -> Hash {
@@ -82,8 +82,8 @@ impl Statement {
         Self::new(Template { types, ..self.template.clone() }, self.tree.clone())
     }
 
-    pub fn with_zone(&self, zone: TimeZone) -> Arc<Self> {
-        Self::new(Template { zone: Some(zone), ..self.template.clone() }, self.tree.clone())
+    pub fn read_at(&self, moment: Moment) -> Arc<Self> {
+        Self::new(Template { read_at: Some(moment), ..self.template.clone() }, self.tree.clone())
     }
 
     fn new(template: Template, tree: Option<ast::Statement>) -> Arc<Self> {
@@ -114,6 +114,7 @@ impl Statement {
                     | Deallocate(_)
                     | Fetch { .. }
                     | Close(_)
+                    | DiscardPlans
                     | Nothing(_)
             )
         })
@@ -167,8 +168,8 @@ impl Statement {
             Type::Unknown,
         );
         fuel::burn(BINDING_FUEL * 8 + PART_FUEL * types.len())?;
-        let zone = self.template.zone.as_ref();
-        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types, zone));
+        let read_at = self.template.read_at.as_ref();
+        let (plan, basis) = catalog.derive(|catalog| bind(catalog, tree, &types, read_at));
         // What was stopped must not be kept.
         fuel::burn(0)?;
         let plan = Arc::new(plan?.based_on(basis));

@@ -2,7 +2,7 @@
 
 use conclave_testbed::Process;
 
-use crate::peer::Peer;
+use crate::peer::{Peer, bind, execute, parse, query, sync};
 use crate::{Comparison, start_cluster};
 
 fn compare(script: &str) {
@@ -131,6 +131,16 @@ fn changed_meanwhile() {
 }
 
 #[test]
+fn literal_times() {
+    compare(include_str!("cases/literal_times.sql"));
+}
+
+#[test]
+fn sets_on_demand() {
+    compare(include_str!("cases/sets_on_demand.sql"));
+}
+
+#[test]
 fn pending() {
     compare(include_str!("cases/pending.sql"));
 }
@@ -243,16 +253,67 @@ fn known_issue_all_of_postgresqls_regression_sql_gives_its_answers() {
 fn known_issue_a_literal_time_is_read_only_when_postgresql_reads_it() {
     let mut comparison = Comparison::start();
     comparison.statement(
-        "SET timezone = 'UTC'; PREPARE is_now AS SELECT 'now' = now();
-        PREPARE start AS SELECT '2020-01-01'::timestamptz;
+        "SET timezone = 'UTC'; CREATE TABLE one AS SELECT 1;
+        PREPARE analyzed AS SELECT '2020-01-01'::timestamptz FROM one;
+        CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql STABLE
+            AS 'SELECT ''2020-01-01''::timestamptz';
         CREATE FUNCTION start() RETURNS timestamptz LANGUAGE plpgsql
-            AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END'",
+            AS 'BEGIN RETURN ''2020-01-01''::timestamptz; END';
+        PREPARE inlining AS SELECT inlined()",
     );
-    comparison.statement("SELECT start(); SET timezone = 'Asia/Tokyo'");
-    let statements = ["SELECT start()", "EXECUTE is_now", "CREATE SCHEMA other; EXECUTE start"];
+    comparison.statement(
+        "SELECT start(); EXECUTE inlining; EXECUTE analyzed; SET timezone = 'Asia/Tokyo'",
+    );
+    let statements = ["SELECT start()", "EXECUTE inlining", "ANALYZE one; EXECUTE analyzed"];
     statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
+}
+
+/// One of each kind that `journal/attack-on-migrations.md` lists.
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_every_mistake_gets_postgresqls_error() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE TABLE p (id int PRIMARY KEY, n int); INSERT INTO p VALUES (1, 1);
+        CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED); CREATE SCHEMA other;
+        CREATE TABLE other.t (n int NOT NULL);
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN UPDATE p SET n = 2; RETURN NULL; END';
+        CREATE TRIGGER keep BEFORE DELETE ON p FOR EACH ROW EXECUTE FUNCTION keep()",
+    );
+    assert!(comparison.differences.is_empty());
+    let statements = [
+        "BEGIN; INSERT INTO c VALUES (2); TRUNCATE c",
+        "BEGIN; INSERT INTO c VALUES (1); CREATE INDEX ON c (p)",
+        "DELETE FROM p USING generate_series(1, 2)",
+        "DO $$ DECLARE p int; BEGIN PERFORM p FROM p; END $$",
+        "DO $$ DECLARE id int; BEGIN INSERT INTO p VALUES (1) ON CONFLICT (id) DO NOTHING; END $$",
+        "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
+        "DO $$ BEGIN INSERT INTO other.t VALUES (NULL);
+            EXCEPTION WHEN OTHERS THEN RAISE '%', SQLERRM; END $$",
+        "BEGIN; DO $$ BEGIN
+            BEGIN BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN END; RAISE 'no';
+            EXCEPTION WHEN OTHERS THEN END; INSERT INTO c VALUES (2); END $$",
+    ];
+    for sql in statements {
+        comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
+        comparison.statement("ROLLBACK");
+    }
+    let twice = [
+        parse("", "UPDATE p SET n = 3", &[]),
+        bind("", "", &[], false),
+        execute("", 0),
+        execute("", 0),
+        sync(),
+    ];
+    comparison.exactly("a second Execute", |peer| peer.exchange(&twice));
+    comparison
+        .statement("BEGIN; DECLARE k CURSOR FOR SELECT 1 / (1 - id) FROM p; SAVEPOINT a; FETCH k");
+    comparison.statement("ROLLBACK TO a; FETCH k");
+    let differences = std::mem::take(&mut comparison.differences);
+    assert_ne!(differences.len(), statements.len() + 2, "all of them differ");
 }
 
 /// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.

@@ -93,7 +93,10 @@ impl Binder<'_> {
             {
                 self.row_of_outputs(routine, call)
             }
-            Called::Rows(node, mut columns) => {
+            Called::Rows(mut node, mut columns) => {
+                if let Node::Routine { call, .. } = &mut node {
+                    call.is_selected = true;
+                }
                 let scope = self.scope();
                 scope.set_count += 1;
                 scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
@@ -316,7 +319,8 @@ impl Binder<'_> {
             Task::Builtin(CurrentValue | LastValue | SequencePlace) => {
                 self.uses.recalled.push(sequence())
             }
-            Task::Builtin(Random | RandomUuid | Clock | CurrentSetting | CurrentUser) => {}
+            Task::Builtin(Clock) => self.uses.reads_clock = true,
+            Task::Builtin(Random | RandomUuid | CurrentSetting | CurrentUser) => {}
             Task::Builtin(_) => self.uses.acts = true,
             Task::Subquery(_) | Task::Routine { .. } | Task::IsUnchanged(_) | Task::System(_) => {}
         }
@@ -432,7 +436,7 @@ impl Binder<'_> {
         self.trace(|trace| trace.meaning.uses.push(super::Use::Routine(routine.oid)));
         self.uses.routines.push(routine.id);
         self.uses.has_calls = true;
-        Ok(Call { routine: routine.id, arguments, collation })
+        Ok(Call { routine: routine.id, arguments, collation, is_selected: false })
     }
 
     /// Binds a text from the catalog, which sees none of the statement's names.

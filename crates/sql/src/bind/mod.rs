@@ -23,7 +23,7 @@ use conclave_syntax::Referent;
 use conclave_syntax::ast::{self, CopyDirection, Privilege, Statement};
 use conclave_types::HashSet;
 use conclave_value::fuel::{self, Ration};
-use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, TimeZone, Type};
+use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type};
 
 pub(crate) use self::call::is_built_in;
 use self::locks::Locks;
@@ -33,7 +33,7 @@ pub(crate) use self::trace::*;
 use crate::Field;
 use crate::catalog::{Catalog, Column, Object, Table, View};
 use crate::plan::{
-    Body, Expression, Modify, Node, Plan, Query, Slot, Uses, effort, optimize, prune,
+    Body, Expression, Modify, Moment, Node, Plan, Query, Slot, Uses, effort, optimize, prune,
 };
 use crate::routine::{Source, Variables};
 use crate::stop::{fail, unsupported};
@@ -69,8 +69,8 @@ pub(crate) struct Binder<'a> {
     view_owner: Option<String>,
     /// The literals of stored text whose meaning could depend on the time or the time zone.
     moments: Vec<Expression>,
-    /// See [`crate::statement::Template::zone`].
-    zone: Option<&'a TimeZone>,
+    /// See [`crate::statement::Template::read_at`].
+    read_at: Option<&'a Moment>,
     /// The sequences that stored text names.
     sequences: Vec<String>,
     /// Notes what the names and literals of stored text come to, if anyone asks.
@@ -91,21 +91,21 @@ pub(crate) fn bind(
     catalog: &Catalog,
     statement: &Statement,
     parameters: &[Type],
-    zone: Option<&TimeZone>,
+    read_at: Option<&Moment>,
 ) -> Result<Plan> {
     if parameters.len() > PARAMETERS_MAX {
         fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
     }
     if let Statement::Declare { name, is_held, query } = statement {
         let inner =
-            Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters, zone)?);
+            Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters, read_at)?);
         let parameters = inner.parameters.clone();
         let mut plan =
             Plan::new(Body::Declare { name: name.clone(), is_held: *is_held, inner }, None);
         (plan.slot_count, plan.parameters) = (parameters.len(), parameters);
         return Ok(plan);
     }
-    Binder { zone, ..Binder::new(catalog, parameters.to_vec()) }.plan(statement)
+    Binder { read_at, ..Binder::new(catalog, parameters.to_vec()) }.plan(statement)
 }
 
 /// Binds a query whose transaction may run other statements between its rows.
@@ -113,10 +113,9 @@ pub(crate) fn bind_cursor(
     catalog: &Catalog,
     statement: &Statement,
     parameters: &[Type],
-    zone: Option<&TimeZone>,
+    read_at: Option<&Moment>,
 ) -> Result<Plan> {
-    Binder { zone, locks: Locks::of_cursor(), ..Binder::new(catalog, parameters.to_vec()) }
-        .plan(statement)
+    Binder { read_at, ..Binder::new(catalog, parameters.to_vec()) }.plan_cursor(statement)
 }
 
 /// The insert of the rows of `query`, which is part of `plan`, into a table made for them.
@@ -207,7 +206,7 @@ impl<'a> Binder<'a> {
             is_in_view: false,
             view_owner: None,
             moments: Vec::new(),
-            zone: None,
+            read_at: None,
             sequences: Vec::new(),
             trace: None,
             is_loop: false,
@@ -236,6 +235,10 @@ impl<'a> Binder<'a> {
     pub fn plan_loop(self, statement: &Statement, is_cursor: bool) -> Result<Plan> {
         let locks = if is_cursor { Locks::of_cursor() } else { Locks::default() };
         Self { is_loop: matches!(statement, Statement::Query(_)), locks, ..self }.plan(statement)
+    }
+
+    pub fn plan_cursor(self, statement: &Statement) -> Result<Plan> {
+        Self { locks: Locks::of_cursor(), ..self }.plan(statement)
     }
 
     pub fn plan(mut self, statement: &Statement) -> Result<Plan> {

@@ -12,7 +12,9 @@ use super::Binder;
 use super::parts::{field, row};
 use crate::Field;
 use crate::catalog::Domain;
-use crate::plan::{Expression, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort};
+use crate::plan::{
+    Expression, Moment, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort,
+};
 use crate::stop::{error, fail, unsupported};
 
 impl Binder<'_> {
@@ -276,21 +278,16 @@ impl Binder<'_> {
         }))
     }
 
-    /// A literal is read as its statement runs, unless that has a zone of its own.
+    /// A literal is read as its statement runs, unless that has a moment of its own.
     fn moment(&mut self, literal: Expression) -> Expression {
-        const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-        self.uses.has_moments = true;
-        let Some(zone) = self.zone.filter(|_| literal.base() != Type::Interval) else {
+        if !Moment::matters_to(&literal) {
             return literal;
-        };
-        let read =
-            |now| literal.evaluate(&[], &Context { zone: zone.clone(), now, ..Context::default() });
-        match (read(0), read(YEAR_MICROSECONDS)) {
-            (Ok(value), Ok(later)) if value == later => {
-                Expression::constant(value, literal.declared)
-            }
-            _ => literal,
         }
+        if let Some(Ok(value)) = self.read_at.map(|it| literal.evaluate(&[], &it.context())) {
+            return Expression::constant(value, literal.declared);
+        }
+        self.uses.moments.push(literal.clone());
+        literal
     }
 
     pub fn convert(

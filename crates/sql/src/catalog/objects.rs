@@ -289,6 +289,8 @@ impl Grants {
     pub const EVERYONE: &str = "public";
     /// Marks the role with whose rights a view, or a `SECURITY DEFINER` routine, runs.
     const OWNER: u16 = 1 << 15;
+    /// Marks the role that a table has been given to. The catalog still shows the administrator.
+    const KEEPER: u16 = 1 << 14;
 
     fn bit(privilege: Privilege) -> u16 {
         match privilege {
@@ -330,6 +332,19 @@ impl Grants {
         self.0.retain(|_, bits| *bits & Self::OWNER == 0);
         if let Some(role) = role {
             *self.0.entry(role.to_owned()).or_default() |= Self::OWNER;
+        }
+    }
+
+    /// The role with whose rights a cascade changes the table. Absent for the administrator.
+    pub fn keeper(&self) -> Option<&str> {
+        self.0.iter().find(|(_, bits)| **bits & Self::KEEPER != 0).map(|(role, _)| &**role)
+    }
+
+    pub fn set_keeper(&mut self, role: Option<&str>) {
+        self.0.values_mut().for_each(|bits| *bits &= !Self::KEEPER);
+        self.0.retain(|_, bits| *bits != 0);
+        if let Some(role) = role {
+            *self.0.entry(role.to_owned()).or_default() |= Self::KEEPER;
         }
     }
 

@@ -437,9 +437,12 @@ impl Changer<'_, '_> {
             Action::Update { .. } => (true, true),
             Action::Delete { .. } => (true, false),
         };
+        // An upsert has found its row as it is now.
+        let mut found_at = frame.as_of.filter(|_| !modify.is_insert());
         if has_old && modify.triggers().any(|it| it.is_before && it.is_for_each_row) {
             // No trigger is shown a row that has been replaced, even if it would call the change off.
-            Box::pin(self.verify_found(modify, frame)).await?;
+            Box::pin(self.verify_found(modify, frame, found_at)).await?;
+            found_at.get_or_insert_with(|| self.executor.work.transaction.savepoint());
         }
         if has_triggers
             && has_old
@@ -448,7 +451,7 @@ impl Changer<'_, '_> {
             return Ok(false);
         }
         if has_old && frame.verifies {
-            Box::pin(self.verify_found(modify, frame)).await?;
+            Box::pin(self.verify_found(modify, frame, found_at)).await?;
         }
         let (old, new) =
             (has_old.then(|| modify.before_image(frame)), has_new.then(|| modify.new_row(frame)));
@@ -460,9 +463,12 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
-    async fn verify_found(&mut self, modify: &Modify, frame: &Frame) -> Flow<()> {
-        // An upsert has found its row as it is now.
-        let found_at = frame.as_of.filter(|_| !modify.is_insert());
+    async fn verify_found(
+        &mut self,
+        modify: &Modify,
+        frame: &Frame,
+        found_at: Option<Savepoint>,
+    ) -> Flow<()> {
         self.verify_unchanged(&modify.table, modify.before_image(frame), found_at).await
     }
 

@@ -465,7 +465,7 @@ impl Changer<'_, '_> {
         old: &[Value],
         new: Option<Vec<Value>>,
     ) -> Flow<()> {
-        let owner = Principal::Owner(referrer.child.grants.owner().map(Arc::from));
+        let owner = Principal::Owner(referrer.child.grants.keeper().map(Arc::from));
         let outer = std::mem::replace(&mut self.executor.authority.principal, owner);
         self.executor.trigger_depth += 1;
         let outcome = self.follow_parent(referrer, action, old, new).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{self, ObjectKind, ObjectName, unqualified};
+use conclave_syntax::ast::{self, ObjectKind, ObjectName, Privilege, unqualified};
 
 use super::Definer;
 use super::drop::find_object;
@@ -78,7 +78,8 @@ impl Definer<'_, '_> {
     }
 
     /// A role that is named gets all privileges, and one that does not exist, as in most dumps, gets
-    /// nothing. Only views and routines remember their owner, since they run with its rights.
+    /// nothing. Views and routines remember their owner, since they run with its rights. So do tables, for
+    /// their cascades.
     pub(super) async fn set_owner(
         &mut self,
         kind: ObjectKind,
@@ -94,10 +95,14 @@ impl Definer<'_, '_> {
             ObjectKind::Table => self.catalog().relation(&name.name).cloned(),
             _ => find_object(self.catalog(), kind, name),
         };
-        if let Ok(mut object @ (Object::View(_) | Object::Routine(_))) = found {
-            let role = self.new_owner(&object, owner)?;
-            object.grants_mut().expect("it can be granted").set_owner(role);
-            self.executor.work.put_object(object).await?;
+        match found {
+            Ok(mut object @ (Object::View(_) | Object::Routine(_))) => {
+                let role = self.new_owner(&object, owner)?;
+                object.grants_mut().expect("it can be granted").set_owner(role);
+                self.executor.work.put_object(object).await?;
+            }
+            Ok(Object::Table(table)) => self.hand_over(table, is_role.then_some(owner)).await?,
+            _ => {}
         }
         if !is_role
             || matches!(
@@ -109,6 +114,27 @@ impl Definer<'_, '_> {
         }
         let (objects, roles) = (Some(vec![name.clone()]), vec![owner.to_owned()]);
         self.grant(&ast::Grant { privileges: None, kind, objects, schema: None, roles }, true).await
+    }
+
+    /// As in PostgreSQL, its sequences go with it.
+    async fn hand_over(&mut self, table: Arc<Table>, role: Option<&str>) -> Flow<()> {
+        if table.grants.keeper() == role {
+            return Ok(());
+        }
+        self.executor.await_access(&table).await?;
+        let sequences = self.sequences_of(&table.name, |_| true);
+        let mut table = Object::Table(table);
+        table.grants_mut().expect("it can be granted").set_keeper(role);
+        self.executor.work.put_object(table).await?;
+        let Some(role) = role else { return Ok(()) };
+        for mut sequence in sequences.into_iter().map(Object::Sequence) {
+            let grants = sequence.grants_mut().expect("it can be granted");
+            for privilege in [Privilege::Usage, Privilege::Select, Privilege::Update] {
+                grants.set(role, privilege, true);
+            }
+            self.executor.work.put_object(sequence).await?;
+        }
+        Ok(())
     }
 
     /// Absent for the administrator. A name that nobody has must not lend it those rights by mistake.

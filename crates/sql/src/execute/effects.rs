@@ -17,6 +17,8 @@ pub(crate) struct Effects {
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
     pub finished_portals: FinishedPortals,
+    /// How often its client has gone back to a savepoint.
+    pub rollbacks: u64,
     /// The tables that its statements have locked, and whether each of those has been rolled back.
     pub(super) locked: Vec<Locked>,
     /// The routines of which a call has been excused (`oversight`).

@@ -1,7 +1,8 @@
 //! Evaluates expressions and queries within a transaction.
 //!
 //! Changes of rows (`change`), of the schema (`define`) and routines (`routine`) are built on this
-//! module, in that order. It knows none of them: an expression reaches a routine through [`Caller`].
+//! module, in that order. It knows little of them: an expression reaches a routine through [`Caller`],
+//! and only a cursor keeps a call that has paused.
 
 mod access;
 mod advisory;

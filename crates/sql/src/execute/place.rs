@@ -312,10 +312,10 @@ impl Work {
         }
     }
 
-    /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draw.
+    /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
-        let look = self.effects.places.looks.iter().rfind(|it| it.is_draw());
-        self.drawn.locked = look.and_then(|it| Some((it.sequence.id, it.last?)));
+        let draws = self.effects.places.looks.iter().filter(|it| it.is_draw());
+        self.drawn.locked = draws.filter_map(|it| Some((it.sequence.id, it.last?))).collect();
     }
 
     /// Hands the pending moves to the commit.

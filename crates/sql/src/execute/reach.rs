@@ -53,7 +53,11 @@ impl Executor<'_> {
         };
         let calls_volatile =
             || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.is_volatile());
-        (uses.minds_order() || self.may_be_reconfigured(uses, routine)
+        let reads_clock = || {
+            uses.reads_clock
+                || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.reads_clock)
+        };
+        (uses.minds_order() || reads_clock() || self.may_be_reconfigured(uses, routine)
             || (calls_volatile() && self.may_reach(self.catalog(), &uses.routines, &is_sensitive)))
             // Otherwise its locks could not tell which rows the loop has changed.
             && (uses.skips_changed || !uses.locks_rows)

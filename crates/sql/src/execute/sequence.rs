@@ -114,8 +114,8 @@ pub(crate) struct Drawn {
     values: Vec<(SequenceId, i64)>,
     /// Of the last `nextval`.
     latest: Option<SequenceId>,
-    /// The last that was not drawn for a row, if the session had an advisory lock.
-    pub(super) locked: Option<(SequenceId, i64)>,
+    /// Of each sequence, the last that was not drawn for a row, if the session had an advisory lock.
+    pub(super) locked: BTreeMap<SequenceId, i64>,
     /// There was a `DISCARD`.
     pub forgets_earlier: bool,
     /// The places of the sequences that count in this run's memory, by their trees.
@@ -138,7 +138,7 @@ impl Drawn {
 
     /// The last value, if it was drawn under a lock and not for a row.
     pub(super) fn under_lock(&self, id: SequenceId) -> Option<i64> {
-        self.value_of(id).filter(|&value| self.locked == Some((id, value)))
+        self.value_of(id).filter(|value| self.locked.get(&id) == Some(value))
     }
 
     /// Adds what a later transaction has drawn.
@@ -148,7 +148,7 @@ impl Drawn {
         }
         later.values.into_iter().for_each(|(id, value)| self.note(id, value));
         self.latest = later.latest.or(self.latest);
-        self.locked = later.locked.or(self.locked);
+        self.locked.extend(later.locked);
     }
 }
 

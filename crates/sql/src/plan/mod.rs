@@ -13,6 +13,7 @@ mod explain;
 mod expression;
 mod fold;
 mod join;
+mod moment;
 mod node;
 mod optimize;
 mod prediction;
@@ -31,6 +32,7 @@ use serde::Serialize;
 pub(crate) use estimate::Sizes;
 pub(crate) use explain::{Actuals, address};
 pub(crate) use expression::*;
+pub(crate) use moment::Moment;
 pub(crate) use node::*;
 pub(crate) use optimize::{optimize, plan_by_cost, prune};
 use prediction::Prediction;
@@ -112,8 +114,10 @@ pub(crate) struct Uses {
     pub reads_session: bool,
     /// It computes something that may depend on the time zone or the style of intervals.
     pub reads_context: bool,
-    /// So may one of its literals.
-    pub has_moments: bool,
+    /// Its literals that depend on the time or the time zone.
+    pub moments: Vec<Expression>,
+    /// It calls `clock_timestamp`.
+    pub reads_clock: bool,
     /// The sequences that it draws from, once for each place. One without a name may be any.
     pub sequences: Vec<Option<String>>,
     /// Those whose latest values it asks for, in the same way.
@@ -129,6 +133,10 @@ pub(crate) struct Uses {
 impl Uses {
     pub fn is_empty(&self) -> bool {
         self.needs.is_empty() && !self.has_subqueries
+    }
+
+    pub fn has_moments(&self) -> bool {
+        !self.moments.is_empty()
     }
 
     pub fn is_reproducible(&self) -> bool {
@@ -180,6 +188,8 @@ impl Uses {
         self.sequences.extend(other.sequences);
         self.recalled.extend(other.recalled);
         self.acts |= other.acts;
+        self.moments.extend(other.moments);
+        self.reads_clock |= other.reads_clock;
         self.has_calls |= other.has_calls;
         self.has_subqueries |= other.has_subqueries;
         self.has_written_subqueries |= other.has_written_subqueries;
@@ -221,6 +231,8 @@ pub(crate) struct Call {
     pub arguments: Vec<Expression>,
     /// That of the arguments which the call itself gives.
     pub collation: Collation,
+    /// It gives a set in a select list, where PostgreSQL asks a function in SQL for one row at a time.
+    pub is_selected: bool,
 }
 
 /// An insert, an update or a delete: one change for each row of `source`.

@@ -67,6 +67,8 @@ pub(super) fn compile(
         records: Vec::new(),
         involves_session: false,
         minds_order: false,
+        reads_clock: false,
+        moments: Default::default(),
         acts: false,
         heeds_others: false,
         slot_count: variables.types().len(),
@@ -109,7 +111,8 @@ impl Compiler<'_> {
 
     /// Adds an instruction, and returns its position.
     pub fn push(&mut self, instruction: Instruction) -> usize {
-        let (program, uses) = (&mut self.program, std::mem::take(&mut self.uses));
+        let (program, mut uses) = (&mut self.program, std::mem::take(&mut self.uses));
+        let mut moments = std::mem::take(&mut uses.moments);
         program.slot_count = program.slot_count.max(self.variables.types().len());
         program.callees.extend(&uses.routines);
         program.tables.extend(uses.tables.iter().cloned());
@@ -117,6 +120,7 @@ impl Compiler<'_> {
         program.involves_session |= uses.involves_session();
         program.minds_order |= uses.minds_order();
         program.acts |= uses.acts;
+        program.reads_clock |= uses.reads_clock;
         program.heeds_others |= uses.heeds_others();
         if let Instruction::Run { plan, .. } | Instruction::Open { plan, .. } = &instruction {
             program.slot_count = program.slot_count.max(plan.slot_count);
@@ -126,10 +130,16 @@ impl Compiler<'_> {
             program.involves_session |= plan.uses.involves_session();
             program.minds_order |= plan.uses.minds_order();
             program.acts |= plan.uses.acts;
+            program.reads_clock |= plan.uses.reads_clock;
+            moments.extend(plan.uses.moments.iter().cloned());
             program.heeds_others |= plan.uses.heeds_others();
             program.writes |= plan.writes();
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
+        }
+        // PostgreSQL reads a function in SQL anew for each statement that calls it.
+        if !moments.is_empty() && !self.routine.is_sql {
+            program.moments.insert(program.instructions.len(), moments);
         }
         // By another path, it may come to call a routine that writes.
         program.writes |= program.is_dynamic && self.routine.volatile;
@@ -183,6 +193,15 @@ impl Compiler<'_> {
         self.bind(|binder| binder.value(expr, Some(target.into())))
     }
 
+    /// For an initial value or a result. If that is a bare literal, PostgreSQL too reads it at each run.
+    pub fn converting_late(&mut self, expr: Option<&ast::Expr>, compile: impl FnOnce(&mut Self)) {
+        let start = self.position();
+        compile(self);
+        if expr.is_some_and(|it| matches!(it.kind, ExprKind::Literal(_, Type::Unknown))) {
+            self.program.moments.split_off(&start);
+        }
+    }
+
     pub fn set(&mut self, scalar: Scalar, value: Value) {
         self.push(Instruction::Assign(scalar.slot, Expression::constant(value, scalar.declared)));
     }
@@ -228,7 +247,9 @@ impl Compiler<'_> {
         }
         match (declared, &declaration.initial) {
             (Err(error), _) => drop(self.push_or_fail(Err(error))),
-            (Ok(_), Some(initial)) => self.assign(scalar, initial),
+            (Ok(_), Some(initial)) => {
+                self.converting_late(Some(initial), |this| this.assign(scalar, initial))
+            }
             (Ok(_), None) if scalar.not_null => {
                 self.reject(error!(
                     NULL_VALUE_NOT_ALLOWED,
@@ -396,7 +417,12 @@ impl Compiler<'_> {
                 }
                 plan => plan,
             },
-            false => binder().plan(statement)?,
+            false => match binder().plan(statement)? {
+                plan if self.routine.may_pause() && Self::needs_locks_of_cursor(&plan) => {
+                    binder().plan_cursor(statement)?
+                }
+                plan => plan,
+            },
         };
         if plan.writes() && !self.routine.volatile {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
@@ -408,7 +434,10 @@ impl Compiler<'_> {
     fn needs_locks_of_cursor(Plan { uses, body, .. }: &Plan) -> bool {
         matches!(body, plan::Body::Query(_))
             && uses.locks_rows
-            && (uses.minds_order() || uses.reads_session || !uses.routines.is_empty())
+            && (uses.minds_order()
+                || uses.reads_session
+                || uses.reads_clock
+                || !uses.routines.is_empty())
     }
 
     pub fn statement(
@@ -482,7 +511,9 @@ impl Compiler<'_> {
     fn sql_body(&mut self, statements: &[Statement]) {
         let is_void = self.routine.results().iter().all(|(_, base)| *base == Type::Void);
         let (last, others) = match statements.split_last() {
-            Some((last, others)) if !is_void || self.gives_void(last) => (Some(last), others),
+            Some((last, others)) if !is_void || (others.is_empty() && self.gives_void(last)) => {
+                (Some(last), others)
+            }
             _ => (None, statements),
         };
         for statement in fuel::paced(others, plan::effort::BINDING_FUEL) {
@@ -547,12 +578,17 @@ impl Compiler<'_> {
         fields.len() != results.len() || !fields.iter().zip(&results).all(fits)
     }
 
-    /// A function that returns void returns null, unless its last statement gives it a void.
+    /// A function that returns void runs all its statements to their ends, and returns null or no rows. But
+    /// PostgreSQL puts a lone expression in place of the call, and that may give a void.
     fn gives_void(&self, last: &Statement) -> bool {
         let is_void =
             |fields: &[Field]| matches!(fields, [only] if only.declared.base == Type::Void);
-        !self.routine.is_procedure
-            && self.plan(last).is_ok_and(|plan| plan.fields.as_deref().is_some_and(is_void))
+        let is_expression = |plan: &Plan| matches!(&plan.body, plan::Body::Query(query) if matches!(query.node, plan::Node::Once));
+        let Routine { is_procedure, returns_set, .. } = self.routine;
+        !(*is_procedure || *returns_set)
+            && self.plan(last).is_ok_and(|plan| {
+                is_expression(&plan) && plan.fields.as_deref().is_some_and(is_void)
+            })
     }
 
     /// The result of a routine whose `RETURN` has no value.

@@ -142,7 +142,7 @@ impl Compiler<'_> {
             Step::Exit { label, when } => self.leave(label.as_deref(), when.as_ref(), true),
             Step::Continue { label, when } => self.leave(label.as_deref(), when.as_ref(), false),
             Step::Return(value) => {
-                self.give(value.as_ref(), false);
+                self.converting_late(value.as_ref(), |this| this.give(value.as_ref(), false));
                 let jump = self.push(Instruction::Jump(LATER));
                 self.enclosures[0].exits.push(jump);
             }
@@ -154,7 +154,9 @@ impl Compiler<'_> {
                     "cannot return several rows from a non-SETOF function"
                 ));
             }
-            Step::ReturnNext(value) => self.give(value.as_ref(), true),
+            Step::ReturnNext(value) => {
+                self.converting_late(value.as_ref(), |this| this.give(value.as_ref(), true))
+            }
             Step::ReturnQuery(statement) => self.return_rows(statement),
             Step::ReturnExecute(command) => self.return_dynamic_rows(command),
             Step::Raise(raise) => self.raise(raise),

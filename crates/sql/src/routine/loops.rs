@@ -38,6 +38,8 @@ struct Unread {
     /// With the variables as they were when the loop began.
     frame: Frame,
     cursor: Cursor,
+    /// Each row is worked out only when it is asked for.
+    is_lazy: bool,
     /// The schema that it began in.
     catalog: Arc<Catalog>,
     _tables: Arc<Uses>,
@@ -86,6 +88,7 @@ impl Loop {
         start: usize,
         plan: &Arc<Plan>,
         variables: &Frame,
+        is_lazy: bool,
     ) -> Flow<Self> {
         let (mut charge, bytes) = (Charge::default(), plan.slot_count * size_of::<Value>());
         charge.resize_for_role(bytes, executor.engine)?;
@@ -95,8 +98,16 @@ impl Loop {
         let (plan, catalog) = (plan.clone(), executor.work.catalog.clone());
         let empty = Self::over_rows(executor, start, &plan, RowStore::default(), None);
         let _tables = executor.in_use.begin_loop(&plan.uses);
-        let rest = Unread { plan, frame, cursor: Cursor::Fresh, catalog, _tables, _charge: charge };
-        let context = rest.plan.uses.has_moments.then(|| Box::new(executor.work.context.clone()));
+        let rest = Unread {
+            plan,
+            frame,
+            cursor: Cursor::Fresh,
+            is_lazy,
+            catalog,
+            _tables,
+            _charge: charge,
+        };
+        let context = rest.plan.uses.has_moments().then(|| Box::new(executor.work.context.clone()));
         Ok(Self { rest: Some(Box::new(rest)), context, ..empty })
     }
 
@@ -127,10 +138,10 @@ impl Loop {
     }
 
     async fn read_on(&mut self, executor: &mut Executor<'_>, mut rest: Box<Unread>) -> Flow<()> {
-        let Unread { plan, frame, cursor, catalog, .. } = &mut *rest;
+        let Unread { plan, frame, cursor, is_lazy, catalog, .. } = &mut *rest;
         let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
         executor.require_schema_of_cursor(&plan.uses, catalog)?;
-        let count = match (executor.runs_alone, self.has_turned) {
+        let count = match (executor.runs_alone || *is_lazy, self.has_turned) {
             (true, _) => 1,
             (false, false) => FIRST_BATCH,
             (false, true) => LATER_BATCH,

@@ -10,11 +10,13 @@ mod control;
 mod dispatch;
 mod loops;
 mod path;
+mod readings;
 mod reshape;
 mod run;
 mod trigger;
 mod variables;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,8 +24,9 @@ use conclave_syntax::ast::{self, Condition, RaiseLevel};
 use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
 
 pub(crate) use self::dispatch::run as run_statement;
+pub(crate) use self::readings::Readings;
 use self::reshape::Findings;
-pub(crate) use self::run::call;
+pub(crate) use self::run::{Paused, call, call_for_rows};
 pub(crate) use self::variables::Variables;
 use crate::Field;
 use crate::catalog::{
@@ -57,6 +60,8 @@ pub(crate) struct Program {
     pub uses: Vec<Option<Box<Uses>>>,
     /// For each instruction, the slots of the records that it reads, and the shapes that it expects.
     records: Vec<Vec<(Slot, i64)>>,
+    /// For each instruction that has any, the literal times that PostgreSQL would read only once.
+    moments: BTreeMap<usize, Vec<Expression>>,
     slot_count: usize,
     /// A guess.
     memory_bytes: usize,
@@ -75,6 +80,8 @@ pub(crate) struct Program {
     pub involves_session: bool,
     /// See [`Uses::minds_order`].
     pub minds_order: bool,
+    /// See [`Uses::reads_clock`].
+    pub reads_clock: bool,
     /// See [`Uses::acts`].
     pub acts: bool,
     /// See [`Uses::heeds_others`].
@@ -228,6 +235,11 @@ impl Routine {
             search_path: None,
             grants: Grants::default(),
         }
+    }
+
+    /// Whether a select list gets its rows one at a time.
+    fn may_pause(&self) -> bool {
+        self.is_sql && self.returns_set
     }
 
     /// The catalog, with the search path by which this finds names.

@@ -55,6 +55,7 @@ impl Program {
             && (other.is_dynamic || !self.is_dynamic)
             && (other.involves_session || !self.involves_session)
             && (other.minds_order || !self.minds_order)
+            && (other.reads_clock || !self.reads_clock)
             && (other.heeds_others || !self.heeds_others)
             && self.tables.iter().all(|table| other.may_use(table))
             && self.callees.iter().all(|callee| other.callees.contains(callee))

@@ -11,13 +11,13 @@ use super::loops::Loop;
 use super::path::CallersPath;
 use super::reshape::Reshaping;
 use super::{
-    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Source, Target, Targets,
-    compile, dispatch,
+    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Source, Target,
+    Targets, compile, dispatch,
 };
-use crate::catalog::RoutineId;
+use crate::catalog::{NEW_OID, Routine, RoutineId};
 use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
 use crate::plan::effort::PART_FUEL;
-use crate::plan::{Body, Expression, Plan, Slot};
+use crate::plan::{Body, Call, Expression, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Charge, Engine, Field, Severity};
 
@@ -37,6 +37,14 @@ struct Activation {
     guards: Vec<(Protection, Mark)>,
     caught: Vec<(Slot, SqlError)>,
     reshaping: Reshaping,
+    /// Those of a `DO`, which PostgreSQL plans anew each time.
+    readings: Readings,
+    /// Its caller can ask for one row at a time.
+    may_pause: bool,
+    /// So it stops after each.
+    pauses: bool,
+    /// The program that it has paused in, which goes on whatever has changed meanwhile.
+    paused_in: Option<Arc<Program>>,
     charge: Charge,
 }
 
@@ -97,65 +105,142 @@ pub(crate) fn call<'s>(
     rows: &'s mut RowStore,
 ) -> BoxFuture<'s, Flow<()>> {
     Box::pin(async move {
-        let (mut program, changes) =
-            (executor.program_in(executor.catalog(), id)?, executor.work.catalog_changes);
-        let mut frame = Frame::new(&[], program.slot_count);
-        for (slot, argument) in arguments.iter().enumerate() {
-            frame.slots[slot] = match argument.copy(&caller.slots) {
-                Some(copy) => copy,
-                None => executor.value(argument, caller).await?,
-            };
-        }
-        if changes != executor.work.catalog_changes {
-            program = executor.program_in(executor.catalog(), id)?;
-        }
-        let routine = &program.source.routine;
-        if routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null()) {
+        let Some((program, mut frame)) = prepare(executor, id, arguments, caller).await? else {
             return Ok(());
-        }
-        let path = CallersPath::replace(executor, &program.source)?;
-        let before =
-            (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone);
-        executor.runs_alone &= routine.is_procedure
-            && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
-        executor.as_of = caller.as_of.filter(|_| !routine.volatile);
-        // It must not see what a volatile function that it calls has changed.
-        if !routine.volatile
-            && executor.as_of.is_none()
-            && !program.callees.is_empty()
-            && executor.may_write(&[id])
-        {
-            executor.as_of = Some(executor.work.transaction.savepoint());
-        }
-        let owner = routine.security_definer.then(|| program.source.owner.as_deref());
-        let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
-        let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
-        let outer = own.map(|own| replace(&mut executor.authority.principal, own));
-        executor.open_statements += usize::from(caller.reads_tables);
-        // What a procedure reads reaches its client only through its outputs.
-        executor.queues &=
-            !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
-        let program = match path.is_some() && !program.is_for(executor.catalog()) {
-            true => compiled_for_path(executor, &program.source),
-            false => Ok(program),
         };
-        let is_ascii = collation.is_ascii(&executor.work.context);
-        let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
-        let result = match program {
-            Ok(program) => {
-                let mut interpreter = Interpreter::new(executor);
-                interpreter.interpret(program, caller.nesting, &mut frame, rows).await
-            }
-            Err(stop) => Err(stop),
-        };
-        executor.work.context.is_called_with_name = was_ascii;
-        path.inspect(|path| path.restore(executor.work));
-        (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
-        if let Some(outer) = outer {
-            executor.authority.principal = outer;
-        }
-        result
+        let state = (&mut frame, &mut Activation::default());
+        enter(executor, (id, collation), &program, state, caller, rows).await
     })
+}
+
+/// A function that has more rows to give.
+pub(crate) struct Paused {
+    callee: (RoutineId, Collation),
+    program: Arc<Program>,
+    frame: Frame,
+    activation: Activation,
+    /// Those of the transaction when it began.
+    rollbacks: u64,
+}
+
+/// The same as [`call`], but a function in SQL that is called by a select list adds only its first row,
+/// if anything could tell that the others had been worked out.
+pub(crate) fn call_for_rows<'s>(
+    executor: &'s mut Executor<'_>,
+    call: &'s Call,
+    caller: &'s mut Frame,
+    rows: &'s mut RowStore,
+) -> BoxFuture<'s, Flow<Option<Box<Paused>>>> {
+    Box::pin(async move {
+        let prepared = prepare(executor, call.routine, &call.arguments, caller).await?;
+        let Some((program, frame)) = prepared else { return Ok(None) };
+        let may_pause = call.is_selected && program.source.routine.may_pause();
+        let activation = Activation { may_pause, ..Activation::default() };
+        let (callee, rollbacks) = ((call.routine, call.collation), executor.work.effects.rollbacks);
+        let paused = Box::new(Paused { callee, program, frame, activation, rollbacks });
+        paused.resume(executor, caller, rows).await
+    })
+}
+
+impl Paused {
+    /// Adds its next row to `rows`, which is empty. Returns itself unless it has ended.
+    pub fn resume<'s>(
+        mut self: Box<Self>,
+        executor: &'s mut Executor<'_>,
+        caller: &'s Frame,
+        rows: &'s mut RowStore,
+    ) -> BoxFuture<'s, Flow<Option<Box<Self>>>> {
+        Box::pin(async move {
+            let Self { callee, program, frame, activation, rollbacks } = &mut *self;
+            // The point as of which it reads may be gone.
+            if *rollbacks != executor.work.effects.rollbacks {
+                unsupported!("reading on in the rows of this function after ROLLBACK TO");
+            }
+            enter(executor, *callee, program, (frame, activation), caller, rows).await?;
+            Ok((activation.pauses && rows.len() > 0).then_some(self))
+        })
+    }
+}
+
+/// Returns a frame with the arguments, unless the routine is strict and one of them is null.
+async fn prepare(
+    executor: &mut Executor<'_>,
+    id: RoutineId,
+    arguments: &[Expression],
+    caller: &mut Frame,
+) -> Flow<Option<(Arc<Program>, Frame)>> {
+    let (mut program, changes) =
+        (executor.program_in(executor.catalog(), id)?, executor.work.catalog_changes);
+    let mut frame = Frame::new(&[], program.slot_count);
+    for (slot, argument) in arguments.iter().enumerate() {
+        frame.slots[slot] = match argument.copy(&caller.slots) {
+            Some(copy) => copy,
+            None => executor.value(argument, caller).await?,
+        };
+    }
+    if changes != executor.work.catalog_changes {
+        program = executor.program_in(executor.catalog(), id)?;
+    }
+    let routine = &program.source.routine;
+    let is_skipped =
+        routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null());
+    Ok((!is_skipped).then_some((program, frame)))
+}
+
+/// Runs a routine with its own rights and path, until it ends or pauses.
+async fn enter(
+    executor: &mut Executor<'_>,
+    (id, collation): (RoutineId, Collation),
+    program: &Arc<Program>,
+    (frame, activation): (&mut Frame, &mut Activation),
+    caller: &Frame,
+    rows: &mut RowStore,
+) -> Flow<()> {
+    let routine = &program.source.routine;
+    let path = CallersPath::replace(executor, &program.source)?;
+    let before = (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone);
+    executor.runs_alone &= routine.is_procedure
+        && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
+    executor.as_of = caller.as_of.filter(|_| !routine.volatile);
+    // It must not see what a volatile function that it calls has changed.
+    if !routine.volatile
+        && executor.as_of.is_none()
+        && !program.callees.is_empty()
+        && executor.may_write(&[id])
+    {
+        executor.as_of = Some(executor.work.transaction.savepoint());
+    }
+    let owner = routine.security_definer.then(|| program.source.owner.as_deref());
+    let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
+    let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
+    let outer = own.map(|own| replace(&mut executor.authority.principal, own));
+    executor.open_statements += usize::from(caller.reads_tables);
+    // What a procedure reads reaches its client only through its outputs.
+    executor.queues &=
+        !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
+    let program = match activation.paused_in.take() {
+        Some(program) => Ok(program),
+        None if path.is_some() && !program.is_for(executor.catalog()) => {
+            compiled_for_path(executor, &program.source)
+        }
+        None => Ok(program.clone()),
+    };
+    let is_ascii = collation.is_ascii(&executor.work.context);
+    let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
+    let result = match program {
+        Ok(program) => {
+            let mut interpreter = Interpreter { executor, activation };
+            interpreter.interpret(program, caller.nesting, frame, rows).await
+        }
+        Err(stop) => Err(stop),
+    };
+    executor.work.context.is_called_with_name = was_ascii;
+    path.inspect(|path| path.restore(executor.work));
+    (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
+    if let Some(outer) = outer {
+        executor.authority.principal = outer;
+    }
+    result
 }
 
 #[cold]
@@ -172,7 +257,7 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
     )?;
     let queues = std::mem::take(&mut executor.queues);
     let was_ascii = std::mem::take(&mut executor.work.context.is_called_with_name);
-    let result = Interpreter::new(executor)
+    let result = Interpreter { executor, activation: &mut Activation::default() }
         .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
         .await;
     (executor.queues, executor.work.context.is_called_with_name) = (queues, was_ascii);
@@ -204,14 +289,10 @@ fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut 
 /// Runs one call of a routine.
 struct Interpreter<'e, 'a> {
     executor: &'e mut Executor<'a>,
-    activation: Activation,
+    activation: &'e mut Activation,
 }
 
-impl<'e, 'a> Interpreter<'e, 'a> {
-    fn new(executor: &'e mut Executor<'a>) -> Self {
-        Self { executor, activation: Activation::default() }
-    }
-
+impl Interpreter<'_, '_> {
     async fn interpret(
         &mut self,
         mut program: Arc<Program>,
@@ -226,7 +307,9 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         }
         let mut catalog_changes = self.executor.work.catalog_changes;
         frame.slots.resize(program.slot_count, Value::Null);
-        while self.activation.position < program.instructions.len() {
+        while self.activation.position < program.instructions.len()
+            && !(self.activation.pauses && rows.len() > 0)
+        {
             self.executor.depth = depth;
             self.executor.tick().await?;
             let position = self.activation.position;
@@ -255,12 +338,28 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
                 && !program.is_for(self.executor.catalog())
             {
-                let Activation { position, reshaping, .. } = &self.activation;
+                let Activation { position, reshaping, .. } = &*self.activation;
                 program = program.recompile(self.executor, *position, &reshaping.findings)?;
                 frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
             }
         }
+        self.activation.paused_in = self.activation.pauses.then_some(program);
         self.executor.depth = outer_depth;
+        Ok(())
+    }
+
+    /// Readies the frame for an instruction's expressions.
+    fn begin(&mut self, program: &Program, position: usize, frame: &mut Frame) -> Flow<()> {
+        if let Some(literals) = program.moments.get(&position) {
+            self.require_same_times((&program.source.routine, position), literals)?;
+        }
+        if let Some(uses) = &program.uses[position] {
+            self.executor.enter(uses, frame)?;
+            // PostgreSQL runs such an expression as a query of one row, which `ROW_COUNT` shows.
+            if uses.has_written_subqueries {
+                frame.slots[program.found + 1] = Value::Int(1);
+            }
+        }
         Ok(())
     }
 
@@ -271,13 +370,7 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
-        if let Some(uses) = &program.uses[position] {
-            self.executor.enter(uses, frame)?;
-            // PostgreSQL runs such an expression as a query of one row, which `ROW_COUNT` shows.
-            if uses.has_written_subqueries {
-                frame.slots[program.found + 1] = Value::Int(1);
-            }
-        }
+        self.begin(program, position, frame)?;
         match &program.instructions[position] {
             Instruction::Assign(slot, value) => {
                 frame.slots[*slot] = self.executor.value(value, frame).await?
@@ -340,6 +433,19 @@ impl<'e, 'a> Interpreter<'e, 'a> {
             Instruction::Fail(error) => return Err(error.clone().into()),
         }
         Ok(())
+    }
+
+    #[cold]
+    fn require_same_times(
+        &mut self,
+        place: (&Arc<Routine>, usize),
+        literals: &[Expression],
+    ) -> Flow<()> {
+        let context = &self.executor.work.context;
+        match place.0.oid {
+            NEW_OID => self.activation.readings.require_same(place, literals, context),
+            _ => self.executor.identity()?.readings.lock().require_same(place, literals, context),
+        }
     }
 
     fn protect(&mut self, protection: &Protection, position: usize) -> Flow<()> {
@@ -433,8 +539,11 @@ impl<'e, 'a> Interpreter<'e, 'a> {
         result: &mut RowStore,
     ) -> Flow<usize> {
         let start = self.activation.position;
-        if returned.is_none() && self.executor.loop_could_tell(plan, program) {
-            self.activation.loops.push(Loop::over_cursor(self.executor, start, plan, frame)?);
+        let is_lazy = self.activation.may_pause;
+        if (returned.is_none() || is_lazy) && self.executor.loop_could_tell(plan, program) {
+            let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_lazy)?;
+            self.activation.loops.push(cursor);
+            self.activation.pauses = is_lazy;
             return Ok(0);
         }
         let mut rows = RowStore::default();

@@ -188,13 +188,14 @@ impl Block {
             Some(Reset(Some(name))) => {
                 executor.set_parameter(name, None, false).map(|()| "RESET")?
             }
-            Some(DiscardAll) if self.is_explicit => {
+            Some(DiscardAll) if self.is_explicit || run.sent == Sent::InBlock => {
                 fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {
                 reset_all(executor, *tree != DiscardAll)?;
                 executor.work.drawn.forgets_earlier |= *tree == DiscardAll;
                 if *tree == DiscardAll {
+                    executor.identity()?.readings.lock().forget();
                     Responder::new(executor).close_cursor(None)?;
                     executor.advisory_lock(LockRequest::UNLOCK_ALL, &[]).await?;
                     Definer::new(executor).discard_temporary().await?;
@@ -203,6 +204,10 @@ impl Block {
             }
             Some(DiscardTemporary) => {
                 Definer::new(executor).discard_temporary().await.map(|()| "DISCARD TEMP")?
+            }
+            Some(DiscardPlans) => {
+                executor.identity()?.readings.lock().forget();
+                "DISCARD PLANS"
             }
             Some(Nothing(tag)) => tag,
             Some(Close(name)) => Responder::new(executor).close_cursor(name.as_deref())?,
@@ -274,6 +279,7 @@ impl Block {
                 let position = self.savepoint(name)?;
                 self.savepoints.truncate(position + 1);
                 executor.work.roll_back_to(&self.savepoints[position].1);
+                executor.work.effects.rollbacks += 1;
                 self.is_failed = false;
                 "ROLLBACK"
             }
@@ -459,7 +465,7 @@ fn plan_of_portal(
             executor.catalog(),
             tree,
             &plan.parameters,
-            statement.template.zone.as_ref(),
+            statement.template.read_at.as_ref(),
         )
     };
     let own = executor.interrupts().run(bind)??;

@@ -67,6 +67,7 @@ pub(crate) struct Identity {
     pub drawn: Drawn,
     pub held_cursors: HeldCursors,
     pub locks: AdvisoryLocks,
+    pub readings: parking_lot::Mutex<crate::routine::Readings>,
     /// Present once it has tried to create a temporary object.
     pub tenancy: parking_lot::Mutex<Option<Tenancy>>,
 }
@@ -163,6 +164,7 @@ impl Session {
             drawn: Drawn::default(),
             held_cursors: HeldCursors::new(),
             locks: AdvisoryLocks::default(),
+            readings: Default::default(),
             tenancy: Default::default(),
         };
         Ok(Self {

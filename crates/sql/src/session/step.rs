@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::bind::Binder;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Object, Oid};
 use crate::execute::{Executor, Interrupts};
 use crate::memory::Reservation;
-use crate::plan::{Body, Expression, Plan};
+use crate::plan::{Body, Expression, Moment, Plan};
 use crate::statement::Statement;
 use crate::stop::{Flow, Stop, error, fail};
 use crate::{Client, Engine, Field, Format, Formats, Response};
@@ -55,20 +55,32 @@ pub(super) struct Prepared {
     original: Weak<Self>,
 }
 
-/// As in PostgreSQL, a prepared statement's literals keep the time zone in which they were read, until a
-/// change of schema has them read again.
+/// As in PostgreSQL, a prepared statement's literals keep the values with which they were read, until a
+/// change of what it uses, or of the list of schemas, has them read again.
 struct Reading {
     plan: Arc<Plan>,
-    zone: TimeZone,
-    /// The same statement with that zone, once it has been run in another.
+    moment: Moment,
+    schemas: Vec<Oid>,
+    /// The same statement with those values, once it has been run where they would have others.
     fixed: Option<Arc<Prepared>>,
 }
 
 impl Reading {
-    fn of(plan: &Arc<Plan>, context: &Context) -> Option<Box<Self>> {
-        let new = || Self { plan: plan.clone(), zone: context.zone.clone(), fixed: None };
-        plan.uses.has_moments.then(|| Box::new(new()))
+    fn of(plan: &Arc<Plan>, catalog: &Catalog, context: &Context) -> Option<Box<Self>> {
+        plan.uses.has_moments().then(|| {
+            let schemas = schemas_of(catalog);
+            Box::new(Self { plan: plan.clone(), moment: Moment::of(context), schemas, fixed: None })
+        })
     }
+
+    fn holds_in(&self, catalog: &Catalog) -> bool {
+        self.plan.is_for(catalog) && schemas_of(catalog) == self.schemas
+    }
+}
+
+fn schemas_of(catalog: &Catalog) -> Vec<Oid> {
+    let schemas = catalog.relations_from("").filter(|it| matches!(it, Object::Schema(_)));
+    schemas.map(Object::oid).collect()
 }
 
 pub(super) struct Run {
@@ -233,7 +245,7 @@ impl Step {
             prepared.announced.get_or_init(|| plan.clone());
         }
         if let (Self::Parse(prepared), Some(plan)) = (self, &plan) {
-            *prepared.reading.lock() = Reading::of(plan, context);
+            *prepared.reading.lock() = Reading::of(plan, catalog, context);
         }
         let answers = match self {
             Self::Parse(_) => [Some(Response::ParseComplete), None],
@@ -364,22 +376,24 @@ impl Prepared {
         )
     }
 
-    /// What stands for it in this context, if its literals were read in another zone.
+    /// What stands for it in this context, if its literals were read as other values.
     fn as_read(self: &Arc<Self>, catalog: &Catalog, context: &Context) -> Option<Arc<Self>> {
         if let Some(original) = self.original.upgrade() {
             return Some(original.as_read(catalog, context).unwrap_or(original));
         }
         let mut guard = self.reading.lock();
-        let Reading { plan, zone, fixed } = guard.as_deref_mut()?;
-        if !plan.is_for(catalog) {
-            *guard = Reading::of(&self.statement.plan(catalog).ok()?, context);
+        let reading = guard.as_deref_mut()?;
+        if !reading.holds_in(catalog) {
+            *guard = Reading::of(&self.statement.plan(catalog).ok()?, catalog, context);
             return None;
         }
+        let Reading { plan, moment, fixed, .. } = reading;
         let new = || {
-            let fixed = self.with_statement(self.statement.with_zone(zone.clone()));
+            let fixed = self.with_statement(self.statement.read_at(moment.clone()));
             Arc::new(Self { original: Arc::downgrade(self), ..fixed })
         };
-        (zone.name() != context.zone.name()).then(|| fixed.get_or_insert_with(new).clone())
+        (!moment.agrees_with(context, &plan.uses.moments))
+            .then(|| fixed.get_or_insert_with(new).clone())
     }
 
     fn with_statement(&self, statement: Arc<Statement>) -> Self {
@@ -423,7 +437,9 @@ impl Run {
     /// Makes `bound` fit this catalog and context.
     pub fn bind(&mut self, around: Surroundings) -> Flow<(&Arc<Plan>, &[Value])> {
         let Surroundings { catalog, context, interrupts, .. } = around;
-        let may_keep = self.zone.name() == context.zone.name();
+        // A stand-in's plan outlives a change of schema that has its literals read again.
+        let may_keep = self.zone.name() == context.zone.name()
+            && self.prepared.statement.template.read_at.is_none();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
             if let Some(fixed) = interrupts.run(|| self.prepared.as_read(catalog, context))? {

@@ -272,6 +272,26 @@ fn a_block_that_is_reserved_in_two_statements_under_a_lock_is_nobody_elses() {
     }
 }
 
+#[test]
+fn a_block_under_a_lock_is_nobody_elses_although_another_sequence_was_drawn_from_since() {
+    for is_apart in [false, true] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{SETUP}; CREATE SEQUENCE other START 100")).await;
+            a.run("SELECT pg_advisory_lock(1)").await;
+            if is_apart {
+                a.run("SELECT nextval('s')").await;
+                a.run("SELECT nextval('other')").await;
+            } else {
+                a.run("SELECT nextval('s'), nextval('other')").await;
+            }
+            assert_eq!(b.run("SELECT nextval('s')").await, "2");
+            assert_eq!(a.query("SELECT setval('s', 20)").await.unwrap_err(), "40001");
+            a.run("SELECT setval('other', 120)").await;
+        });
+    }
+}
+
 /// The `setval` finds the sequence as the session left it, and another draws before it commits.
 #[test]
 fn a_block_that_is_overtaken_while_its_second_transaction_runs_is_nobody_elses() {

@@ -32,6 +32,7 @@ pub enum Statement {
     /// Absent for `SHOW ALL`. `SHOW TRANSACTION ISOLATION LEVEL` shows `transaction_isolation`.
     Show(Option<String>),
     DiscardAll,
+    DiscardPlans,
     DiscardTemporary,
     Prepare {
         name: String,

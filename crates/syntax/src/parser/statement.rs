@@ -114,7 +114,7 @@ impl Parser<'_> {
         self.refuse(&["sequences"])?;
         self.expect_one_of(&[
             ("all", Statement::DiscardAll),
-            ("plans", Statement::Nothing("DISCARD PLANS")),
+            ("plans", Statement::DiscardPlans),
             ("temp", Statement::DiscardTemporary),
             ("temporary", Statement::DiscardTemporary),
         ])

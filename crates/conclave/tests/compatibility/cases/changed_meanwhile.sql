@@ -14,6 +14,14 @@ create or replace function note() returns trigger language plpgsql as $$begin in
 set role clerk; delete from owners where id = 4; select current_user; reset role
 delete from seen returning *
 
+-- If that is a role, they are not the administrator's.
+create role issuer; alter table cards owner to issuer; insert into owners values (5); insert into cards values (5, 5)
+create or replace function note() returns trigger language plpgsql as $$begin insert into seen values (current_user); return old; end$$
+set role clerk; delete from owners where id = 5
+alter table seen add id serial; alter table seen owner to issuer
+set role clerk; delete from owners where id = 5; reset role
+delete from seen returning what
+
 -- An upsert does not go on with a row that its own function or trigger has written.
 create table accounts (id int primary key, balance int); insert into accounts values (1, 10), (2, 20)
 create function charge(who int) returns int language sql as 'update accounts set balance = balance - 1 where id = who returning 5'
@@ -24,6 +32,10 @@ do $$begin perform charge(1); insert into accounts values (1, charge(2)) on conf
 create function try_charge(who int) returns int language plpgsql as $$begin perform charge(who); raise 'no'; exception when others then return 7; end$$
 begin; select charge(1); insert into accounts values (1, try_charge(1)) on conflict (id) do update set balance = accounts.balance + excluded.balance; commit
 select * from accounts order by id
+create function touch() returns trigger language plpgsql as $$begin if pg_trigger_depth() = 1 then update accounts set balance = balance where id = new.id; end if; return new; end$$
+create trigger touch before update on accounts for each row execute function touch()
+refused: insert into accounts values (1, 0) on conflict (id) do update set balance = 0
+drop trigger touch on accounts
 
 -- Nor is a trigger shown a row that an earlier one has changed, even if it would call the change off.
 create function close_instead() returns trigger language plpgsql as $$begin

@@ -14,6 +14,7 @@ set app.d = 1; select 1 / 0
 do $$begin set app.e = 1; raise 'no'; exception when others then null; end$$
 set app.f = 1; reset all; show app.f
 set app.g = 1
+select 1; discard all
 discard all
 select name, current_setting('app.' || name, true) from unnest('{a,b,c,d,e,f,g,h}'::text[]) name order by name
 

@@ -24,6 +24,7 @@ use super::spooled::{SpoolState, next_spooled};
 use super::window::{WindowState, next_of_window};
 use crate::execute::{Executor, Frame, MostlyReady, RowStore};
 use crate::plan::{Call, Expression, Limit, Method, Node, Series, Slot};
+use crate::routine::{Paused, call_for_rows};
 use crate::spill::{self, Pool, Reader, Record, Spool};
 use crate::stop::{Flow, fail};
 
@@ -38,7 +39,8 @@ pub(crate) enum Cursor {
     Scan(Box<ScanState>),
     Series(Box<[Value; 3]>),
     Unnest(Box<(Vec<Value>, usize, crate::Charge)>),
-    Stored(Box<(RowStore, usize)>),
+    /// The rows of a function, how many have been given, and the rest of its call.
+    Called(Box<(RowStore, usize, Option<Box<Paused>>)>),
     Spooled(Box<SpoolState>),
     Copy(Box<CopyState>),
     Loop(Box<LoopState>),
@@ -312,17 +314,20 @@ async fn next_of_routine(
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let (rows, position) = state!(cursor, Stored, {
+    let (rows, position, rest) = state!(cursor, Called, {
         let mut rows = RowStore::default();
-        let callee = (call.routine, call.collation);
-        (executor.caller)(executor, callee, &call.arguments, frame, &mut rows).await?;
+        let rest = call_for_rows(executor, call, frame, &mut rows).await?;
         if rows.len() == 0
             && executor.catalog().routine(call.routine).is_some_and(|it| !it.returns_set)
         {
             rows.push(slots.clone().map(|_| Value::Null), executor.engine)?;
         }
-        (rows, 0)
+        (rows, 0, rest)
     });
+    if let Some(paused) = rest.take_if(|_| *position == rows.len()) {
+        (*rows, *position) = (RowStore::default(), 0);
+        *rest = paused.resume(executor, frame, rows).await?;
+    }
     *position += 1;
     Ok(rows.get(*position - 1).map(|row| frame.restore(slots.clone(), row)).is_some())
 }
