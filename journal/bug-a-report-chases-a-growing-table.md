@@ -13,12 +13,29 @@ the next node, so no answer rests on it.
 
 **Failed attempt.** The first version asked only at the end of a batch. A cached parent with gaps kept the reader on single links in the middle of one.
 
-**Not chosen.** Stopping at the greatest key of the snapshot needs the last leaf, which is just what cannot be reached.
-
 **Test.** The three tests `reports::…a_growing_table` of the simulation. Those of the report and of the check fail in every seed without the fix.
 
-**Cost.** A new message, so protocol 35. A writer that fills 256 leaves in two round trips would still stay ahead: between machines that is about a gigabyte a second.
+**Cost.** A new message, so protocol 35.
 
-**Left.** An independent review found 2 seeds of 30 of `a_pursuit_misses_no_row…` in which `check` still never ended. The parents were thousands of splits behind, and
-the members' answers were empty, as they are for leaves that no cache has. So the reader took one link in each round trip, and fell further behind. Having it look in its own
-cache too did not help. That test now checks once its writer has stopped. Splits would have to be posted as fast as they are made. It is a known issue: `known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches`.
+## A reader that is slower than the writer
+
+**How it showed.** An independent review found seeds of `a_pursuit_misses_no_row…` (3 and 18) that never ended. A quarter of their splits are never posted, so the
+reader fetched those leaves singly, and read a fifth as fast as the writer wrote. A pursuit only makes a reader faster, and any slow one fared the same.
+Having it look in its own cache too did not help.
+
+**Fix.** The walks are bounded.
+
+- A node can be borrowed by its key from the member that has it (`tree/src/pursuit.rs`, `Pages::offer`). So the last leaf can be had however fast it splits.
+- A long scan of a snapshot, in a tree that has changed, reads one batch from its far end and takes it back to the cut. The part in which that shows no row is its
+  horizon, and the scan ends there (`transaction/src/snapshot/horizon.rs`). Deleted rows are among the before-images of that batch, or lie before it.
+- When two batches of `check` end between the same two entries of a parent, it notes the last key before the second, and goes on there once it has passed that key. It meets
+  every key that is in the tree throughout, and counts only what it has met. The search for leaks still accounts for every page that had been handed out when it began.
+
+**Tests.** `reports::a_report_that_is_slower_than_the_writer_ends` and the tree's `a_check_that_is_slower_than_the_writer_ends_and_meets_all_older_keys` fail without the bounds.
+`reports::a_horizon_hides_no_row_of_the_snapshot` guards the answers. They replace `known_issue_a_check_catches_up…`, which gave a check 5 s: in the seed that was traced,
+the time ran out while it was still among leaves that were older than the check.
+
+**Cost.** One more read of a leaf for each long scan of a changing tree. The messages of protocol 35 changed again.
+
+**Left.** A scan still reads all that is added in the midst of its range, as in an index by bank and number, and passes such a place only if it is faster than that place grows. So
+does `check`, if the node after that place is one that its copy of the parent does not list. No run has shown either.

@@ -9,6 +9,7 @@ pub(crate) use conclave_types::{Direction, KeyRange, key_after};
 
 use crate::cold::{ColdCursor, unless_tombstone};
 use crate::scan::Batch;
+use crate::snapshot::Horizon;
 use crate::{Intent, KeyBuffer, RESERVED, Result, Savepoint};
 
 /// The first key above all keys that begin with `prefix`; `None` if there is none.
@@ -179,6 +180,7 @@ pub struct Cursor {
     pub(crate) fetch: Fetch,
     pub(crate) next_batch: Option<Task<Result<Batch>>>,
     pub(crate) runs: Option<Box<ColdCursor>>,
+    pub(crate) horizon: Option<Box<Horizon>>,
     /// Rows that were looked at, of which the first `delivered` have been returned.
     pub(crate) ready: Rows,
     pub(crate) delivered: usize,
@@ -228,6 +230,7 @@ impl Cursor {
             fetch: Fetch::Borrow,
             next_batch,
             runs: None,
+            horizon: None,
             ready,
             delivered: 0,
         }

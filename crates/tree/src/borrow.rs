@@ -187,6 +187,11 @@ impl Forest {
         let mut search = Search::default();
         let mut page = self.descend(want, Descent::Cached).await?;
         loop {
+            if search.should_ask_by_key()
+                && let Some(copy) = Box::pin(self.ask_for_node(want)).await
+            {
+                return Ok(copy);
+            }
             let mut copy = self.borrow_page(page).await?;
             if search.is_outrun() && matches!(want.bearing(copy.body()), Bearing::Right(..)) {
                 let mut row = Box::pin(self.pursue(page, Node::new(copy.body()))).await;

@@ -2,6 +2,9 @@
 //!
 //! Copies from different instants need not agree. So a disagreement counts only if the page that
 //! made the claim had the same version before and after the other was read.
+//!
+//! A walk meets every key that is in its tree throughout. It leaves out nodes that hold only keys which
+//! were appended after it had come to them, since a writer may add those faster than it can read them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -178,7 +181,7 @@ impl Forest {
         let level = Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?.level();
         let report = TreeReport { levels: level + 1, ..TreeReport::default() };
         let mut walk = Walk { forest: self.clone(), tree, seen: seen.clone(), report };
-        match walk.check_range(level, &[], None).await {
+        match walk.check_range(level, None).await {
             Err(Error::Damaged(problem)) => walk.report.problems.push(problem),
             Err(lost @ Error::Pages(conclave_pages::Error::Corrupt(_))) => {
                 walk.report.problems.push(format!("tree {tree} is damaged: {lost}"));
@@ -271,6 +274,14 @@ impl Forest {
 /// The low fence and the page of each node that was met, in key order.
 type Met = Vec<(Vec<u8>, PageId)>;
 
+/// The keys between two of a parent's entries, where a walk has found nodes that the parent does not list.
+struct Gap {
+    /// The next key that the parent has, as an entry or as its high fence.
+    end: Option<Vec<u8>>,
+    /// At one instant of the walk, no leaf in the gap began or had an entry above this.
+    last_key: Option<Vec<u8>>,
+}
+
 /// The check of one tree, depth first. Each parent of leaves gets a task of its own.
 struct Walk {
     forest: Forest,
@@ -280,15 +291,15 @@ struct Walk {
 }
 
 impl Walk {
-    /// Checks the nodes of `level` from `low` to `high`, and all below them.
+    /// Checks the nodes of `level` in the range of `parent`, or all if there is none, and all below them.
     fn check_range<'w>(
         &'w mut self,
         level: u8,
-        low: &'w [u8],
-        high: Option<&'w [u8]>,
+        parent: Option<Node<'w>>,
     ) -> BoxFuture<'w, Result<Met>> {
         Box::pin(async move {
-            let (mut met, mut from) = (Met::new(), low.to_vec());
+            let (low, high) = (parent.map_or(&[][..], Node::low), parent.and_then(Node::high));
+            let (mut met, mut from, mut gap) = (Met::new(), low.to_vec(), None);
             let (tree, direction) = (self.tree, Direction::Forward);
             while high.is_none_or(|high| &from[..] < high) {
                 let stretch = Stretch { tree, level, low: &from, high, direction };
@@ -302,9 +313,51 @@ impl Walk {
                     let Some(end) = node.high() else { return Ok(met) };
                     from = end.to_vec();
                 }
+                let Some(next) = self.pass_growth(parent, &mut gap, from).await? else { break };
+                from = next;
             }
             Ok(met)
         })
+    }
+
+    /// Where a walk that has come to `from` goes on, if anywhere. If two batches end in one gap it may be
+    /// growing, so the walk notes its last key, and leaves it once it is beyond that.
+    async fn pass_growth(
+        &self,
+        parent: Option<Node<'_>>,
+        gap: &mut Option<Gap>,
+        from: Vec<u8>,
+    ) -> Result<Option<Vec<u8>>> {
+        let end = parent.and_then(|parent| {
+            let mut keys = parent.entries().skip(1).map(|(key, _)| key);
+            let listed = keys.find(|key| key.compare(&from).is_ge());
+            listed.map(|key| key.to_vec()).or(parent.high().map(<[u8]>::to_vec))
+        });
+        let is_inside = end.as_ref().is_none_or(|end| from < *end);
+        let Some(known) = gap.as_mut().filter(|gap| is_inside && gap.end == end) else {
+            *gap = Some(Gap { end, last_key: None });
+            return Ok(Some(from));
+        };
+        let last_key = match &known.last_key {
+            Some(key) => key,
+            None => known.last_key.insert(self.last_key_below(end.as_deref()).await?),
+        };
+        if from <= *last_key {
+            return Ok(Some(from));
+        }
+        self.forest.0.runtime.probe("tree: a check left out nodes that are newer than it");
+        Ok(end)
+    }
+
+    /// The greatest key or low fence of a leaf that is below `end` now.
+    async fn last_key_below(&self, end: Option<&[u8]>) -> Result<Vec<u8>> {
+        let (key, side) = end.map_or((&[][..], Side::Last), |end| (end, Side::Below));
+        let copy = self.forest.borrow_node(Want::new(self.tree, key, side, Mode::Shared)).await?;
+        let (leaf, page, tree) = (Node::new(copy.body()), copy.page(), self.tree);
+        leaf.verify().map_err(|it| Error::Damaged(format!("page {page} of tree {tree}: {it}")))?;
+        let keys = leaf.entries().map(|(key, _)| key);
+        let below = keys.take_while(|key| end.is_none_or(|end| key.compare(end).is_lt()));
+        Ok(below.last().map_or_else(|| leaf.low().to_vec(), |key| key.to_vec()))
     }
 
     async fn check_nodes(&mut self, level: u8, copies: &Arc<Vec<PageCopy>>) -> Result<()> {
@@ -349,7 +402,7 @@ impl Walk {
             return Ok(());
         };
         self.report.inner_nodes += 1;
-        let met = self.check_range(below, node.low(), node.high()).await?;
+        let met = self.check_range(below, Some(node)).await?;
         for index in 0..node.count() {
             let entry = (node.entry(index).0.to_vec(), node.child(index));
             if met.binary_search(&entry).is_err() {

@@ -22,6 +22,9 @@ const ACQUIRING_LIMIT: Duration = Duration::from_secs(8);
 /// Links followed without waiting, before a lookup counts as a miss.
 const CACHED_LINKS_MAX: usize = 16;
 
+/// So many times as many are followed for another member, whose only other way is a round trip for each.
+const FAR_TRAILS_MAX: usize = 64;
+
 /// After so many, a search that splits keep overtaking follows the links instead.
 const GUESSES_MAX: u32 = 8;
 
@@ -124,6 +127,11 @@ impl Search {
     /// Whether it has met links even after a fresh descent, so that more splits than one are unposted.
     pub fn is_outrun(&self) -> bool {
         self.links > 2
+    }
+
+    /// Whether to ask the others for the node itself. That is tried ever more rarely too.
+    pub fn should_ask_by_key(&self) -> bool {
+        self.is_outrun() && (self.links + 1).is_power_of_two()
     }
 
     pub fn went_astray(&mut self, tree: TreeId) -> Result<()> {
@@ -294,6 +302,19 @@ impl Forest {
             Trail::Uncached(_) | Trail::Far(_) | Trail::Stray => None,
         };
         want.near.and_then(from).or_else(|| self.guess(*want).and_then(from))
+    }
+
+    /// The page of the wanted node, if all the way to it is cached.
+    pub(crate) fn find_far(&self, want: &Want) -> Option<PageId> {
+        let mut page = self.guess(*want)?;
+        for _ in 0..FAR_TRAILS_MAX {
+            match self.follow(want, page) {
+                Trail::Found(latch) => return Some(latch.page()),
+                Trail::Far(next) => page = next,
+                Trail::Uncached(_) | Trail::Stray => break,
+            }
+        }
+        None
     }
 
     /// Follows links from `page` towards the wanted node, for as long as the pages are cached.

@@ -238,3 +238,55 @@ fn insertions_go_on_while_another_lock_master_is_silent() {
         assert_sound(&writer).await;
     });
 }
+
+/// Instance 1 reads four leaves in a round trip, and instance 2 fills more. They grow at the end of
+/// the tree in even seeds, and before other keys in odd ones.
+#[test]
+fn a_check_that_is_slower_than_the_writer_ends_and_meets_all_older_keys() {
+    simulate(0..4, |world| async move {
+        let delay = Duration::from_millis(2);
+        world.configure(|settings| settings.link.delay = delay..2 * delay);
+        let open = |pages: conclave_pages::Pages| {
+            let is_reader = pages.membership().me().node.0 == 1;
+            Forest::open(pages, if is_reader { Settings::small() } else { Settings::default() })
+        };
+        let (shape, mut setup) = (conclave_pages::testing::Shape::new(2, 3), Setup::small(2000));
+        setup.pages.redo.capacity_bytes = 64 << 20;
+        let cluster =
+            conclave_pages::testing::start_with(&world, shape, setup, conclave_tree::apply, open)
+                .await;
+        let (reader, writer) =
+            (cluster.next_life(1).await.layers, cluster.next_life(2).await.layers);
+        let (tree, written) = (writer.create_tree().await.unwrap(), std::cell::Cell::new(0));
+        let append = async |prefix: u8, numbers: std::ops::Range<u32>| {
+            let row = |it: u32| ([&[prefix][..], &it.to_be_bytes()].concat(), Some(vec![0; 1500]));
+            common::write(&writer, tree, &numbers.map(row).collect()).await.unwrap();
+            written.set(written.get() + 40);
+        };
+        append(2 * (world.seed() % 2) as u8, 0..40).await;
+        append(1, 0..40).await;
+        world.sleep(Duration::from_secs(1)).await;
+        let grow = async {
+            for turn in 1.. {
+                append(1, 40 * turn..40 * (turn + 1)).await;
+                world.sleep(10 * delay).await;
+            }
+        };
+        let check = async {
+            world.until(Duration::from_secs(10), || written.get() > 200).await;
+            let older = written.get();
+            let report = world.within(Duration::from_secs(10), reader.check_all()).await.unwrap();
+            assert_eq!(report.problems, Vec::<String>::new());
+            assert!(report.entries >= older);
+        };
+        tokio::select! {
+            biased;
+            () = check => {}
+            () = grow => unreachable!("the keys never end"),
+        }
+    })
+    .assert_reached(&[
+        "tree: a check left out nodes that are newer than it",
+        "tree: a node was borrowed by its key",
+    ]);
+}

@@ -20,20 +20,11 @@ const BOUND: Duration = Duration::from_secs(5);
 
 /// Three instances, and a table whose rows have `width` bytes and lie in no order of `bank`.
 async fn start(world: &World, width: usize) -> (SimulatedCluster, Connection) {
-    start_with(world, (width, 8192), |_| {}).await
-}
-
-async fn start_with(
-    world: &World,
-    (width, cache_pages): (usize, u64),
-    change: impl FnOnce(&mut Settings),
-) -> (SimulatedCluster, Connection) {
     world.configure(|settings| settings.link.delay = DELAY..DELAY + MILLISECOND);
-    let mut settings = Settings::varied(world, cache_pages);
+    let mut settings = Settings::varied(world, 8192);
     settings.tree = conclave_tree::Settings::default();
     settings.pages.redo.capacity_bytes = 64 << 20;
     settings.transaction.long_read_leaves = 1;
-    change(&mut settings);
     let cluster = SimulatedCluster::start(world, 3, 4, settings).await;
     let mut connection = connect(&cluster, 1).await.unwrap();
     let create = "CREATE TABLE notes (id int PRIMARY KEY, bank int, body text); \
@@ -105,15 +96,24 @@ fn a_snapshot_that_has_kept_a_table_still_misses_no_change() {
 
 /// Runs `read` while another instance adds leaves at the end of the table, several in each round trip.
 async fn beside_a_growing_table<T>(
+    place: (&World, &SimulatedCluster),
+    read: impl Future<Output = T>,
+) -> T {
+    beside_batches_of(40, place, read).await
+}
+
+async fn beside_batches_of<T>(
+    rows: usize,
     (world, cluster): (&World, &SimulatedCluster),
     read: impl Future<Output = T>,
 ) -> T {
     let mut writer = connect(cluster, 3).await.unwrap();
     let append = async {
-        for first in (ROWS..).step_by(40) {
+        for first in (ROWS..).step_by(rows) {
             let insert = format!(
                 "INSERT INTO notes SELECT i, 0, repeat('x', 1500) \
-                 FROM generate_series({first}, {first} + 39) i"
+                 FROM generate_series({first}, {first} + {}) i",
+                rows - 1
             );
             assert_eq!(ask(&mut writer, &insert).await.error, None);
         }
@@ -140,23 +140,42 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
-/// No member can tell where the links lead from a leaf that has left all caches. The parents fall behind
-/// by themselves in one seed of fifteen, and here they are kept so. About half of the seeds then show it.
 #[test]
-#[should_panic(expected = "it is still chasing")]
-fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
-    simulate(0..8, |world| async move {
-        let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
-        let (cluster, _) = start_with(&world, (20, 600), behind).await;
-        let check = async |id| {
-            let (runtime, node) = (world.runtime(), Some(conclave_types::NodeId(id)));
-            let mut session = Session::attach(&runtime, &cluster.deployment, node).await.unwrap();
-            world.sleep(4 * SECOND).await;
-            runtime.timeout(5 * SECOND, session.check(false)).await
-        };
-        let checks = futures::future::join_all([1, 2].map(check));
-        for report in beside_a_growing_table((&world, &cluster), checks).await {
-            assert!(report.expect("it is still chasing").unwrap().sound);
+fn a_report_that_is_slower_than_the_writer_ends() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut connection) = start(&world, 20).await;
+        cluster.node(1).overload(10 * MILLISECOND);
+        let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+        assert_eq!(beside_batches_of(200, (&world, &cluster), report).await.results, [[[ROWS]]]);
+    })
+    .assert_reached(&["snapshot: a scan ended at its horizon"]);
+}
+
+/// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.
+#[test]
+fn a_horizon_hides_no_row_of_the_snapshot() {
+    const READS: [&str; 2] = [
+        "SELECT count(*), sum(id) FROM (SELECT id FROM notes ORDER BY id LIMIT 1000000) AS s",
+        "SELECT count(*), sum(id) FROM (SELECT id FROM notes ORDER BY id DESC LIMIT 1000000) AS s",
+    ];
+    let add = |first: i64, count: i64| {
+        format!(
+            "INSERT INTO notes SELECT {first} + i, 0, repeat('x', 1500) \
+             FROM generate_series(1, {count}) i"
+        )
+    };
+    simulate(0..2, |world| async move {
+        let (cluster, mut writer) = start(&world, 200).await;
+        let mut reader = connect(&cluster, 2).await.unwrap();
+        assert_eq!(ask(&mut reader, "BEGIN READ ONLY").await.error, None);
+        let delete = "DELETE FROM notes WHERE id < 300 OR id >= 2700".to_owned();
+        let changes = [add(ROWS, 1), add(ROWS + 1, 400), add(-500, 400)];
+        for change in ["SELECT 1".to_owned(), delete].into_iter().chain(changes) {
+            assert_eq!(ask(&mut writer, &change).await.error, None);
+            world.sleep(SECOND / 2).await;
+            for read in READS {
+                assert_eq!(ask(&mut reader, read).await.results, [[[ROWS, ROWS * (ROWS - 1) / 2]]]);
+            }
         }
     });
 }

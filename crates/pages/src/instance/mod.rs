@@ -32,7 +32,7 @@ use crate::context::Context;
 use crate::disk::{Evictor, Loader, PageWriter};
 use crate::error::Error;
 use crate::file::DataFile;
-use crate::locks::{Claim, Locks};
+use crate::locks::{Claim, Locks, Offer};
 use crate::page::{Apply, Mode, PageCopy, PageId};
 use crate::peers::message::Post;
 use crate::peers::roster::Roster;
@@ -345,6 +345,16 @@ impl Pages {
     /// The same, if it needs no wait.
     pub fn copy_at_hand(&self, page: PageId) -> Option<PageCopy> {
         self.0.locks.copy_at_hand(page)
+    }
+
+    /// A durable copy of `page`, if it is here, for a member that has asked for it without knowing its number.
+    pub async fn offer(&self, page: PageId) -> Option<Offer> {
+        self.0.locks.offer(page).await
+    }
+
+    /// Takes what another member has offered since it was asked. It is as good as a borrowed copy.
+    pub fn accept(&self, offer: Offer) -> Option<PageCopy> {
+        offer.into_copy(&self.membership().view())
     }
 
     /// A claim on nothing yet.

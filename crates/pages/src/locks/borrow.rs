@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use conclave_cluster::View;
 use conclave_types::{Epoch, HashMap, Member};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::cache::image;
 use crate::error::Error;
 use crate::event::Event;
 use crate::locks::{Job, Locks};
-use crate::page::{BLANK, Mode, PageCopy, PageId};
+use crate::page::{BLANK, Mode, PageCopy, PageId, Version};
 use crate::peers::message::{Loan, Message, ToDirectory};
 
 /// How often a borrower asks before it takes the page's lock instead, which also waits for recovery
@@ -40,7 +42,36 @@ impl Loans {
     }
 }
 
+/// A copy on its way to a borrower that has not gone through the directory.
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    epoch: Epoch,
+    page: PageId,
+    version: Version,
+    body: Vec<u8>,
+}
+
+impl Offer {
+    /// Like a loan it is void after a change of membership: an evicted lender goes on with old copies.
+    pub(crate) fn into_copy(self, view: &View) -> Option<PageCopy> {
+        let body = self.body[..].try_into().ok().filter(|_| self.epoch == view.epoch)?;
+        Some(PageCopy::new(self.page, self.version, body))
+    }
+}
+
 impl Locks {
+    pub async fn offer(&self, page: PageId) -> Option<Offer> {
+        let epoch = self.context.membership.view().epoch;
+        let (copy, logged_at) = self.cache.copy(page)?;
+        self.context
+            .unless_blocked(async { Ok(self.redo.durable(logged_at).await?) })
+            .await
+            .ok()?;
+        let (version, durable) = (copy.version, self.redo.durable_position());
+        self.context.observe(|| Event::Left { page, version, durable });
+        Some(Offer { epoch, page, version, body: copy.body().to_vec() })
+    }
+
     pub async fn borrow(self: &Arc<Self>, page: PageId) -> Result<PageCopy, Error> {
         self.context.unless_blocked(self.borrow_patiently(page)).await
     }

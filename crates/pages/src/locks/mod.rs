@@ -24,6 +24,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 use self::borrow::Loans;
+pub use self::borrow::Offer;
 use self::claim::Claims;
 pub use self::claim::{Claim, Delay};
 use self::directory::{Directory, Outbox};

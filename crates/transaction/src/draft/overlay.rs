@@ -59,10 +59,12 @@ impl Transaction {
         self.require_coverage(snapshot, tree)?;
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
         cursor.fetch = self.fetch_on(snapshot, tree);
-        let (mut range, mut rows) = next_batch(&self.database, cursor).await?;
-        if !self.is_private(tree) {
+        let (mut range, mut rows);
+        if self.is_private(tree) {
+            (range, rows) = next_batch(&self.database, cursor).await?;
+        } else {
             let has_changed;
-            (rows, has_changed) = snapshot.as_of_cut((tree, direction), &range, rows).await?;
+            (range, rows, has_changed) = snapshot.next_batch(&self.database, cursor).await?;
             self.note_read(tree, &range, has_changed)?;
         }
         let Some(draft) = &self.attempt.draft else { return Ok(rows) };

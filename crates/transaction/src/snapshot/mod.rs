@@ -11,6 +11,7 @@
 //!
 //! The reader then copies leaves as they are now, and afterwards asks every member for the before-images
 //! of the same range. The earliest old value from the cut on is the row's value at the cut.
+//! A scan does not follow the rows that are added ahead of it for ever (`horizon`).
 //!
 //! Whatever was acknowledged before the snapshot was asked for lies before the cut, since the cut is
 //! above every reported era. And no answer from beyond the cut leaves until every member is beyond
@@ -25,6 +26,7 @@
 
 mod before_images;
 mod gather;
+mod horizon;
 mod keeping;
 mod quiet;
 mod spill;
@@ -46,6 +48,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::before_images::{BeforeImage, Page};
 pub(crate) use self::gather::ReadAhead;
+pub(crate) use self::horizon::Horizon;
 pub use self::keeping::Bequest;
 use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
 use self::quiet::QuietTrees;

@@ -83,6 +83,10 @@ impl Snapshot {
         self.quiet(tree).has_changed.store(true, SeqCst);
     }
 
+    pub(super) fn has_seen_change(&self, tree: TreeId) -> bool {
+        self.quiet(tree).has_changed.load(SeqCst)
+    }
+
     /// Whether the tree's leaves may as well be cached here, since no writer would have to recall them.
     pub fn has_stayed_quiet(&self, tree: TreeId) -> bool {
         let quiet = self.quiet(tree);
