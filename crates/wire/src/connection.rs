@@ -99,7 +99,10 @@ impl Connection {
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {
-                let may_hog = self.socket.may_hog().await;
+                let may_hog = match &throttle {
+                    Some(throttle) => self.socket.may_hog(&throttle.parsing).await,
+                    None => false,
+                };
                 let mut run = pin!(self.session.run(engine, &mut self.batch, &mut self.socket));
                 match &self.registration.role {
                     None => run.await?,

@@ -11,7 +11,8 @@
 //!    ever dropped halfway, short of the end of the process.
 //! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
 //!    seconds. Afterwards what a role sends, and has yet to read, counts towards its share of the
-//!    engine's memory. Its large messages also wait for each other, and for others' only while those are parsed.
+//!    engine's memory. Its large messages also wait for each other, and for others' only while those of
+//!    several roles are parsed.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing

@@ -151,7 +151,7 @@ impl Server {
         let shared = Arc::new(Shared {
             lobby: Lobby::new(settings.logins_max),
             // A role's call can keep its place for seconds, and a login needs one for each of its steps.
-            strangers: Throttle::new(&runtime, &Gate::new(&runtime), Duration::ZERO, 0),
+            strangers: Throttle::new(&runtime, &Gate::new(&runtime), Duration::ZERO, &settings),
             gate: Gate::new(&runtime),
             large_messages: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
             parsing: Arc::new(Semaphore::new(settings.large_messages_bytes_max)),
@@ -328,8 +328,8 @@ impl Registration {
         let key = (pid.0.cast_unsigned(), runtime.random() as u32);
         session.canceller().tell(self.signal.clone());
         state.sessions.insert(key, (self.signal.clone(), session.canceller().clone()));
-        let (gate, large) = (&self.shared.gate, self.shared.settings.large_messages_bytes_max);
-        let first = || (0, Arc::new(Throttle::new(runtime, gate, REQUEST_GRACE, large)));
+        let (gate, settings) = (&self.shared.gate, &self.shared.settings);
+        let first = || (0, Arc::new(Throttle::new(runtime, gate, REQUEST_GRACE, settings)));
         let (held, throttle) = state.shares.entry(role).or_insert_with(first);
         *held += 1;
         self.role = role.map(|role| (role, throttle.clone()));

@@ -77,7 +77,7 @@ pub(crate) struct Socket {
     /// What that is taken from. Each role has its own, since it can keep it for as long as it likes.
     pub large_messages: Arc<Semaphore>,
     /// Pays for the tree of a role's large statement, until that has been charged for.
-    parsing: Option<OwnedSemaphorePermit>,
+    parsing: Option<(OwnedSemaphorePermit, OwnedSemaphorePermit)>,
     /// The administrator's large statements are taken to be loads, and cost only their length.
     pub is_trusted: bool,
     /// Who has logged in, and the session's pid.
@@ -234,11 +234,12 @@ impl Socket {
     }
 
     /// Whether the messages so far may keep a thread for long while they are parsed and planned. If so, it
-    /// waits for other roles' to have been, which no client can draw out.
-    pub async fn may_hog(&mut self) -> bool {
+    /// waits for its role's `share` of the budget for that, and only then for the budget itself.
+    pub async fn may_hog(&mut self, share: &Arc<Semaphore>) -> bool {
         let Some(budget) = self.budget.as_ref().filter(|_| !self.is_trusted) else { return false };
         let bytes = budget.num_permits() as u32;
-        self.parsing = self.shared.parsing.clone().acquire_many_owned(bytes).await.ok();
+        let own = share.clone().acquire_many_owned(bytes).await.ok();
+        self.parsing = own.zip(self.shared.parsing.clone().acquire_many_owned(bytes).await.ok());
         true
     }
 

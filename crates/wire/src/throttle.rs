@@ -17,6 +17,8 @@ use conclave_sql::Pace;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::Settings;
+
 /// How far a role may run ahead of its share.
 const DEBT_MAX: Duration = Duration::from_millis(50);
 /// How long the gate stays after the last excess.
@@ -41,6 +43,8 @@ pub(crate) struct Throttle {
     pub long_calls: Arc<AtomicUsize>,
     /// In bytes.
     pub large_messages: Arc<Semaphore>,
+    /// The role's part of the budget that all share for parsing. It leaves room for another's largest message.
+    pub parsing: Arc<Semaphore>,
     account: Mutex<Account>,
 }
 
@@ -63,7 +67,9 @@ impl Gate {
 }
 
 impl Throttle {
-    pub fn new(runtime: &Runtime, gate: &Gate, grace: Duration, large_bytes: usize) -> Self {
+    pub fn new(runtime: &Runtime, gate: &Gate, grace: Duration, settings: &Settings) -> Self {
+        let (large_bytes, largest) =
+            (settings.large_messages_bytes_max, settings.message_bytes_max);
         let now = runtime.now();
         Self {
             runtime: runtime.clone(),
@@ -73,6 +79,7 @@ impl Throttle {
             is_held_back: AtomicBool::new(false),
             long_calls: Arc::default(),
             large_messages: Arc::new(Semaphore::new(large_bytes)),
+            parsing: Arc::new(Semaphore::new((large_bytes - largest).max(largest))),
             account: Mutex::new(Account {
                 debt: Duration::ZERO,
                 settled_at: now,

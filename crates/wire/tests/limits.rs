@@ -36,6 +36,17 @@ async fn start_for(
     batch_bytes_max: usize,
     client_memory_bytes: usize,
 ) -> (Server, Runtime) {
+    let change = |settings: &mut Settings| {
+        (settings.connections_max, settings.batch_bytes_max) = (connections_max, batch_bytes_max);
+    };
+    start_changed(world, client_memory_bytes, change).await
+}
+
+async fn start_changed(
+    world: &World,
+    client_memory_bytes: usize,
+    change: impl FnOnce(&mut Settings),
+) -> (Server, Runtime) {
     let open = move |runtime, database| async move {
         let settings = conclave_sql::Settings { client_memory_bytes, ..Default::default() };
         Engine::start(runtime, Router::small(&database), settings)
@@ -44,16 +55,16 @@ async fn start_for(
         .await
         .next_life(1)
         .await;
-    let settings = Settings {
-        connections_max,
+    let mut settings = Settings {
         logins_max: 3,
         login_timeout: STALL,
         stall_timeout: STALL,
         farewell: STALL,
         message_bytes_max: 4000,
-        batch_bytes_max,
         large_messages_bytes_max: 4000,
+        ..Settings::default()
     };
+    change(&mut settings);
     let config = Config {
         listen: ADDRESS.into(),
         administrator: "root".into(),
@@ -299,6 +310,47 @@ fn a_roles_large_message_delays_nobody_elses() {
                 world.within(STALL / 10, ask(&mut client, &query, b'D')).await.unwrap();
             }
         }
+    });
+}
+
+/// Its texts take many turns on the threads to be planned, and each turn comes late.
+#[test]
+fn a_role_does_not_take_the_whole_budget_for_parsing() {
+    const LARGEST: usize = 80_000;
+    simulate(0..1, |world| async move {
+        let change = |settings: &mut Settings| {
+            (settings.batch_bytes_max, settings.message_bytes_max) = (1000, LARGEST);
+            settings.large_messages_bytes_max = 2 * LARGEST;
+        };
+        let memory = conclave_sql::Settings::default().client_memory_bytes;
+        let (_server, runtime) = start_changed(&world, memory, change).await;
+        let create = format!(
+            "create user bank password 'secret'; create user other password 'secret'; \
+             create view wide as select array[{}1] as a; grant select on wide to bank\0",
+            "1,".repeat(8_000)
+        );
+        let mut administrator = log_in(&runtime).await.unwrap();
+        ask(&mut administrator, &message(b"Q", create.as_bytes()), b'Z').await.unwrap();
+        let mut other = log_in_as(&runtime, "other").await.unwrap();
+        let mut hogs = Vec::new();
+        for _ in 0..2 {
+            hogs.push(log_in_as(&runtime, "bank").await.unwrap());
+        }
+        let lag = Duration::from_millis(10);
+        world.process("node1").overload(lag);
+        for (number, hog) in hogs.iter_mut().enumerate() {
+            let texts = (0..240).map(|it| format!("select 1 as a{number}_{it} from wide;"));
+            let text = format!("select 1; {}\0", String::from_iter(texts));
+            hog.write_all(&message(b"Q", text.as_bytes())).await.unwrap();
+        }
+        world.sleep(5 * lag).await;
+        let began = world.elapsed();
+        ask(&mut other, &query_of_length(3000), b'D').await.unwrap();
+        let answered = world.elapsed() - began;
+        for hog in &mut hogs {
+            expect(hog, b'D').await.unwrap();
+        }
+        assert!(2 * answered < world.elapsed() - began, "it waited for the other role's texts");
     });
 }
 

@@ -267,7 +267,7 @@ fn a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again() {
                 }
             }
             assert!(answered >= 8, "only {answered} were answered");
-            // Beside the writer a check may never end, which is a known issue. But it must not cry wolf.
+            // Beside the writer a check may take long. But it must not cry wolf.
             assert!(world.runtime().timeout(BOUND, is_sound(&cluster)).await.unwrap_or(true));
         };
         tokio::select! {
