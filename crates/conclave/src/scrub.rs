@@ -48,24 +48,34 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
     let Some(mut pass) = scrub.running else {
         return print(if arguments.json { "null\n" } else { "No scrub is running.\n" });
     };
+    let mut has_given_up = false;
     if !arguments.detach && !arguments.slow_down {
         let outcome = follow_until_whole(&mut control, pass.number, run).await;
         if stderr().is_terminal() {
             eprint!("{ERASE_LINE}");
         }
-        pass = outcome?;
+        (pass, has_given_up) = outcome?;
     }
     if arguments.json { print_json(&pass) } else { print(describe(&pass)?) }?;
     ensure!(pass.unrepairable == 0, "the scrub found damage that it cannot repair");
+    ensure!(
+        !has_given_up,
+        "a disk was away in each of {PASSES_MAX} passes, so some copies may not have been read"
+    );
     Ok(())
 }
 
 /// A pass leaves out the copies on a disk that is away, so another follows if that is back by its end.
-async fn follow_until_whole(control: &mut Control<'_>, number: u64, run: Order) -> Result<Pass> {
+/// Returns the last, and whether that was one too many.
+async fn follow_until_whole(
+    control: &mut Control<'_>,
+    number: u64,
+    run: Order,
+) -> Result<(Pass, bool)> {
     let mut pass = follow(control, number, run).await?;
     for _ in 1..PASSES_MAX {
         if !pass.missed_copies || control.lacks_a_disk().await? {
-            break;
+            return Ok((pass, false));
         }
         let erase = if stderr().is_terminal() { ERASE_LINE } else { "" };
         eprintln!("{erase}A disk was away for a part of that pass, so another follows.");
@@ -75,7 +85,8 @@ async fn follow_until_whole(control: &mut Control<'_>, number: u64, run: Order) 
         pass = follow(control, next, run).await?;
         pass.repaired += repaired;
     }
-    Ok(pass)
+    let has_given_up = pass.missed_copies;
+    Ok((pass, has_given_up))
 }
 
 /// Shows the progress of a pass until it has ended.

@@ -206,6 +206,37 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
 }
 
 #[test]
+fn a_scrub_fails_if_each_of_its_passes_has_missed_a_disk() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
+    // Each pass lasts until it is hurried.
+    cluster.succeed(["fs", "create", "a", "64MiB"]);
+    let disk = cluster.status().disks.len() as u16;
+    let await_disk = |state| {
+        let has_it = |status: &Status| status.disks[disk as usize - 1].state == state;
+        cluster.await_status("the disk has come or gone", has_it);
+    };
+    let await_pass = |number: u64, has_missed: bool| {
+        cluster.await_status("the pass has come so far", |status| {
+            let mut running = status.scrub.iter().flat_map(|it| &it.running);
+            running.any(|pass| pass.number == number && (pass.missed_copies || !has_missed))
+        });
+    };
+    let scrub = start(cluster.command(["scrub", "--rate", "1KiB"]));
+    for number in 1..=3 {
+        await_pass(number, false);
+        cluster.kill(Process::Disk(disk));
+        await_disk(DiskState::Offline);
+        // A new rate ends the rest, and so brings a step.
+        cluster.succeed(["scrub", "--detach", "--rate", "2KiB"]);
+        await_pass(number, true);
+        cluster.launch(Process::Disk(disk));
+        await_disk(DiskState::Online);
+        cluster.succeed(["scrub", "--detach", "--rate", "1GiB"]);
+    }
+    assert!(finish(scrub).unwrap_err().contains("a disk was away in each of 3 passes"));
+}
+
+#[test]
 fn a_scrub_that_is_repeated_tells_of_all_its_repairs() {
     use std::os::unix::fs::FileExt;
 
