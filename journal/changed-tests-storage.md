@@ -78,3 +78,13 @@ One more independent review compared these.
 
 `a_mark_whose_write_never_came_loses_nothing` now delays the answer to the mark by 5 ms. The old test **was wrong**: it looked less often than it believed, so its kill could come
 after a page that was rightly written. An independent review found the new one **as strict**. With the page sent at the same time as its mark it fails in all four seeds, and without that it passes 24.
+
+## With the list of missed writes
+
+One more independent review compared this.
+
+| test | the review found |
+|---|---|
+| `a_crash_in_the_first_write_of_a_sheet_loses_no_marks` forges the sheet of the next growth | Rightly moved, since a sheet of pages that exist is no longer zeros after a crash, and it makes the same demands. **But it was milder, and is tightened.** It planted the sheet already set aside, where a crash leaves it sound. Six more seeds leave it sound, three of them with its disk away during the growth. |
+
+That review also made the earlier scenes of the witness plant `NoLabels`, so that they meet the same disks as before.

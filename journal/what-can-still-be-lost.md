@@ -20,6 +20,7 @@ Three cases stay silent, because each looks just like a history with one bad dis
 - The first disk has kept a later write that was under way at the same time. That is a write which it refused, beside a blank disk.
 
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
+The disk's server now [remembers what it took](bug-a-lone-disk-drops-a-page-and-its-mark.md), so it must also have restarted, or made room, before the loss is found. For that case:
 
 - *Tried:* to believe no sheet that has one copy online. With one of two disks down, 47 of 48 pages were refused, so the loss of one disk stopped the cluster. And it does not even help:
   the mirror has missed both writes, so after its resync two copies agree on the old page and the old mark.
@@ -29,7 +30,7 @@ Three cases stay silent, because each looks just like a history with one bad dis
 - With three groups the same holds while both other holders of the sheet are away. To refuse then would stop a cluster that has its votes and a copy of everything.
 - A sheet that has turned to *zeros* [no longer passes](bug-rot-in-a-page-and-its-witness.md). Only a disk that keeps a whole earlier edition is believed.
 
-It is in the README's known issues, with `known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
+It is in the README's known issues, with `known_issue_a_lone_write_that_is_dropped_is_missed_after_its_server_restarts`.
 
 **The operator gives up a disk or a log.** That is an order to go on without what it held. [No clock gives one up](bug-a-slow-disk-is-given-up.md).
 

@@ -57,6 +57,7 @@ pub(crate) enum DataRequest {
         durable: bool,
         times: u16,
         receipt: Option<Receipt>,
+        keeps_labels: bool,
     },
     Zero {
         offset: u64,
@@ -74,6 +75,16 @@ pub(crate) enum DataRequest {
     },
     /// Raises them to the [`Notes`] in the payload, and is answered with all.
     Receipts,
+    /// Raises them to those in the payload, and is answered with all in this range.
+    Labels {
+        offset: u64,
+        length: u64,
+    },
+    /// Like `Read`, and the labels come before the blocks.
+    ReadWithLabels {
+        offset: u64,
+        length: u64,
+    },
 }
 
 /// Each is described at its method of [`crate::ControlClient`].

@@ -57,6 +57,28 @@ pub enum Topic {
 /// It costs no I/O, and shows if the device drops the write later.
 pub type Receipt = (Topic, Note);
 
+/// Which block of its file a block is, and which write of that. They are its bytes 8 to 24, in little-endian.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockLabel {
+    pub place: u64,
+    pub version: u64,
+}
+
+impl BlockLabel {
+    pub(crate) fn of(block: &[u8]) -> Self {
+        let at = |at: usize| u64::from_le_bytes(*block[at..].first_chunk().expect("a whole block"));
+        Self { place: at(8), version: at(16) }
+    }
+}
+
+/// What a device holds, and what its server remembers having written there.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub data: Bytes,
+    /// Each with the offset of its block on the disk. Their writes had ended before the read began.
+    pub labels: Vec<(u64, BlockLabel)>,
+}
+
 /// Numbers that only rise, the first counting most. A disk keeps them as a witness of writes that went
 /// to other disks, and never looks inside.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -53,6 +53,7 @@
 //! 9. **No page is served, exported or rebuilt at a version below its mark.** A mark precedes its write, and
 //!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
 //!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.
+//!    Nor is it below the version that a disk's server remembers, which becomes its mark once that is found to be lower.
 //! 10. **Marks are given up only when no copy of their sheet is away,** unless the operator has given that up.
 //!     A new edition would replace the sound one as it returns, so the writes of those pages wait. A sheet is
 //!     written before its pages exist, so zeros in its place are damage like any other.

@@ -25,12 +25,13 @@ impl Stored {
         let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
         // Whether a disk has missed a write, the mark tells, if there is one.
         let plain = |copy| if copy == MISSED && !mark.is_lost() { &ZEROS[..] } else { copy };
-        let mut copies: SmallVec<[_; 3]> =
-            self.copies.of_block((page.0 - self.first.0) as usize).map(plain).collect();
+        let index = (page.0 - self.first.0) as usize;
+        let receipted = Version(self.copies.receipted_version(index, page.0));
+        let mut copies: SmallVec<[_; 3]> = self.copies.of_block(index).map(plain).collect();
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        StoredPage { page, copies, blocks, is_complete, mark }
+        StoredPage { page, copies, blocks, is_complete, mark, receipted }
     }
 }
 
@@ -43,6 +44,9 @@ pub(crate) struct StoredPage<'a> {
     /// Whether no copy is away.
     pub is_complete: bool,
     pub mark: Mark,
+    /// The last version that a disk's server remembers having taken. A mark precedes its write, so this is
+    /// above it only if the witness has been damaged.
+    receipted: Version,
 }
 
 impl<'a> StoredPage<'a> {
@@ -50,8 +54,18 @@ impl<'a> StoredPage<'a> {
     pub fn floor(&self) -> Version {
         match self.mark.is_lost() && !self.is_complete {
             true => UNKNOWN_FLOOR,
-            false => self.mark.version,
+            false => self.last_version(),
         }
+    }
+
+    /// The last version that is known to have been sent to the disks.
+    pub fn last_version(&self) -> Version {
+        self.mark.version.max(self.receipted)
+    }
+
+    /// What the witness must be told before that server forgets it.
+    pub fn missing_mark(&self) -> Option<Mark> {
+        (self.receipted > self.mark.version).then(|| Mark::lost(self.receipted))
     }
 
     /// The newest copy that is sound, or is set aside and known for the marked write. It may be outdated.

@@ -50,7 +50,10 @@
 //!     when that has returned blank.
 //! 11. **A block that vouches for others is set aside only if its disk may really lack a write of it.** Nothing
 //!     could vouch for it in turn. So the catalog lists each such write that skips a disk, before the write ends
-//!     and before that disk's resync begins (`metadata::absences`).
+//!     and before that disk's resync begins (`metadata::absences`). It also lists what a resync overwrites, which
+//!     may undo a write that races with it.
+//! 12. **The copies of a versioned block come with the version that their servers last took,** if they remember
+//!     it. That shows a dropped write with no other disk. A resync or a move hands on what no copy shows.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database

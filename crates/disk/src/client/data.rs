@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
-use crate::protocol::{ClientId, DataRequest, Hello, Opening};
-use crate::{BootId, Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
+use crate::protocol::{self, ClientId, DataRequest, Hello, Opening};
+use crate::{BlockLabel, BootId, Error, Notes, Priority, Reading, Receipt, Settings, TRANSFER_MAX};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -78,6 +78,21 @@ impl DataClient {
         self.lane(priority).submit(request, Bytes::new(), Ok)
     }
 
+    /// Like [`DataClient::read`], with the labels that [`DataClient::write_labelled`] has left there.
+    pub fn read_with_labels(
+        &self,
+        offset: u64,
+        length: usize,
+        priority: Priority,
+    ) -> Pending<Reading> {
+        let request = DataRequest::ReadWithLabels { offset, length: length as u64 };
+        self.lane(priority).submit(request, Bytes::new(), |answer| {
+            let (labels, data) =
+                protocol::split(answer).map_err(conclave_transport::Error::from)?;
+            Ok(Reading { data, labels })
+        })
+    }
+
     /// Writes at most [`TRANSFER_MAX`] bytes. Each block lands whole or not at all.
     pub fn write(
         &self,
@@ -98,6 +113,28 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
+        self.send_write(offset, data, (receipt, false), durability, priority)
+    }
+
+    /// Like [`DataClient::write`], and the server keeps each block's [`BlockLabel`] if the write succeeds.
+    pub fn write_labelled(
+        &self,
+        offset: u64,
+        data: Bytes,
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
+        self.send_write(offset, data, (None, true), durability, priority)
+    }
+
+    fn send_write(
+        &self,
+        offset: u64,
+        data: Bytes,
+        (receipt, keeps_labels): (Option<Receipt>, bool),
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
         if data.len() > TRANSFER_MAX {
             return Pending::failed(Error::too_large("a write", data.len() as u64, TRANSFER_MAX));
         }
@@ -107,6 +144,7 @@ impl DataClient {
             durable: durability == Durability::Durable,
             times,
             receipt,
+            keeps_labels,
         };
         self.lane(priority).submit(request, data, |_| Ok(()))
     }
@@ -138,6 +176,17 @@ impl DataClient {
     pub fn receipts(&self, least: &Notes) -> Pending<Notes> {
         let least = codec::encode(least).into();
         self.lane(Priority::Redo).submit(DataRequest::Receipts, least, super::control::decode)
+    }
+
+    /// Raises the server's labels of at most [`TRANSFER_MAX`] `bytes` to at least `least`, and returns them.
+    pub fn labels(
+        &self,
+        bytes: Range<u64>,
+        least: &[(u64, BlockLabel)],
+        priority: Priority,
+    ) -> Pending<Vec<(u64, BlockLabel)>> {
+        let request = DataRequest::Labels { offset: bytes.start, length: bytes.end - bytes.start };
+        self.lane(priority).submit(request, codec::encode(&least).into(), super::control::decode)
     }
 
     /// Waits until every write made before this call has ended, even those whose futures were
@@ -234,7 +283,9 @@ async fn serve(
 fn divert_reads(runtime: &Runtime, lane: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
     if let Some(other) = others.iter().find(|other| other.is_connected()) {
         runtime.probe("disk: reads were diverted to another connection");
-        lane.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
+        lane.pass_on(other, |request| {
+            matches!(request, DataRequest::Read { .. } | DataRequest::ReadWithLabels { .. })
+        });
     }
 }
 

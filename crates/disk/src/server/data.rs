@@ -5,6 +5,7 @@
 //! sessions of one priority take turns.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,12 +18,13 @@ use tokio::sync::Semaphore;
 
 use super::control::ControlLane;
 use super::gate::{Access, Admission, Gate, Stopped};
+use super::labels::Labels;
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
-use crate::{Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
+use crate::{BlockLabel, Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -42,6 +44,7 @@ pub(super) struct DataLane {
     pulse: Arc<Pulse>,
     written: Written,
     receipts: Mutex<Notes>,
+    labels: Labels,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -56,8 +59,8 @@ impl DataLane {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        let (written, receipts) = Default::default();
-        Self { runtime, settings, label, device, gate, pulse, written, receipts, places }
+        let (written, receipts, labels) = Default::default();
+        Self { runtime, settings, label, device, gate, pulse, written, receipts, labels, places }
     }
 
     pub async fn serve(
@@ -110,7 +113,9 @@ impl DataLane {
     /// Checks a request, and says how many bytes it moves.
     fn measure(&self, request: DataRequest, payload: &[u8]) -> Result<u64, Error> {
         let (offset, length) = match request {
-            DataRequest::Read { offset, length } => (offset, length),
+            DataRequest::Read { offset, length }
+            | DataRequest::Labels { offset, length }
+            | DataRequest::ReadWithLabels { offset, length } => (offset, length),
             DataRequest::Write { offset, times, .. } => {
                 (offset, payload.len() as u64 * u64::from(times))
             }
@@ -174,13 +179,17 @@ impl Session {
     }
 
     async fn answer(&self, id: RequestId, request: DataRequest, payload: Bytes) {
-        let done = |()| Bytes::new();
+        let (done, mut labels) = (|()| Bytes::new(), None);
         let outcome = match request {
             DataRequest::Read { offset, length } => self.read(offset, length).await,
-            DataRequest::Write { offset, durable, times, receipt } => {
+            DataRequest::ReadWithLabels { offset, length } => {
+                labels = Some(self.lane.labels.among(offset..offset + length));
+                self.read(offset, length).await
+            }
+            DataRequest::Write { offset, durable, times, receipt, keeps_labels } => {
                 let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
-                self.write(offset, data, durability, receipt).await.map(done)
+                self.write(offset, data, durability, (receipt, keeps_labels)).await.map(done)
             }
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
@@ -193,11 +202,17 @@ impl Session {
                 parts.map(|parts| codec::encode(&parts).into())
             }
             DataRequest::Receipts => self.exchange_receipts(&payload),
+            DataRequest::Labels { offset, length } => {
+                self.exchange_labels(offset..offset + length, &payload)
+            }
         };
-        match outcome {
-            Ok(data) => protocol::answer(&self.outbox, id, Ok(data)),
-            Err(Stopped::Refused(error)) => self.outbox.send(&Reply::Failed(id, error)),
-            Err(Stopped::SessionEnded) => {}
+        match (outcome, labels) {
+            (Ok(data), None) => protocol::answer(&self.outbox, id, Ok(data)),
+            (Ok(data), Some(labels)) => {
+                protocol::send(&self.outbox, &(Reply::Done(id), labels), &data)
+            }
+            (Err(Stopped::Refused(error)), _) => self.outbox.send(&Reply::Failed(id, error)),
+            (Err(Stopped::SessionEnded), _) => {}
         }
         self.unanswered.update(|count| *count -= 1);
     }
@@ -210,11 +225,18 @@ impl Session {
 
     fn exchange_receipts(&self, payload: &[u8]) -> Result<Bytes, Stopped> {
         let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
-        let invalid = |error: Malformed| Stopped::Refused(Error::Invalid(error.to_string()));
         let (given, mut receipts) =
             (codec::decode(payload).map_err(invalid)?, self.lane.receipts.lock());
         receipts.merge(&given);
         Ok(codec::encode(&*receipts).into())
+    }
+
+    fn exchange_labels(&self, bytes: Range<u64>, payload: &[u8]) -> Result<Bytes, Stopped> {
+        // It counts as a write, so that a fenced member leaves no label on what has become another file's.
+        let _in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
+        let given: Vec<(u64, BlockLabel)> = codec::decode(payload).map_err(invalid)?;
+        self.lane.labels.raise(given.into_iter().filter(|(offset, _)| bytes.contains(offset)));
+        Ok(codec::encode(&self.lane.labels.among(bytes)).into())
     }
 
     async fn write(
@@ -222,7 +244,7 @@ impl Session {
         offset: u64,
         data: Bytes,
         durability: Durability,
-        receipt: Option<Receipt>,
+        (receipt, keeps_labels): (Option<Receipt>, bool),
     ) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
@@ -234,6 +256,11 @@ impl Session {
         }
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
+        match (keeps_labels && !self.lane.runtime.planted(Bug::NoLabels), &result) {
+            (true, Ok(())) => self.lane.labels.keep(offset, &data),
+            (true, Err(_)) => {}
+            (false, _) => self.lane.labels.forget(offset..offset + length),
+        }
         self.observe_write(offset, length, Some(data));
         if let (Ok(()), Some((topic, note))) = (&result, receipt) {
             self.lane.receipts.lock().raise(topic, note);
@@ -250,6 +277,7 @@ impl Session {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             self.lane.written.note(start..start + length, in_flight.epoch);
+            self.lane.labels.forget(start..start + length);
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
             if result.is_err() {
@@ -311,6 +339,10 @@ impl Session {
             }
         }
     }
+}
+
+fn invalid(error: Malformed) -> Stopped {
+    Stopped::Refused(Error::Invalid(error.to_string()))
 }
 
 /// Running out of space spoils only the write that hit it. After any other error, the operating

@@ -3,6 +3,7 @@
 mod control;
 mod data;
 mod gate;
+mod labels;
 mod pulse;
 mod superblock;
 mod written;

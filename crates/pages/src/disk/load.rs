@@ -295,6 +295,15 @@ impl Loader {
                 return Err(conclave_storage::Error::Evicted);
             }
         }
+        if let Some(mark) = stored.missing_mark().filter(|_| !is_mark_away) {
+            self.context.runtime.probe("pages: only a receipt told of a page's last write");
+            let marks = vec![(page, mark)];
+            self.file
+                .witness()
+                .record(&marks)
+                .await
+                .map_err(|_| conclave_storage::Error::Evicted)?;
+        }
         // While a copy is away, the page may be whole there.
         Ok(Err(if stored.is_complete { Error::Corrupt(page) } else { Error::Unavailable }))
     }

@@ -95,7 +95,7 @@ impl Suspect {
         let StoredPage { copies, blocks, .. } = stored;
         let flaw = match stored.best() {
             None => Flaw::NoSoundCopy,
-            Some((version, _)) if version < stored.mark.version => Flaw::Outdated,
+            Some((version, _)) if version < stored.last_version() => Flaw::Outdated,
             Some(_) if stored.is_damaged() => Flaw::DamagedCopy,
             Some(_) if !stored.is_unanimous() => Flaw::MirrorsDiffer,
             Some(_) => return None,
@@ -121,8 +121,9 @@ struct Survey {
 /// A mark to record, if the page's own is behind or lost, or lies on a flawed sheet.
 fn mending_mark(stored: &StoredPage, is_sheet_flawed: bool) -> Option<Mark> {
     let seen = (stored.is_complete && stored.is_unanimous()).then(|| Mark::of(stored.copies[0]));
-    let better = seen.filter(|it| it.supersedes(stored.mark));
-    better.or(is_sheet_flawed.then_some(stored.mark))
+    let better =
+        seen.filter(|it| it.supersedes(stored.mark) && it.version >= stored.last_version());
+    better.or(stored.missing_mark()).or(is_sheet_flawed.then_some(stored.mark))
 }
 
 /// The first page and the length of each read.
@@ -219,7 +220,7 @@ impl Pages {
         let (mut survey, mut marks) = (Survey::default(), Marks::new());
         for page in (first.0..first.0 + count).map(PageId) {
             let stored = all.page(page);
-            let is_blank = stored.best().is_some_and(|it| it.0.max(stored.mark.version).0 == 0);
+            let is_blank = stored.best().is_some_and(|it| it.0.max(stored.last_version()).0 == 0);
             survey.blank.extend(is_blank.then_some(page));
             survey.suspects.extend(Suspect::among(page, &stored));
             if !all.testimony.is_awaited(page) {

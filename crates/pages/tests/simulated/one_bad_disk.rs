@@ -136,6 +136,8 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
 /// Every write of a block heals it. So whichever disks then leave and return, each block has a good copy.
 async fn scenario_of_outages(world: World) {
     use Damage::{BadSectors, FlippedBits, Garbage, Zeros};
+    // It is the witness that is tested here.
+    world.plant(conclave_runtime::Bug::NoLabels);
     let damage = [Garbage, Zeros, BadSectors, FlippedBits][world.seed() as usize % 4];
     let shape = match world.seed() % 3 {
         0 => Shape::new(3, 2),
@@ -205,6 +207,8 @@ fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
 /// The damage falls on the only online copy, and also on writes that its mirror has never had. Those may
 /// be lost, and must then be errors. The workload and the checkers see to it that nothing is stale.
 async fn scenario_without_mirror(world: World, damage: Damage) {
+    // It is the witness that is tested here.
+    world.plant(conclave_runtime::Bug::NoLabels);
     let workload = Workload::new(300, 1, 5, 0);
     let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
     let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));

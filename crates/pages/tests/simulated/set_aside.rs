@@ -1,10 +1,13 @@
 //! A page and its sheet rot on one disk, and all their other copies are then resynced from that disk.
 
+use bytes::Bytes;
 use conclave_cluster::testing::disk_address;
+use conclave_cluster::{DiskWait, Need};
 use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
-use conclave_simulator::{World, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{Process, World, simulate};
 use conclave_storage::{Location, NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
@@ -24,8 +27,14 @@ struct Scene {
 }
 
 impl Scene {
-    /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
+    /// The servers' labels would hide a witness that fails.
     async fn prepare(world: &World, disks: u16) -> Self {
+        world.plant(Bug::NoLabels);
+        Self::with_labels(world, disks).await
+    }
+
+    /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
+    async fn with_labels(world: &World, disks: u16) -> Self {
         world.configure(|settings| settings.buggify = false);
         let shape = Shape { vote_disks: if disks > 5 { 5 } else { 1 }, ..Shape::new(3, disks) };
         let rig = Rig::start(world, shape, Setup::small(100), Workload::new(48, 4, 16, 0)).await;
@@ -68,6 +77,27 @@ impl Scene {
         for disk in &self.others {
             stop(&self.rig, *disk).await;
         }
+    }
+
+    /// While the others are away, the bad disk drops version 3 of `PAGE` and its mark.
+    async fn drop_a_lone_write(&self) {
+        self.stop_the_others().await;
+        let drive = self.rig.cluster.drive(self.bad);
+        let old = self.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        change(&self.rig, 1, PAGE).await.unwrap();
+        checkpoint(&self.rig).await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+    }
+
+    async fn restart_disk(&self, disk: u16) {
+        self.rig.cluster.disk(disk).restart();
+        self.rig.world.sleep(3 * SECOND).await;
+        self.rig.world.heal_and_demand(PATIENCE, self.rig.cluster.whole()).await;
+    }
+
+    async fn assert_no_old_page(&self) {
+        let copy = self.rig.on(2, |pages, _| async move { pages.borrow(PAGE).await }).await;
+        assert!(!copy.is_ok_and(|it| it.version().0 < 3), "an old page was served");
     }
 
     /// Nobody is left who remembers what was written without them.
@@ -235,12 +265,11 @@ fn a_move_does_not_make_two_witnesses_of_one() {
     });
 }
 
-/// See `witness::known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
+/// See `witness::of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
 #[test]
-#[should_panic(expected = "an old page was served")]
-fn known_issue_nor_can_it_with_three_while_both_other_holders_are_away() {
+fn nor_can_it_with_three_while_both_other_holders_are_away() {
     simulate(0..1, |world| async move {
-        let scene = Scene::prepare(&world, 6).await;
+        let scene = Scene::with_labels(&world, 6).await;
         let drive = scene.rig.cluster.drive(scene.bad);
         let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         change(&scene.rig, 1, PAGE).await.unwrap();
@@ -279,5 +308,120 @@ fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
         })
         .await;
         rig.verify_on(1).await;
+    });
+}
+
+#[test]
+fn the_wait_for_a_sheet_names_its_disk_and_ends_when_that_is_given_up() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::prepare(&world, 2).await;
+        let (rig, dead) = (&scene.rig, DiskId(scene.others[0]));
+        change(rig, 1, PAGE.next()).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        let waits = rig.on(1, |pages, _| async move {
+            pages.runtime().timeout(3 * SECOND, pages.checkpoint()).await.is_err()
+        });
+        assert!(waits.await);
+        let control = rig.life(rig.life(1).membership.view().control.node.0);
+        let wait = DiskWait { need: Need::SoundData, disks: [dead].into() };
+        assert!(control.membership.disk_waits().contains(&wait));
+
+        rig.cluster.nodes().iter().for_each(Process::kill);
+        (1..=3).for_each(|node| rig.cluster.give_up_missing_disks(node));
+        world.within(PATIENCE, rig.cluster.members(1..=3)).await;
+        world.within(PATIENCE, checkpoint(rig)).await;
+        assert_eq!(change(rig, 1, PAGE).await, Err(Error::Unavailable));
+    });
+}
+
+/// Afterwards every copy agrees on the old page. Its sheet has gone back too, or is destroyed.
+#[test]
+fn a_dropped_write_is_known_after_a_resync_and_the_restart_of_either_server() {
+    simulate(0..6, |world| async move {
+        let scene = Scene::with_labels(&world, 2).await;
+        scene.drop_a_lone_write().await;
+        let drive = scene.rig.cluster.drive(scene.bad);
+        match world.seed() / 2 {
+            0 => {}
+            1 => drive.poke(scene.offsets[1], &[0xa5; BLOCK_SIZE]),
+            _ => drive.spoil_sector(scene.offsets[0]),
+        }
+        scene.resync_in_full().await;
+        scene.restart_disk([scene.bad, scene.others[0]][world.seed() as usize % 2]).await;
+        assert_eq!(change(&scene.rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+    });
+}
+
+#[test]
+fn a_dropped_write_that_a_read_or_the_scrub_has_found_is_known_for_good() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::with_labels(&world, 2).await;
+        let rig = &scene.rig;
+        scene.drop_a_lone_write().await;
+        scene.resync_in_full().await;
+        match world.seed() % 2 {
+            0 => scene.assert_no_old_page().await,
+            _ => {
+                let scrub = rig.on(2, |pages, _| async move { pages.scrub(0..64).await.unwrap() });
+                assert!(!scrub.await.0.is_sound());
+            }
+        }
+        [rig.cluster.nodes(), rig.cluster.disks()].concat().iter().for_each(Process::kill);
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        scene.assert_no_old_page().await;
+    });
+}
+
+#[test]
+fn a_dropped_write_is_known_after_both_its_disks_have_been_replaced() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::with_labels(&world, 6).await;
+        let rig = &scene.rig;
+        scene.drop_a_lone_write().await;
+        scene.resync_in_full().await;
+        for (old, id) in [(DiskId(scene.bad), 11), (DiskId(scene.others[0]), 12)] {
+            rig.cluster.start_disk(id);
+            let view = || rig.life(1).membership.view();
+            let (failure_group, address) = (view().disks[&old].failure_group, disk_address(id));
+            let capacity_bytes = rig.cluster.shape.disk_capacity;
+            let add = Some(NewDisk { id: DiskId(id), address, failure_group, capacity_bytes });
+            let order = Reshape { add, remove: Some(old), ..Reshape::default() };
+            rig.on(1, |pages, _| async move { pages.group().reshape(order).await.unwrap() }).await;
+            world.until(PATIENCE, || !view().disks.contains_key(&old)).await;
+        }
+        scene.assert_no_old_page().await;
+    });
+}
+
+/// It lacks the last write but no stamp, so its sheet is believed.
+#[test]
+fn a_mirror_that_has_gone_back_a_moment_brings_back_no_page_that_has_rotted_elsewhere() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::with_labels(&world, 2).await;
+        let drive = scene.rig.cluster.drive(scene.others[0]);
+        let is_hit = |(_, it): &(u64, Bytes)| it[4..8] == *b"wit1" || it[4..9] == [1, 0, 0, 0, 32];
+        let blocks = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        let old = Vec::from_iter(blocks.filter(is_hit));
+        change(&scene.rig, 1, PAGE).await.unwrap();
+        checkpoint(&scene.rig).await;
+        scene.stop_the_others().await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        scene.rot();
+        scene.resync_in_full().await;
+        scene.assert_no_old_page().await;
+    });
+}
+
+/// Its receipt was all that told of the write.
+#[test]
+#[should_panic(expected = "an old page was served")]
+fn known_issue_a_lone_write_that_is_dropped_is_missed_after_its_server_restarts() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::with_labels(&world, 2).await;
+        scene.drop_a_lone_write().await;
+        scene.rig.cluster.disk(scene.bad).restart();
+        scene.resync_in_full().await;
+        scene.assert_no_old_page().await;
     });
 }

@@ -236,7 +236,7 @@ fn a_disk_that_goes_back_brings_back_no_page_without_its_last_changes() {
 /// No disk is damaged: the control node has died when only one of them had the sheet.
 #[test]
 fn a_crash_in_the_first_write_of_a_sheet_loses_no_marks() {
-    simulate(0..3, |world| async move {
+    simulate(0..9, |world| async move {
         let rig = quiet(&world, Setup::small(100)).await;
         let count = rig.on(1, |pages, _| async move { pages.page_count().await.unwrap() }).await;
         let sheet_of = |disk| sheet_on(&rig.cluster.drive(disk)).map(|offset| (disk, offset));
@@ -247,12 +247,16 @@ fn a_crash_in_the_first_write_of_a_sheet_loses_no_marks() {
         let (drive, offset) = (rig.cluster.drive(reached), first + number * BLOCK_SIZE as u64);
         let mut sheet = [&drive.peek(first, 24)[..], &[0; BLOCK_SIZE - 24]].concat();
         sheet = resealed(sheet, |it| it[8..16].copy_from_slice(&number.to_le_bytes()));
-        drive.poke(offset, &invert_checksum(&sheet));
-        resync_in_full(&rig, reached).await;
-        assert!(is_set_aside(&drive.peek(offset, BLOCK_SIZE)));
+        let (is_doubted, is_away) = (world.seed() < 3, world.seed() >= 6);
+        drive.poke(offset, &if is_doubted { invert_checksum(&sheet) } else { sheet });
+        if !is_away {
+            resync_in_full(&rig, reached).await;
+            assert_eq!(is_set_aside(&drive.peek(offset, BLOCK_SIZE)), is_doubted);
+        }
         rig.on(1, move |pages, _| async move { pages.ensure_capacity(number * 339 + 5).await })
             .await
             .unwrap();
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
         for disk in (1..=4).filter(|disk| *disk != reached) {
             stop(&rig, disk).await;
             let blank = PageId(number * 339 + u64::from(disk));
@@ -333,8 +337,7 @@ fn a_mark_whose_write_never_came_loses_nothing() {
 
 /// With two failure groups the witness has two copies, and here they lie on the disks of the page.
 #[test]
-#[should_panic(expected = "an old page was served")]
-fn known_issue_of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
+fn of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
     simulate(0..1, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let workload = Workload::new(48, 4, 16, 0);

@@ -37,8 +37,8 @@ struct Suspect {
     chunks: ChunkMask,
     /// Which blocks of the disk are in doubt, if they lie in those chunks.
     blocks: Arc<Blocks>,
-    /// See [`Verifier::missed`].
-    missed: Option<Arc<Blocks>>,
+    /// Whether the catalog lists all that the disk lacks of it. The writes that skipped it have ended.
+    is_listed: bool,
     races: u32,
 }
 
@@ -178,7 +178,6 @@ impl Resync<'_> {
         // Extents that were zeroed without the disk are in the catalog once this lock is free.
         drop(changing.lock().await);
         let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
-        let missed = self.missed(changes)?;
         let mut suspects = Vec::new();
         let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
         for map in self.control.list() {
@@ -194,19 +193,12 @@ impl Resync<'_> {
                     extent,
                     chunks,
                     blocks: if changes.anywhere { all.clone() } else { written.clone() },
-                    missed: missed.clone().filter(|_| map.options.vouches),
+                    is_listed: map.options.vouches && !changes.has_gone_back,
                     races: 0,
                 }));
             }
         }
         Ok(suspects)
-    }
-
-    /// What the disk lacks of the files that vouch. The writes that skipped it have ended, so it is all listed.
-    fn missed(&self, changes: &Changes) -> Result<Option<Arc<Blocks>>, Stop> {
-        let absence = Absence::of(self.disk, &*self.view()?).expect("it is being resynced");
-        let missed = self.control.catalog.read(|it| it.contents().absences.missed(absence));
-        Ok((!changes.has_gone_back).then(|| Arc::new(missed)))
     }
 
     /// Memory is a better source than any disk. The checkpoint also supersedes a record that a dead
@@ -347,16 +339,24 @@ impl Resync<'_> {
             true => 0,
             false => self.control.catalog.read(|it| it.first_foreign_sums(access.map.id, disk)),
         };
+        let absence = Absence::of(self.disk, &*self.view()?).expect("it is being resynced");
+        let missed = suspect
+            .is_listed
+            .then(|| self.control.catalog.read(|it| it.contents().absences.missed(absence)));
+        // Should a copy undo a write that races with it, this attempt may not live to put that right.
+        let announce = async move |blocks| match suspect.is_listed {
+            true => self.control.note_miss(absence, blocks).await,
+            false => Ok(()),
+        };
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
             let own_sums = match &verifier.sums {
                 Some(sums) => Some(suspect.file.newer_sums_on(self.disk, sums, priority).await?),
                 None => None,
             };
-            let missed = suspect.missed.as_deref();
-            let verifier = Verifier { foreign_from, own_sums, missed, ..verifier };
+            let verifier = Verifier { foreign_from, own_sums, missed: missed.as_ref(), ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
-            disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, priority).await
+            disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, announce, priority).await
         };
         for copied in join_all(disks.grain.pieces(suspect.chunks).into_iter().map(copy)).await {
             if !copied? {

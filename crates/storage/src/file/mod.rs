@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_disk::{Notes, Priority, Receipt, TRANSFER_MAX};
+use conclave_disk::{BlockLabel, Notes, Priority, Receipt, TRANSFER_MAX};
 use conclave_types::BLOCK_SIZE;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -17,12 +17,12 @@ use tokio::sync::RwLockReadGuard;
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
 use self::unstoppable::unstoppable;
-use crate::Error;
 use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind};
 use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
+use crate::{BlockFormat, Error};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -45,6 +45,8 @@ pub struct Copies {
     pub complete: bool,
     /// Whether a move keeps further copies, which are never read.
     pub(crate) is_shadowed: bool,
+    /// What the servers of those copies remember having written, in the order of each block's index.
+    pub(crate) labels: Vec<(usize, BlockLabel)>,
 }
 
 impl Copies {
@@ -60,7 +62,20 @@ impl Copies {
         let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
         let complete = pieces.iter().all(|piece| piece.complete);
         let is_shadowed = pieces.iter().any(|piece| piece.is_shadowed);
-        Self { current: (0..count).map(joined).collect(), complete, is_shadowed }
+        let (mut labels, mut first) = (Vec::new(), 0);
+        for piece in &pieces {
+            labels.extend(piece.labels.iter().map(|&(index, label)| (first + index, label)));
+            first += piece.current[0].len() / BLOCK_SIZE;
+        }
+        Self { current: (0..count).map(joined).collect(), complete, is_shadowed, labels }
+    }
+
+    /// A version that the block at `index`, which is `place` in a [`BlockFormat::Versioned`] file, had reached
+    /// before it was read, whatever the devices hold (invariant 12). Zero if no server remembers one.
+    pub fn receipted_version(&self, index: usize, place: u64) -> u64 {
+        let from = &self.labels[self.labels.partition_point(|(at, _)| *at < index)..];
+        let labels = from.iter().take_while(|(at, _)| *at == index).map(|(_, label)| label);
+        labels.filter(|label| label.place == place).map(|label| label.version).max().unwrap_or(0)
     }
 
     /// The copies of the block at `index` among those that were read.
@@ -86,6 +101,14 @@ pub(crate) struct Access<'a> {
 }
 
 impl Access<'_> {
+    /// Nobody asks for the labels of a file that vouches: those of the blocks that it vouches for say more.
+    fn payload(&self, data: Bytes) -> Payload {
+        match self.map.options.format {
+            BlockFormat::Versioned { .. } if !self.map.options.vouches => Payload::Labelled(data),
+            _ => Payload::Data(data),
+        }
+    }
+
     /// Where some whole blocks of the file are.
     pub fn spans(&self, blocks: Range<u64>) -> SmallVec<[Span; 1]> {
         let mut spans = SmallVec::new();
@@ -319,7 +342,7 @@ impl File {
             let piece = data.split_to(span.len());
             let payload = match receipt(blocks.end - data.len() as u64) {
                 Some(receipt) => Payload::Receipted(piece, receipt),
-                None => Payload::Data(piece),
+                None => access.payload(piece),
             };
             puts.extend(self.node.disks.puts(&span, payload));
         }
@@ -369,7 +392,7 @@ impl File {
         mut each: impl FnMut(usize, Put),
     ) {
         for span in access.spans(offset..offset + data.len() as u64) {
-            let puts = self.node.disks.puts(&span, Payload::Data(data.split_to(span.len())));
+            let puts = self.node.disks.puts(&span, access.payload(data.split_to(span.len())));
             puts.enumerate().for_each(|(place, put)| each(place, put));
         }
     }

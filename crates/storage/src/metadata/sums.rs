@@ -114,7 +114,12 @@ impl Group {
     pub fn if_newer(&self, block: Option<Bytes>) -> Self {
         let restore = |it: Bytes| if is_set_aside(&it) { invert_checksum(&it).into() } else { it };
         let parse = |block| {
-            let copies = Copies { current: vec![block], complete: false, is_shadowed: false };
+            let copies = Copies {
+                current: vec![block],
+                complete: false,
+                is_shadowed: false,
+                labels: Vec::new(),
+            };
             Self::parse(self.number, &copies, 0)
         };
         let newer = block.map(restore).map(parse).filter(|own| own.version > self.version);

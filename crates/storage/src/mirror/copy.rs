@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_disk::{Error as DiskError, Priority};
+use conclave_disk::{BlockLabel, DataClient, Error as DiskError, Priority};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -147,6 +147,16 @@ impl Verifier<'_> {
         kept
     }
 
+    /// The labels of the writes that some server has taken and that no copy shows, for a span at `offset`.
+    fn dropped_writes(&self, sources: &Copies, offset: u64) -> Vec<(u64, BlockLabel)> {
+        let is_dropped = |(index, BlockLabel { place, version }): &&(usize, BlockLabel)| {
+            let is_there = |block| self.quality(*index, block) >= Quality::Sound(*place, *version);
+            *place == self.first + *index as u64 && !sources.of_block(*index).any(is_there)
+        };
+        let dropped = sources.labels.iter().filter(is_dropped);
+        dropped.map(|&(index, label)| (offset + (index * BLOCK_SIZE) as u64, label)).collect()
+    }
+
     /// What a new copy of a block should hold.
     fn for_new_copy<'a>(&self, sources: &'a Copies, index: usize) -> &'a [u8] {
         let (best, quality) = self.best(sources, index);
@@ -178,22 +188,24 @@ impl Verifier<'_> {
 
 impl Disks {
     /// Brings `span` on `disk` up to date, unless a write races with that. Only `suspects` have been
-    /// written without it. Returns whether it could: one attempt is made, and the disk may be gone again.
+    /// written without it. `announce` is given the blocks that are about to be overwritten. Returns whether it
+    /// could: one attempt is made, and the disk may be gone again.
     pub async fn copy_to(
         &self,
         disk: DiskId,
         (span, verifier): (&Span, &Verifier<'_>),
         suspects: &Blocks,
+        announce: impl AsyncFnOnce(Blocks) -> Result<(), Error>,
         priority: Priority,
     ) -> Result<bool, Error> {
         let routes = self.routes()?;
         let Some(client) = routes.client(disk) else { return Ok(false) };
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
         let offset = self.offset(*copy, span.bytes.start);
-        let found = client.read(offset, span.len(), priority);
+        let found = client.read_with_labels(offset, span.len(), priority);
         let sources = self.sources(span, priority).await?;
         let found = match self.finish_read(client, (offset, span.len()), found, priority).await {
-            Ok(found) => found,
+            Ok(found) => found.data,
             // What it holds may be the last good copy, so it is not overwritten unseen.
             Err(error) => {
                 if !matches!(error, DiskError::Overloaded) {
@@ -213,13 +225,23 @@ impl Disks {
         if runs.iter().cloned().flatten().any(|index| is_set_aside(&wanted[index])) {
             self.set_aside.update(|files| files.insert((disk, verifier.file.to_owned())));
         }
+        let at = |index: usize| offset + (index * BLOCK_SIZE) as u64;
+        if !runs.is_empty() {
+            let mut blocks = Blocks::default();
+            runs.iter().for_each(|run| blocks.add(at(run.start)..at(run.end)));
+            announce(blocks).await?;
+        }
         let write = |run: Range<usize>| {
-            let offset = offset + (run.start * BLOCK_SIZE) as u64;
+            let offset = at(run.start);
             let payload = payload_of(wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
         let writes = Vec::from_iter(runs.into_iter().map(write));
-        let written: Result<(), _> = join_all(writes).await.into_iter().collect();
+        let written = async {
+            join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
+            hand_on_labels(client, offset, (verifier, &sources), priority).await
+        };
+        let written = written.await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
@@ -233,9 +255,9 @@ impl Disks {
         let (routes, copy) = (self.routes()?, span.mirrors.iter().find(|copy| copy.disk == disk));
         let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
         let offset = self.offset(*copy, span.bytes.start);
-        let read = client.read(offset, span.len(), priority);
+        let read = client.read_with_labels(offset, span.len(), priority);
         let found = self.finish_read(client, (offset, span.len()), read, priority).await;
-        found.map(Some).map_err(|error| {
+        found.map(|it| Some(it.data)).map_err(|error| {
             if !matches!(error, DiskError::Overloaded) {
                 self.report_failed_write(&routes, client, &error);
             }
@@ -266,7 +288,11 @@ impl Disks {
         let Some(client) = routes.client(copy.disk) else { return Ok(false) };
         let (offset, payload) = (self.offset(copy, span.bytes.start), payload_of(data));
         let put = Put { disk: copy.disk, offset, payload };
-        let written = put.send(client, Durability::Durable, priority).await;
+        let written = async {
+            put.send(client, Durability::Durable, priority).await?;
+            hand_on_labels(client, offset, (verifier, &sources), priority).await
+        };
+        let written = written.await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
@@ -282,13 +308,28 @@ impl Disks {
     pub async fn can_read(&self, disk: DiskId) -> Result<bool, Error> {
         let routes = self.routes()?;
         let Some(client) = routes.client(disk) else { return Ok(false) };
-        let read = client.read(0, BLOCK_SIZE, Priority::Read);
+        let read = client.read_with_labels(0, BLOCK_SIZE, Priority::Read);
         Ok(self.finish_read(client, (0, BLOCK_SIZE), read, Priority::Read).await.is_ok())
     }
 
     async fn sources(&self, span: &Span, priority: Priority) -> Result<Copies, Error> {
         Ok(self.read_copies(std::slice::from_ref(span), priority).await?.remove(0))
     }
+}
+
+/// Lets the server of a copy, which is at `offset`, know what `sources` lack (invariant 12).
+async fn hand_on_labels(
+    client: &DataClient,
+    offset: u64,
+    (verifier, sources): (&Verifier<'_>, &Copies),
+    priority: Priority,
+) -> Result<(), DiskError> {
+    let dropped = verifier.dropped_writes(sources, offset);
+    if dropped.is_empty() {
+        return Ok(());
+    }
+    let bytes = offset..offset + sources.current[0].len() as u64;
+    client.labels(bytes, &dropped, priority).await.map(drop)
 }
 
 /// Zeros are sent as such, which keeps a sparse device sparse.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Change;
-use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, Receipt};
+use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, Reading, Receipt};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -56,13 +56,15 @@ pub(crate) struct Put {
 pub(crate) enum Payload {
     Data(Bytes),
     Receipted(Bytes, Receipt),
+    /// Of a [`crate::BlockFormat::Versioned`] file.
+    Labelled(Bytes),
     Zeros(u64),
 }
 
 impl Put {
     fn bytes(&self) -> Range<u64> {
         match &self.payload {
-            Payload::Data(data) | Payload::Receipted(data, _) => {
+            Payload::Data(data) | Payload::Receipted(data, _) | Payload::Labelled(data) => {
                 self.offset..self.offset + data.len() as u64
             }
             Payload::Zeros(length) => self.offset..self.offset + length,
@@ -84,6 +86,9 @@ impl Put {
                 durability,
                 priority,
             ),
+            Payload::Labelled(data) => {
+                client.write_labelled(self.offset, data.clone(), durability, priority)
+            }
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
@@ -177,16 +182,20 @@ impl Disks {
                     let (client, offset) =
                         (routes.online(copy.disk)?, self.offset(*copy, span.bytes.start));
                     self.count_ios(1);
-                    Some((client, offset, client.read(offset, span.len(), priority)))
+                    Some((client, offset, client.read_with_labels(offset, span.len(), priority)))
                 };
                 span.mirrors.iter().filter_map(read).collect()
             };
             let mut all = Vec::new();
             for (span, reads) in spans.iter().zip(spans.iter().map(send).collect::<Vec<_>>()) {
-                let mut current = Vec::new();
+                let (mut current, mut labels) = (Vec::new(), Vec::new());
                 for (client, offset, read) in reads {
                     match self.finish_read(client, (offset, span.len()), read, priority).await {
-                        Ok(data) => current.push(data),
+                        Ok(reading) => {
+                            let index = |at: u64| (at - offset) as usize / BLOCK_SIZE;
+                            labels.extend(reading.labels.iter().map(|&(at, it)| (index(at), it)));
+                            current.push(reading.data);
+                        }
                         Err(DiskError::Device(_)) => self.distrust(&routes, client),
                         Err(error) => {
                             self.before_retry(&routes, Some(error)).await?;
@@ -198,7 +207,13 @@ impl Disks {
                     return Err(Error::Unreadable);
                 }
                 let complete = current.len() == span.mirrors.len();
-                all.push(Copies { current, complete, is_shadowed: !span.shadows.is_empty() });
+                labels.sort_unstable_by_key(|(index, _)| *index);
+                all.push(Copies {
+                    current,
+                    complete,
+                    is_shadowed: !span.shadows.is_empty(),
+                    labels,
+                });
             }
             return Ok(all);
         }
@@ -209,9 +224,9 @@ impl Disks {
         &self,
         client: &DataClient,
         bytes: (u64, usize),
-        read: Pending<Bytes>,
+        read: Pending<Reading>,
         priority: Priority,
-    ) -> Result<Bytes, DiskError> {
+    ) -> Result<Reading, DiskError> {
         match read.await {
             Err(DiskError::Device(_)) => {
                 Box::pin(self.read_round_bad_sectors(client, bytes, priority)).await

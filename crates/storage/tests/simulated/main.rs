@@ -1,5 +1,6 @@
 //! The storage manager in the simulator, over real disk servers and a real cluster service.
 
+mod absences;
 mod files;
 mod lanes;
 mod mayhem;
