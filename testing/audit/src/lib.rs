@@ -5,7 +5,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `claims` | what is promised |
-//! | `clients`, `session`, `record`, `deeds`, `errands` | the work, and what is written down about it |
+//! | `clients`, `session`, `patience`, `record`, `deeds`, `errands` | the work, and what is written down about it |
 //! | `faults`, `draws`, `stage`, [`scenarios`] | what is done to the cluster meanwhile |
 //! | `judge` | what the record proves |
 //!
@@ -32,6 +32,7 @@ mod draws;
 mod errands;
 mod faults;
 mod judge;
+mod patience;
 mod record;
 pub mod scenarios;
 mod session;

@@ -8,6 +8,7 @@ use conclave_runtime::Runtime;
 
 use rand::random_range;
 
+use crate::patience::Patience;
 use crate::record::{DRAINED, Form, NOT_SERVING, Outcome};
 
 /// Long enough for several flushes.
@@ -137,24 +138,24 @@ impl Session {
         &mut self,
         runtime: &Runtime,
         request: &Request,
-        patience: Duration,
+        patience: Patience<'_>,
     ) -> (Outcome, Vec<Rows>) {
         (self.may_commit, self.longest_wait) = (false, Duration::ZERO);
-        let outcome = match runtime.timeout(patience, self.send(runtime, request)).await {
-            Ok(Ok(())) if request.rolls_back => Outcome::Abandoned,
-            Ok(Ok(())) => Outcome::Committed,
-            Ok(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
-            Ok(Err(Mishap::Error { code, message })) => Outcome::Refused { code, message },
-            Ok(Err(Mishap::Lost)) if self.may_commit => Outcome::Unknown,
-            Ok(Err(Mishap::Lost)) => Outcome::Abandoned,
-            Err(_) => {
+        let outcome = match patience.bear(runtime, self.send(runtime, request)).await {
+            Some(Ok(())) if request.rolls_back => Outcome::Abandoned,
+            Some(Ok(())) => Outcome::Committed,
+            Some(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
+            Some(Err(Mishap::Error { code, message })) => Outcome::Refused { code, message },
+            Some(Err(Mishap::Lost)) if self.may_commit => Outcome::Unknown,
+            Some(Err(Mishap::Lost)) => Outcome::Abandoned,
+            None => {
                 self.is_lost = true;
                 Outcome::Unanswered
             }
         };
         let results = std::mem::take(&mut self.results);
         if self.in_block && !self.is_lost {
-            let _ = runtime.timeout(patience, self.control("ROLLBACK")).await;
+            let _ = patience.bear(runtime, self.control("ROLLBACK")).await;
             self.results.clear();
         }
         (outcome, results)

@@ -33,6 +33,7 @@ pub use self::books::ACCOUNTS;
 pub use self::trades::{SECRET, TAKE_REGISTERS};
 use crate::deeds::CLERKS;
 use crate::errands::Trade;
+use crate::patience::{Patience, Pauses};
 use crate::record::{Exchange, Form, Moment, Outcome, Record, Shape, Transfer, Work};
 use crate::session::{Request, Rows, Session};
 use crate::{Claim, Findings, alongside};
@@ -71,7 +72,7 @@ pub struct Load {
 
 impl Default for Load {
     fn default() -> Self {
-        // No fault lasts this long, so only a request that hangs outlasts it.
+        // No fault counts for this long, so only a request that hangs outlasts it.
         Self {
             clients: 8,
             thinking: Duration::from_millis(5),
@@ -91,6 +92,7 @@ pub struct Crowd {
     /// Without it there is only SQL, and files are left alone.
     deployment: Option<Deployment>,
     pub load: Load,
+    pub pauses: Pauses,
     origin: Instant,
     record: Mutex<Record>,
     is_stopping: AtomicBool,
@@ -125,6 +127,7 @@ impl Crowd {
             dialer: Arc::new(Dialer::new(target)?),
             deployment,
             load,
+            pauses: Pauses::default(),
             origin: Instant::now(),
             record: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -289,6 +292,10 @@ impl Crowd {
         Shape::COMMON.into_iter().chain(private).chain(triggered).collect()
     }
 
+    fn patience_with(&self, instance: u16, limit: Duration) -> Patience<'_> {
+        Patience { limit, instance, pauses: &self.pauses }
+    }
+
     fn is_working(&self) -> bool {
         !self.is_stopping.load(Ordering::Relaxed)
     }
@@ -416,11 +423,12 @@ impl Client {
         }
     }
 
-    async fn attempt(&mut self, request: &Request, patience: Duration) -> (Outcome, Vec<Rows>) {
+    async fn attempt(&mut self, request: &Request, limit: Duration) -> (Outcome, Vec<Rows>) {
         if let Err(outcome) = self.log_in().await {
             return (outcome, Vec::new());
         }
         let session = self.session.as_mut().expect("it has logged in");
+        let patience = self.crowd.patience_with(self.instance, limit);
         let answer = session.ask(&self.runtime, request, patience).await;
         self.longest_wait = session.longest_wait;
         self.session.take_if(|session| !session.is_usable());
@@ -431,13 +439,14 @@ impl Client {
         self.longest_wait = Duration::ZERO;
         if self.session.is_none() {
             let opening = Session::open(&self.runtime, &self.dialer, self.instance);
-            match self.runtime.timeout(self.crowd.load.patience, opening).await {
-                Ok(Ok(session)) => self.session = Some(session),
-                Ok(Err(Failure::Server { code, message })) => {
+            let patience = self.crowd.patience_with(self.instance, self.crowd.load.patience);
+            match patience.bear(&self.runtime, opening).await {
+                Some(Ok(session)) => self.session = Some(session),
+                Some(Err(Failure::Server { code, message })) => {
                     return Err(Outcome::Refused { code, message });
                 }
-                Ok(Err(Failure::Lost(_))) => return Err(Outcome::Abandoned),
-                Err(_) => return Err(Outcome::Unanswered),
+                Some(Err(Failure::Lost(_))) => return Err(Outcome::Abandoned),
+                None => return Err(Outcome::Unanswered),
             }
         }
         Ok(())

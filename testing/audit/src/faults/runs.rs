@@ -36,6 +36,8 @@ pub fn pause_until_its_runs_are_reused(stage: &mut Stage, victim: u16) {
     let (cluster, known) = (stage.cluster, owners_of_extents(stage));
     stage.strike(&[victim], Some(4));
     stage.excuse_victims();
+    let crowd = stage.crowd.clone();
+    let _pause = crowd.pauses.begin(victim);
     cluster.pause(Process::Instance(victim));
     stage.await_eviction();
     cluster.await_until("the space of three runs has gone to others", || {
