@@ -15,7 +15,9 @@
 //!    the same end of its log twice, each second report was asked for after all the first had come,
 //!    and nobody joined or left. So between the two, all logs had just those ends. A commit appends
 //!    its record while it holds all that it read and wrote, so those records are a prefix of the
-//!    serial order, and hold every commit acknowledged by then. (`service`)
+//!    serial order, and hold every commit acknowledged by then. Only large work can have its place before
+//!    its record. An instant with such a gap is passed over, for half of the backup's patience; after
+//!    that it is taken, and is what a crash would have left. (`service`, `take`)
 //! 3. **The database never waits for a backup.** No redo is kept for it: one that falls a whole ring
 //!    behind has to start over. To find the instant, commits are held for a round trip or two, but
 //!    each member ends that hold by itself, and 2 does not rest on it.
@@ -66,7 +68,7 @@ pub use manifest::Manifest;
 pub use rebuild::{Rebuild, verify};
 pub use restore::{Bookmark, restore};
 pub use series::Series;
-pub use service::{Refusal, Request, Service};
+pub use service::{GapFinder, Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
 pub use take::{Source, take};
 

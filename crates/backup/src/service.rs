@@ -15,7 +15,7 @@ use conclave_runs::RunId;
 use conclave_runtime::{Bug, Task};
 use conclave_transaction::Database;
 use conclave_types::{Incarnation, Member, NodeId, codec};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,18 @@ pub(crate) struct Survey {
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// Those of the instant, if it is one.
     pub runs: Vec<Run>,
+    /// At the instant, large work that may come before some of its commits had yet to commit.
+    pub has_gap: bool,
+}
+
+/// Says whether large work may have its place in history without having committed, or `None` if that is not known.
+pub type GapFinder = Arc<dyn Fn() -> BoxFuture<'static, Option<bool>> + Send + Sync>;
+
+/// What was so at one instant.
+struct Still {
+    logs: Vec<LogSpan>,
+    runs: Vec<Run>,
+    has_gap: bool,
 }
 
 /// From one member to another. Each is answered with the receiver's log, from its cut.
@@ -129,16 +141,21 @@ enum Call {
 pub struct Service {
     pages: Pages,
     database: Database,
+    find_gap: GapFinder,
     /// Keeps a hold until its time is up.
     holding: Arc<Mutex<Option<Task<()>>>>,
 }
 
 impl Service {
     /// Every member must start one, since each is asked about its log.
-    pub fn start(database: &Database) -> Self {
+    pub fn start(database: &Database, find_gap: GapFinder) -> Self {
         let pages = database.forest().pages();
-        let service =
-            Self { pages: pages.clone(), database: database.clone(), holding: Arc::default() };
+        let service = Self {
+            pages: pages.clone(),
+            database: database.clone(),
+            find_gap,
+            holding: Arc::default(),
+        };
         let served = service.clone();
         pages.membership().mesh().serve_calls(Channel::Backup, move |_, call| {
             let (service, call) = (served.clone(), codec::decode(&call));
@@ -231,13 +248,15 @@ impl Service {
 
     async fn instant(&self, hold_limit: Duration) -> Result<Survey, Refusal> {
         let view = self.pages.membership().view();
-        // This brings the manifests' pages here, so that reading them again holds nobody up.
-        self.listed_runs().await?;
+        // This brings the pages here, so that reading them again holds nobody up.
+        join(self.listed_runs(), (self.find_gap)()).await.0?;
         let still = self.still_logs(&view, hold_limit).await;
         let taken = self.pages.runtime().wall_clock();
         let durable = self.call_all(&view, Call::Release).await;
         self.pages.runtime().probe("backup: commits were released");
-        let Some((live, runs)) = still.filter(|_| durable.len() == view.members.len()) else {
+        let Some(Still { logs: live, runs, has_gap }) =
+            still.filter(|_| durable.len() == view.members.len())
+        else {
             self.pages.runtime().probe("backup: the logs did not stand still");
             return Err(Refusal::ForNow("its logs did not all stand still".into()));
         };
@@ -255,19 +274,19 @@ impl Service {
             self.pages.runtime().probe("backup: the members changed during an instant");
             return Err(Refusal::ForNow("its members keep changing".into()));
         }
-        Ok(Survey { taken, runs, ..survey })
+        Ok(Survey { taken, runs, has_gap, ..survey })
     }
 
     /// The members' logs and the listed runs as they all were at one instant, if one can be caught.
-    async fn still_logs(
-        &self,
-        view: &View,
-        hold_limit: Duration,
-    ) -> Option<(Vec<LogSpan>, Vec<Run>)> {
+    async fn still_logs(&self, view: &View, hold_limit: Duration) -> Option<Still> {
         let runtime = self.pages.runtime();
         if runtime.planted(Bug::BackupEndsRaggedly) {
             let runs = self.listed_runs().await.ok()?;
-            return Some((self.call_all(view, Call::Durable).await, runs));
+            return Some(Still {
+                logs: self.call_all(view, Call::Durable).await,
+                runs,
+                has_gap: false,
+            });
         }
         let first = match runtime.buggify("backup: look for an instant without holding commits") {
             true => Call::Look,
@@ -278,10 +297,12 @@ impl Service {
             if before.len() < view.members.len() {
                 break;
             }
-            let runs = runtime.timeout(PEER_PATIENCE, self.listed_runs()).await.ok()?.ok()?;
+            let reads = join(self.listed_runs(), (self.find_gap)());
+            let (runs, has_gap) = runtime.timeout(PEER_PATIENCE, reads).await.ok()?;
+            let (runs, has_gap) = (runs.ok()?, has_gap?);
             let after = self.call_all(view, Call::Look).await;
             if after.iter().map(|log| log.end).eq(before.iter().map(|log| log.end)) {
-                return Some((after, runs));
+                return Some(Still { logs: after, runs, has_gap });
             }
             before = after;
         }
@@ -317,6 +338,7 @@ impl Service {
             page_count: self.pages.page_count().await?,
             latest_lives: view.latest_lives.clone(),
             runs: Vec::new(),
+            has_gap: false,
         })
     }
 }

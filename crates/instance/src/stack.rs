@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use conclave_backup::GapFinder;
 use conclave_cluster::Membership;
 use conclave_compaction::{Compactor, Gate, Prefixers};
 use conclave_pages::{EmptyCache, Pages};
@@ -54,10 +55,10 @@ impl Stack {
         let forest =
             Forest::open(pages.clone(), settings.tree).await.context("cannot open the trees")?;
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
-        let backups = conclave_backup::Service::start(&database);
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
+        let backups = conclave_backup::Service::start(&database, gap_finder_of(&engine));
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
@@ -83,6 +84,14 @@ fn gate_of(engine: &Engine) -> Gate {
     Arc::new(move |transaction, tree| {
         let engine = engine.clone();
         Box::pin(async move { engine.admits_writer(transaction, tree).await })
+    })
+}
+
+fn gap_finder_of(engine: &Engine) -> GapFinder {
+    let engine = engine.clone();
+    Arc::new(move || {
+        let engine = engine.clone();
+        Box::pin(async move { engine.has_draft_ahead().await })
     })
 }
 

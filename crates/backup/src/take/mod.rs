@@ -32,6 +32,9 @@ const LOST_INSTANTS_MAX: usize = 8;
 /// How many cold starts one run of the command rides out.
 const COLD_STARTS_MAX: usize = 8;
 
+/// Each try for an instant pauses commits, so they are this far apart while large work is waited for.
+const GAP_POLL_PERIOD: Duration = Duration::from_secs(1);
+
 /// The way to a cluster.
 pub trait Source: Send + Sync {
     /// Puts a request to some member's [`Service`](crate::Service), and gives up after `patience`.
@@ -379,7 +382,7 @@ impl Attempt {
         let Job { runtime, settings, progress, .. } = &self.job;
         let (mut cursors, mut pending) =
             (self.draft.lock().cursors.clone(), Pending::new(&self.job));
-        let mut search = Search { hold_limit: settings.hold_limit, since: None };
+        let mut search = Search { hold_limit: settings.hold_limit, since: None, last_gap: None };
         loop {
             let next_poll = runtime.now() + settings.poll_period;
             let (survey, is_last) = match self.try_for_instant(&mut search).await? {
@@ -423,14 +426,23 @@ impl Attempt {
     async fn try_for_instant(&self, search: &mut Search) -> Result<Option<Survey>> {
         let Job { runtime, source, settings, .. } = &self.job;
         let has_all_pages = |draft: &Draft| draft.next_page == draft.page_count;
-        if !has_all_pages(&self.draft.lock()) {
+        let is_resting = search.last_gap.is_some_and(|it| runtime.now() - it < GAP_POLL_PERIOD);
+        if !has_all_pages(&self.draft.lock()) || is_resting {
             return Ok(None);
         }
         let since = *search.since.get_or_insert(runtime.now());
         let request = Request::Survey { hold_limit: Some(search.hold_limit) };
         search.hold_limit = HOLD_MAX.min(2 * search.hold_limit);
         match source.ask(request, settings.request_patience + (runtime.now() - since) / 4).await {
-            Ok(instant) => decode(&instant).map(Some),
+            Ok(instant) => {
+                let instant: Survey = decode(&instant)?;
+                if !instant.has_gap || runtime.now() - since > settings.patience / 2 {
+                    return Ok(Some(instant));
+                }
+                runtime.probe("backup: it waited for large work that had its place");
+                (search.hold_limit, search.last_gap) = (settings.hold_limit, Some(runtime.now()));
+                Ok(None)
+            }
             Err(Refusal::ForNow(why)) if runtime.now() - since > settings.patience => {
                 Err(Error::Unavailable(why))
             }
@@ -472,4 +484,6 @@ impl Attempt {
 struct Search {
     hold_limit: Duration,
     since: Option<Instant>,
+    /// When an instant was last passed over for large work.
+    last_gap: Option<Instant>,
 }

@@ -1,9 +1,10 @@
-//! Backups beside disks that go back in time and files that rot, and restores that are cut short.
+//! Backups beside large work, disks that go back in time and files that rot, and restores that are cut short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Series, Settings, Store};
@@ -17,7 +18,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::backups::{start_with_runs, take_into};
-use crate::drains::{ask, connect};
+use crate::drains::{ask, connect, start_with};
 use crate::run::{PATIENCE, SECOND};
 
 async fn take(cluster: &SimulatedCluster, files: &Arc<MemoryStore>) -> Manifest {
@@ -104,6 +105,44 @@ fn a_run_that_has_rotted_is_copied_again_and_no_backup_goes_before_that() {
         verify(&files, &take(&cluster, &files).await).await.unwrap();
         verify(&files, &first).await.unwrap();
     });
+}
+
+/// The copy has the row that is deleted, so it comes before the delete. A backup with the delete must have it.
+async fn back_up_beside_a_copy_that_commits_after(world: World, delay: Duration) {
+    let cluster = start_with(&world, 1, |_| ()).await;
+    world.heal();
+    let [mut copier, mut other] =
+        [connect(&cluster, 1).await.unwrap(), connect(&cluster, 1).await.unwrap()];
+    let source =
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 200)";
+    assert_eq!(ask(&mut other, source).await.error, None);
+    let copy =
+        "BEGIN; CREATE TABLE u AS SELECT id, repeat('x', 200) FROM t, generate_series(1, 10)";
+    assert_eq!(ask(&mut copier, copy).await.error, None);
+    assert_eq!(ask(&mut other, "DELETE FROM t WHERE id = 1").await.error, None);
+    let (files, progress) = (Arc::<MemoryStore>::default(), Watched::<Progress>::default());
+    let commit = async {
+        progress.wait_until(|it| it.total_pages > 0 && it.done_pages == it.total_pages).await;
+        world.sleep(delay).await;
+        assert!(
+            Manifest::open(&*files).await.is_err(),
+            "the backup has the delete, but not the copy"
+        );
+        assert_eq!(ask(&mut copier, "COMMIT").await.error, None);
+    };
+    tokio::join!(commit, take_into(&cluster, &files, &progress)).1.unwrap();
+}
+
+#[test]
+fn a_backup_waits_for_large_work_that_comes_before_its_commits() {
+    simulate(0..2, |world| back_up_beside_a_copy_that_commits_after(world, 10 * SECOND))
+        .assert_reached(&["backup: it waited for large work that had its place"]);
+}
+
+#[test]
+#[should_panic(expected = "the backup has the delete, but not the copy")]
+fn known_issue_a_backup_has_long_work_that_comes_before_its_commits() {
+    simulate(0..1, |world| back_up_beside_a_copy_that_commits_after(world, 75 * SECOND));
 }
 
 /// Some files cannot be read until they are written anew.

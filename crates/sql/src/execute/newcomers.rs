@@ -89,6 +89,13 @@ pub(crate) async fn note_names(
     Ok(())
 }
 
+impl Hold {
+    /// Whether its draft may have its place in history already, ahead of transactions that have committed.
+    pub(crate) fn may_precede_commits(&self) -> bool {
+        self.excludes == Exclusion::Readers || self.tree == announcement(self.token)
+    }
+}
+
 impl Newcomers {
     pub fn expect(&mut self) {
         self.is_expected = true;
