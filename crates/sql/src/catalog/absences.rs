@@ -86,6 +86,7 @@ impl Catalog {
             None if oid > self.contents.last_oid.max(Self::LAST_SYSTEM_OID) => {
                 self.note_all_absent()
             }
+            None if oid <= self.oid_floor && oid > Self::LAST_SYSTEM_OID => self.note_all_absent(),
             _ => {}
         }
         owner

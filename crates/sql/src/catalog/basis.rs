@@ -33,19 +33,24 @@ impl Basis {
         if catalog.lookups.is_some() || catalog.notes_absences() {
             self.note_in(catalog);
         }
-        let is_known = self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0;
         let has_path = match &self.path {
             Some(path) => *path == catalog.path,
             None => self.temporary_schema.as_deref() == catalog.temporary_schema(),
         };
-        has_path && ((is_known && !catalog.is_private) || self.compare(catalog))
+        has_path && (self.is_known_in(catalog) || self.compare(catalog))
+    }
+
+    #[inline]
+    fn is_known_in(&self, catalog: &Catalog) -> bool {
+        self.holds_before.load(Ordering::Relaxed) == catalog.version.next().0 && !catalog.is_private
     }
 
     #[cold]
     fn note_in(&self, catalog: &Catalog) {
         self.names.keys().for_each(|name| catalog.note_name(name));
         self.absences.iter().for_each(|&absence| catalog.note_absence(absence));
-        if !self.is_complete {
+        // In any other catalog it is made anew, which notes just what is asked.
+        if !self.is_complete && self.is_known_in(catalog) {
             catalog.note_listing();
         }
     }

@@ -8,7 +8,13 @@ use conclave_types::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Absence, Catalog, NEW_OID, Object, ObjectKey};
+use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid};
+
+/// A draft that has lost its identifiers leaves others so many times as many as they took meanwhile,
+/// within these limits. Those that they do not take are never given.
+const OID_GAP_FACTOR: Oid = 8;
+const OID_GAP_MIN: Oid = 64 * OID_STRIDE;
+const OID_GAP_MAX: Oid = (1 << 18) * OID_STRIDE;
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -16,6 +22,8 @@ pub(super) struct Lookups {
     roles: BTreeSet<String>,
     /// The names whose dependents it has asked for.
     used: BTreeSet<String>,
+    /// The identifiers whose comments it has asked for.
+    commented: BTreeSet<Oid>,
     /// It has asked what there is.
     has_listed: bool,
 }
@@ -23,9 +31,10 @@ pub(super) struct Lookups {
 pub(super) type Noted = Option<Arc<Mutex<Lookups>>>;
 
 impl Catalog {
-    /// The same catalog, but this one and those that are made from it note what they are asked.
-    pub fn noting_lookups(&self) -> Self {
-        Self { lookups: Some(Arc::default()), ..self.with_path(self.path.clone()) }
+    /// The same catalog, but this one and those that are made from it note what they are asked,
+    /// and give only identifiers above `oid_floor`.
+    pub fn noting_lookups(&self, oid_floor: Oid) -> Self {
+        Self { lookups: Some(Arc::default()), oid_floor, ..self.with_path(self.path.clone()) }
     }
 
     #[inline]
@@ -55,11 +64,16 @@ impl Catalog {
         self.lookups.iter().for_each(|it| _ = it.lock().used.insert(name.to_owned()));
     }
 
+    pub(super) fn note_comments(&self, oid: Oid) {
+        self.lookups.iter().for_each(|it| _ = it.lock().commented.insert(oid));
+    }
+
     pub(super) fn note_object(&self, object: &Object) {
         match object {
             _ if self.lookups.is_none() => {}
             Object::Role(role) => self.note_role(&role.name),
             Object::Routine(routine) => self.note_name(&routine.name),
+            Object::Comment(comment) => self.note_comments(comment.oid),
             Object::Hold(_) => {}
             _ => match object.key() {
                 ObjectKey::Relation(name) => self.note_name(&name),
@@ -71,16 +85,26 @@ impl Catalog {
         }
     }
 
-    /// Has the identifiers that were given since `base` given again, if others have been meanwhile.
-    /// Returns false if that cannot be done.
-    pub fn renumber(&self, base: &Self, new: &mut Object) -> bool {
-        let last = base.contents.last_oid;
-        if self.contents.last_oid == last || new.oids().into_iter().all(|oid| oid <= last) {
-            return !matches!(new, Object::Comment(it) if it.oid > last && self.contents.last_oid != last);
+    /// Has the identifiers that a draft gave above `base` and `floor` given again, if others have come
+    /// that far meanwhile. Returns false if that cannot be done.
+    pub fn renumber(&self, base: &Self, floor: Oid, new: &mut Object) -> bool {
+        let last = base.contents.last_oid.max(floor);
+        if self.contents.last_oid <= last {
+            return true;
+        }
+        if new.oids().into_iter().all(|oid| oid <= last) {
+            return !matches!(new, Object::Comment(it) if it.oid > last);
         }
         let Object::Table(table) = new else { return false };
         Arc::make_mut(table).oids_mut().filter(|oid| **oid > last).for_each(|oid| *oid = NEW_OID);
         true
+    }
+
+    /// One that others are unlikely to reach in another run as long as that which began at `base`.
+    pub fn oid_floor_after(&self, base: &Self) -> Oid {
+        let [then, now] = [base, self].map(|it| it.contents.last_oid.max(Self::LAST_SYSTEM_OID));
+        let gap = now.saturating_sub(then).saturating_mul(OID_GAP_FACTOR);
+        now + gap.clamp(OID_GAP_MIN, OID_GAP_MAX)
     }
 
     pub(super) fn note_listing(&self) {
@@ -99,7 +123,10 @@ impl Catalog {
             |catalog: &Self| Vec::from_iter(catalog.objects().filter_map(Object::address));
         let dependents =
             |catalog: &Self, name| Vec::from_iter(catalog.dependents(name).map(Object::address));
+        let comments =
+            |catalog: &Self, oid| Vec::from_iter(catalog.comments_on(oid).map(Object::address));
         lookups.names.iter().all(has_name)
+            && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
             && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))
             && lookups.roles.iter().all(has_role)
             && (!lookups.has_listed || addresses(base) == addresses(later))

@@ -64,6 +64,8 @@ pub(crate) struct Catalog {
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
     lookups: lookups::Noted,
+    /// A draft leaves the identifiers up to this to others, if they have taken its own before.
+    oid_floor: Oid,
     absences: absences::Noted,
 }
 
@@ -303,7 +305,7 @@ impl Catalog {
     }
 
     pub fn next_oid(&self) -> Result<Oid> {
-        match self.whole().last_oid.max(Self::LAST_SYSTEM_OID) {
+        match self.whole().last_oid.max(self.oid_floor).max(Self::LAST_SYSTEM_OID) {
             last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
             _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
         }
@@ -325,7 +327,7 @@ impl Catalog {
 
     /// Those on an object or a part, on its columns, and on what goes with it.
     pub fn comments_on(&self, oid: Oid) -> impl Iterator<Item = &Object> {
-        self.note_listing();
+        self.note_comments(oid);
         let keys = ObjectKey::Comment(oid, 0)..ObjectKey::Comment(oid + OID_STRIDE, 0);
         self.whole().objects.range(keys).map(|(_, comment)| comment)
     }
@@ -402,6 +404,11 @@ impl Catalog {
 
     pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
         self.whole().sequences.get(&id).inspect(|it| self.note_name(&it.name))
+    }
+
+    /// In no order. A draft does not depend on the answer, but only on those that it goes on to use.
+    pub fn candidate_sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
+        self.whole().sequences.values()
     }
 
     pub fn sequence_count(&self) -> usize {

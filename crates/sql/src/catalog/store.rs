@@ -105,6 +105,7 @@ impl Catalog {
             contents,
             witness: None,
             lookups: None,
+            oid_floor: 0,
             absences: None,
         })
     }

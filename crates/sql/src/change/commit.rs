@@ -243,7 +243,12 @@ impl Settled {
             return Ok(false);
         }
         let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
-        if !coming.iter_mut().all(|new| catalog.renumber(&self.base, new))
+        let floor = &mut executor.work.draft().oid_floor;
+        let has_oids = coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
+        if !has_oids {
+            *floor = catalog.oid_floor_after(&self.base);
+        }
+        if !has_oids
             || !self.held.iter().all(|&tree| own.iter().any(|hold| hold.tree == tree))
             || !executor.catalog().lookups_stand(&self.base, &catalog)
         {

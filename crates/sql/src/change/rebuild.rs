@@ -45,9 +45,7 @@ impl Rebuild {
 
     /// Otherwise late rows would be numbered from after a restart, which their statement came before.
     pub(super) fn has_its_sequences_in(&self, catalog: &Catalog) -> bool {
-        self.sequences
-            .iter()
-            .all(|(name, tree)| catalog.sequence(name).is_ok_and(|it| it.tree == *tree))
+        self.sequences.is_empty() || self.sequences.is_subset(&sequence_trees(catalog))
     }
 
     fn as_verified(&self, old: &Table) -> Table {
@@ -58,6 +56,10 @@ impl Rebuild {
     fn frame(&self) -> Frame {
         Frame::new(&[], self.filler.as_ref().map_or(0, |it| it.slot_count))
     }
+}
+
+fn sequence_trees(catalog: &Catalog) -> BTreeSet<(String, TreeId)> {
+    catalog.candidate_sequences().map(|it| (it.name.clone(), it.tree)).collect()
 }
 
 /// Whether the part has effects, or needs more of its session than a watch keeps.
@@ -81,14 +83,12 @@ impl Changer<'_, '_> {
         filler: Option<Filler>,
     ) -> Flow<()> {
         let may_draw = filler.as_ref().is_some_and(Filler::is_volatile);
-        // A draft that lists them rests on the whole catalog.
-        let sequences = may_draw.then(|| self.executor.catalog().sequences()).into_iter().flatten();
-        let sequences = sequences.map(|it| (it.name.clone(), it.tree)).collect();
+        let sequences = may_draw.then(|| sequence_trees(self.executor.catalog()));
         let rebuild = Arc::new(Rebuild {
             new: Arc::new(new.clone()),
             paths: paths.to_vec(),
             filler,
-            sequences,
+            sequences: sequences.unwrap_or_default(),
         });
         let is_watched = match rebuild.can_follow(old) {
             true => self.prepare_to_watch(old).await?,

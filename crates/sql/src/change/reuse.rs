@@ -51,7 +51,9 @@ impl<'a> Recipe<'a> {
             let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
             (load.statement, load.recipe) == (statement, recipe)
                 && drawn_from.all(|tree| {
-                    work.catalog.sequences().any(|own| work.tape.draws.tree_of(own) == tree)
+                    let mut all = work.catalog.candidate_sequences();
+                    let found = all.find(|own| work.tape.draws.tree_of(own) == tree);
+                    found.inspect(|own| work.catalog.note_name(&own.name)).is_some()
                 })
         };
         let Some(load) = work.tape.loads.iter().find(fits).cloned() else { return Ok(None) };

@@ -384,7 +384,8 @@ impl Definer<'_, '_> {
         for sequence in self.sequences_of(&old.name, |column| column == position) {
             self.remove(&Object::Sequence(sequence)).await?;
         }
-        let comment = self.catalog().object(&ObjectKey::Comment(old.oid, position + 1)).cloned();
+        let key = ObjectKey::Comment(old.oid, position + 1);
+        let comment = self.catalog().comments_on(old.oid).find(|it| it.key() == key).cloned();
         if let Some(comment) = comment {
             self.executor.work.remove_object(&comment).await?;
         }

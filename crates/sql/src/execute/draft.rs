@@ -45,6 +45,8 @@ pub(crate) struct Draft {
     /// It has read tables that it does not write.
     pub(super) reads_others: bool,
     pub newcomers: Newcomers,
+    /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
+    pub oid_floor: Oid,
 
     // The rest belongs to one run.
     /// The catalog of its first snapshot.
@@ -149,7 +151,7 @@ pub(crate) struct Rebuild {
     pub paths: Vec<Path>,
     pub filler: Option<Filler>,
     /// Those that the filler may draw from, by name and tree.
-    pub sequences: Vec<(String, TreeId)>,
+    pub sequences: BTreeSet<(String, TreeId)>,
 }
 
 /// Gives the values of some columns, all from the old row in its first slots.
@@ -320,9 +322,10 @@ impl Work {
     }
 
     pub(super) async fn begin_draft(&mut self) -> Flow<()> {
-        let Draft { runs, holds_first, reads_others, .. } = *self.draft();
+        let Draft { runs, holds_first, reads_others, oid_floor, .. } = *self.draft();
         let newcomers = std::mem::take(&mut self.draft().newcomers);
-        *self.draft() = Draft { runs, holds_first, reads_others, newcomers, ..Draft::default() };
+        *self.draft() =
+            Draft { runs, holds_first, reads_others, newcomers, oid_floor, ..Draft::default() };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 

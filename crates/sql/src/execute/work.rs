@@ -324,7 +324,7 @@ impl Work {
         }
         let notes_absences = self.must_note_absences();
         if let Some(draft) = &mut self.draft {
-            let noting = Arc::new(self.catalog.noting_lookups());
+            let noting = Arc::new(self.catalog.noting_lookups(draft.oid_floor));
             draft.base = std::mem::replace(&mut self.catalog, noting);
         }
         if notes_absences {

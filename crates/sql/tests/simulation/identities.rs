@@ -1,5 +1,6 @@
 //! Changes of schema in drafts, which commit only the last state of each object.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use conclave_simulator::{World, simulate};
@@ -213,25 +214,93 @@ fn a_copy_that_also_replaces_a_view_keeps_no_writer_of_its_source_waiting() {
     });
 }
 
-/// Only a table's identifiers can be given anew at the commit, if others have taken them meanwhile.
+/// Makes the `change` in large work, while another client keeps making objects.
+async fn change_beside_a_maker(world: World, before: &str, change: &str, proof: (&str, &str)) {
+    let (cluster, mut a, mut b) = pair(&world).await;
+    a.run(&format!("{LARGE}; {before}")).await;
+    let is_done = Cell::new(false);
+    let create = async {
+        for it in (0..).take_while(|_| !is_done.get()) {
+            b.run(&format!(
+                "CREATE TABLE other{it} (id serial); DROP TABLE IF EXISTS other{}",
+                it / 2
+            ))
+            .await;
+            world.sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let text =
+        format!("INSERT INTO t SELECT generate_series(201, 3000); {change}; SELECT pg_sleep(1)");
+    tokio::join!(create, async {
+        a.run(&text).await;
+        is_done.set(true);
+    });
+    b.run("CREATE FUNCTION later() RETURNS int LANGUAGE sql AS 'SELECT 0'").await;
+    assert_eq!(b.run(proof.0).await, proof.1);
+    assert_eq!(b.run("SELECT count(*) - count(DISTINCT oid) FROM pg_class").await, "0");
+    assert_sound(&cluster, 2).await;
+}
+
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_large_work_may_make_a_sequence_while_others_make_tables() {
-    simulate(0..1, |world| async move {
+fn large_work_may_make_a_sequence_while_others_make_tables() {
+    let add = "ALTER TABLE t DROP COLUMN IF EXISTS number; ALTER TABLE t ADD number serial";
+    let proof =
+        ("SELECT count(DISTINCT number), max(number) < nextval('t_number_seq') FROM t", "3000|t");
+    for before in ["", add] {
+        simulate(0..1, move |world| change_beside_a_maker(world, before, add, proof));
+    }
+}
+
+#[test]
+fn large_work_may_make_a_routine_a_type_and_a_view_while_others_make_tables() {
+    let change = "CREATE TYPE way AS ENUM ('up'); ALTER TABLE t ADD way way DEFAULT 'up';
+        CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 7';
+        CREATE VIEW v AS SELECT fee(), way FROM t WHERE id = 1; COMMENT ON VIEW v IS 'one'";
+    let proof = ("SELECT *, obj_description('v'::regclass, 'pg_class') FROM v", "7|up|one");
+    simulate(0..1, move |world| change_beside_a_maker(world, "", change, proof));
+}
+
+/// Whichever comes first, the other sees it.
+#[test]
+fn a_draft_notices_what_others_attach_to_that_which_it_drops() {
+    const SETUP: &str = "ALTER TABLE t ADD number serial; CREATE TABLE u (id int PRIMARY KEY);
+        CREATE SEQUENCE s; CREATE SCHEMA z; CREATE DOMAIN d AS int;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";
+    const COLUMN: &str = "ALTER TABLE t DROP number";
+    let cases = [
+        (COLUMN, "CREATE VIEW v AS SELECT number FROM t"),
+        (COLUMN, "CREATE TABLE v (id int DEFAULT nextval('t_number_seq'))"),
+        (COLUMN, "CREATE SEQUENCE v OWNED BY t.number"),
+        (COLUMN, "COMMENT ON COLUMN t.number IS 'v'"),
+        (COLUMN, "COMMENT ON SEQUENCE t_number_seq IS 'v'"),
+        ("DROP TABLE u", "CREATE TABLE v (id int REFERENCES u)"),
+        ("DROP TABLE u", "CREATE FUNCTION v(u) RETURNS int LANGUAGE sql AS 'SELECT 1'"),
+        ("DROP SEQUENCE s", "CREATE VIEW v AS SELECT nextval('s')"),
+        ("DROP SCHEMA z", "CREATE TABLE z.v ()"),
+        ("DROP DOMAIN d", "CREATE TABLE v (id d)"),
+        (
+            "DROP FUNCTION f",
+            "CREATE TRIGGER v BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION f()",
+        ),
+    ];
+    simulate(0..1, move |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(LARGE).await;
-        let create = async {
-            loop {
-                b.run("CREATE TEMP TABLE scratch () ON COMMIT DROP").await;
-                world.sleep(Duration::from_millis(200)).await;
+        for (case, (drop, attach)) in cases.into_iter().enumerate() {
+            let (schema, zone) = (format!("case{case}"), format!(" z{case}"));
+            let [setup, drop, attach] = [SETUP, drop, attach].map(|it| it.replace(" z", &zone));
+            a.run(&format!("CREATE SCHEMA {schema}; SET search_path = {schema}; {LARGE}")).await;
+            a.run(&setup).await;
+            b.run(&format!("SET search_path = {schema}; SET lock_timeout = 500")).await;
+            a.run(&format!("BEGIN; CREATE INDEX ON t (n); {drop}")).await;
+            let (attached, dropped) = (b.query(&attach).await, a.query("COMMIT").await);
+            let remains =
+                "SELECT relname FROM pg_class WHERE relname = 'v' AND pg_table_is_visible(oid)
+                UNION ALL SELECT description FROM pg_description WHERE description = 'v'";
+            let goes_along = attach.contains("OWNED") || attach.contains("COMMENT");
+            match (&attached, &dropped) {
+                (Ok(_), Ok(_)) if goes_along => assert_eq!(b.run(remains).await, "", "{attach}"),
+                _ => assert!(attached.is_ok() != dropped.is_ok(), "{attach}: {dropped:?}"),
             }
-        };
-        let text = "INSERT INTO t SELECT generate_series(201, 3000);
-            ALTER TABLE t ADD number serial; SELECT pg_sleep(1)";
-        tokio::select! {
-            biased;
-            _ = a.run(text) => {}
-            () = create => {}
         }
     });
 }
