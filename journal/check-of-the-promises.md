@@ -161,3 +161,22 @@ No process crashed or hung, and no healthy instance was evicted. These promises 
 | P45 | Once, at 37d0db8, `scrub` ended with 0 and `check` then found five bad copies in one extent. Probably a disk had left and returned within one step, which a pass does not notice. |
 
 The first two are the machine's load. The next two show in the simulator too, and are known issues now. docs/promises.md has every line of the saved list unchanged, and each judge that it names exists.
+
+## On the fixes up to 463bb79
+
+Another independent review repeated the check: strict, with debug assertions, a quarter of the default load and five clusters at once, at a machine's load of 85 to 255.
+It had every trade, and every fault but `thousands-of-epochs`: 31 rounds, 272 episodes and 4.7 million commits. **Nothing was lost, no client got a wrong answer, and nothing crashed or hung.**
+
+| promise | what happened |
+|---|---|
+| P35 | Once [a backup lacked a summary that came before its payments](bug-a-backup-between-a-drafts-place-and-its-commit.md). It now waits for such work, but only for a minute: the rest is a known issue. |
+| P56 | A new key with a function never committed in two rounds, which broke Exercised. [That is mended](bug-large-work-loses-its-identifiers.md). The rounds of `make test` have no trades, so they could not meet it. |
+| P41, P56, P70 | In each of the four rounds with trades, reservations lost their runs for 9 s, and got 57P03 or 08007 with no fault: 16 in all. It is a known issue; the load makes the runs slow, but does not make them lose. |
+| P30, P31 | Drains stalled payments for 0.33 to 0.68 s, and up to 4.3 s beside the trades. There a kill took 3.3 s, and an old disk 3.8 s. Between the faults the slowest payments took about as long, so this is the load. |
+
+One `back-up-and-fall-silent` missed its aim, as its runs were freed after 2 s; the backup was sound. Probably it was silenced after a try that had found no instant, and so pinned nothing.
+
+**A changed test.** `pause-reading-runs` keeps its victim asleep until others have reused three runs, which on a saturated machine outlasted the clients' 45 s. Requests to a process
+that the test had stopped then counted as unanswered. For that victim's clients the pause now counts for 20 s at most. They go on waiting, and their answers are judged; all else is as before.
+
+With both fixes, 70 storms ran beside 1.6 million commits, 30 of them in scrubs and 20 in backups. The only broken claim was one more reservation's 57P03.
