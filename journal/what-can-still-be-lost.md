@@ -15,9 +15,11 @@ Telling more disks only raises how many must lie. For a log or the metadata that
 When the two disks fail in different ways, one dropping the write and the other going back, the first server's [receipt](bug-a-copy-of-the-lone-copy-ended-the-wait.md) makes it an error.
 Three cases stay silent, because each looks just like a history with one bad disk and no acknowledgement, from which the cluster must go on:
 
-- The first server has restarted before its receipt was asked for, and forgotten. That is a power cut after which one disk is blank.
+- The first server has restarted before its receipt was asked for, and forgotten. That is a power cut after which one disk is blank. So it is if the block came to it by a resync or a move, which leaves only [a receipt at second hand](bug-a-receipt-outlived-its-only-block.md).
 - The second disk has gone back by less than a stamp, and passes for restarted. That is a last write that reached only the first disk, which dropped it.
 - The first disk has kept a later write that was under way at the same time. That is a write which it refused, beside a blank disk.
+
+Each has a test that is expected to fail. The third could be told if a server kept every range that it took, and not just the highest. That was not built.
 
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
 The disk's server now [remembers what it took](bug-a-lone-disk-drops-a-page-and-its-mark.md), so it must also have restarted, or made room, before the loss is found. For that case:

@@ -51,6 +51,21 @@ pub enum Topic {
     OldCopy,
     /// How far a node's hedge logs have been written. Only for a [`Receipt`].
     HedgeLogs(NodeId),
+    /// Like `Log` and `HedgeLogs`, for a [`Receipt`] at first hand: this server took the write, for a copy that
+    /// was being read. Nothing but a later block is then put in its place.
+    OwnLog(NodeId),
+    OwnHedgeLogs(NodeId),
+}
+
+impl Topic {
+    /// For a receipt that does not prove that the write is on its server's disk.
+    pub fn at_second_hand(self) -> Self {
+        match self {
+            Self::OwnLog(node) => Self::Log(node),
+            Self::OwnHedgeLogs(node) => Self::HedgeLogs(node),
+            other => other,
+        }
+    }
 }
 
 /// A note that comes with a write, and that the server keeps in memory once its device has taken that.
@@ -102,6 +117,13 @@ impl Notes {
         other.0.iter().for_each(|(&topic, &note)| self.raise(topic, note));
     }
 
+    /// See [`Topic::at_second_hand`].
+    pub fn at_second_hand(&self) -> Self {
+        let mut all = Self::default();
+        self.0.iter().for_each(|(topic, &note)| all.raise(topic.at_second_hand(), note));
+        all
+    }
+
     pub(crate) fn raise(&mut self, topic: Topic, note: Note) {
         let held = self.0.entry(topic).or_default();
         *held = note.max(*held);
@@ -112,7 +134,7 @@ impl Notes {
         self.0.keys().all(|topic| match topic {
             Topic::Log(node) | Topic::Directory(node) => node.0 <= NODES_MAX,
             Topic::Metadata | Topic::OldCopy => true,
-            Topic::HedgeLogs(_) => false,
+            Topic::HedgeLogs(_) | Topic::OwnLog(_) | Topic::OwnHedgeLogs(_) => false,
         })
     }
 }

@@ -4,6 +4,9 @@
 //! filler. So zeros there are damage, and a log that has lost its last blocks does not pass for a
 //! shorter one.
 //!
+//! A filler that went to a single copy is not enough, as that one disk could drop it and so stop recovery.
+//! Until they have all been written again, the writer's notes show where the log ends (`witness`).
+//!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
 //! for the file system to journal the allocation. Fillers take that wait off the commits.
 
@@ -24,6 +27,8 @@ pub(crate) struct Ahead {
     /// The places before this one hold something sound.
     filled: u64,
     under_way_to: Option<u64>,
+    /// The fillers that the log has yet to reach are to be written again.
+    is_doubted: bool,
 }
 
 impl Ahead {
@@ -31,11 +36,31 @@ impl Ahead {
     /// made the ring, has seen to that place.
     pub(crate) fn new(first: u64, blocks: u64, lead: u64) -> Self {
         let lead = lead.min(blocks / 4).max(4);
-        Self { first, lead, lap_end: blocks, filled: first + 1, under_way_to: None }
+        Self {
+            first,
+            lead,
+            lap_end: blocks,
+            filled: first + 1,
+            under_way_to: None,
+            is_doubted: false,
+        }
+    }
+
+    /// Notes that the fillers so far may have gone to a single copy.
+    pub(crate) fn doubt(&mut self) {
+        self.is_doubted = true;
+    }
+
+    /// Whether the place of block `untaken` has been filled since the last doubt, or needs no filler.
+    pub(crate) fn covers(&self, untaken: u64) -> bool {
+        !self.is_doubted && self.filled > untaken.min(self.lap_end - 1)
     }
 
     /// The stretch to fill now, if any, given the first block that no write has taken.
     pub(crate) fn begin(&mut self, untaken: u64) -> Option<Range<u64>> {
+        if self.is_doubted && self.under_way_to.is_none() {
+            (self.first, self.filled, self.is_doubted) = (untaken, untaken, false);
+        }
         let lead = self.lead.min(FIRST_LEAD + 2 * (untaken - self.first));
         let is_due = self.filled + STRETCH_DUE.min(lead / 4) <= untaken + lead;
         let blocks = self.filled..self.lap_end.min(untaken + lead).min(self.filled + STRETCH_MAX);
@@ -51,7 +76,7 @@ impl Ahead {
 
     /// The log may write the blocks before this one.
     pub(crate) fn limit(&self) -> u64 {
-        if self.filled < self.lap_end { self.filled - 1 } else { u64::MAX }
+        if self.filled < self.lap_end { self.filled.saturating_sub(1) } else { u64::MAX }
     }
 }
 
@@ -66,5 +91,21 @@ mod tests {
         assert_eq!((stretch.start, ahead.limit()), (11, 10));
         ahead.finish();
         assert_eq!(ahead.limit(), stretch.end - 1);
+    }
+
+    #[test]
+    fn after_a_doubt_the_log_waits_for_new_fillers_but_only_on_its_first_lap() {
+        let mut ahead = Ahead::new(10, 1000, 100);
+        ahead.begin(10).unwrap();
+        ahead.doubt();
+        assert!(ahead.begin(10).is_none() && !ahead.covers(10));
+        ahead.finish();
+        assert_eq!(ahead.begin(20).unwrap().start, 20);
+        assert!(ahead.limit() <= 20 && !ahead.covers(20));
+        ahead.finish();
+        assert!(ahead.covers(20));
+        ahead.doubt();
+        assert!(ahead.begin(1000).is_none() && ahead.covers(1000));
+        assert_eq!(ahead.limit(), u64::MAX);
     }
 }

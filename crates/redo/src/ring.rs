@@ -69,6 +69,13 @@ pub(crate) enum GapState {
     Rotten,
 }
 
+/// What servers have receipts for, from some block on.
+pub(crate) struct Taken {
+    pub(crate) is_any: bool,
+    /// Only such a block must be on its server's disk; see [`Topic::OwnLog`].
+    pub(crate) last_at_first_hand: Option<u64>,
+}
+
 /// How far the node's latest life to cut its log has done so.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CutMark {
@@ -316,16 +323,20 @@ impl Ring {
         Ok(())
     }
 
-    /// The last block from `number` on that was taken by a disk which is online, and has the place of that one.
-    pub(crate) async fn last_taken(
+    /// What the disks that are online, and have the place of block `number`, have taken from there on.
+    pub(crate) async fn taken_from(
         &self,
         (member, track): (Member, Track),
         number: u64,
-    ) -> Result<Option<u64>, Error> {
+    ) -> Result<Taken, Error> {
         let (offset, _) = self.pieces(track, number..number + 1).next().expect("a block");
         let (topic, before) = receipt(member, track, number);
-        let last @ Note([_, end, _]) = self.file_of(track).receipts_at(offset).await?.on(topic);
-        Ok((last > before).then(|| end - 1))
+        let receipts = self.file_of(track).receipts_at(offset).await?;
+        let own @ Note([_, end, _]) = receipts.on(topic);
+        Ok(Taken {
+            is_any: receipts.at_second_hand().on(topic.at_second_hand()) > before,
+            last_at_first_hand: (own > before).then(|| end - 1),
+        })
     }
 
     /// Whether a block for which `track` has a receipt is on none of its copies, so that some device has
@@ -471,7 +482,7 @@ fn names(node: NodeId) -> [String; 2] {
 
 /// For a write that ends before block `end`.
 fn receipt(member: Member, track: Track, end: u64) -> Receipt {
-    let topic = if track == Track::Ring { Topic::Log } else { Topic::HedgeLogs };
+    let topic = if track == Track::Ring { Topic::OwnLog } else { Topic::OwnHedgeLogs };
     (topic(member.node), Note([member.incarnation.0, end, 0]))
 }
 

@@ -82,7 +82,9 @@ pub(crate) async fn find_span(
         // A copy that has gone back may lack a block that needed no note.
         let has_gone_back = old_copy_in >= opened_in.0;
         for gap in gaps.iter().filter(|gap| gap.state != GapState::Unwritten) {
-            if gap.state == GapState::Rotten || has_gone_back {
+            if noted.is_binding {
+                runtime.probe("redo: a note shows that damage lies beyond the end");
+            } else if gap.state == GapState::Rotten || has_gone_back {
                 give_up_end(ring, end, "is damaged on every copy", given_up)?;
             }
             ring.write(gap.track, end, block::filler(ring.node).into()).await?;
@@ -135,15 +137,15 @@ impl Search<'_> {
         let mut word = Word::Whole;
         for gap in gaps {
             let log = (self.member, gap.track);
-            let taken = self.ring.last_taken(log, end).await?;
+            let taken = self.ring.taken_from(log, end).await?;
             let is_alone = !gap.has_all_copies && (gap.online_copies < 2 || doubt.lacks_a_disk);
-            if taken.is_some() && !gap.has_all_copies || is_alone && !doubt.is_receipted {
+            if taken.is_any && !gap.has_all_copies || is_alone && !doubt.is_receipted {
                 return Ok(Word::Unknown);
             } else if is_alone {
                 self.runtime.probe("redo: receipts vouch for a lone copy");
             }
             // A hole before that block proves nothing: a sound server may have refused a dying writer.
-            if let Some(taken) = taken.filter(|_| doubt.has_old_copy) {
+            if let Some(taken) = taken.last_at_first_hand.filter(|_| doubt.has_old_copy) {
                 match self.ring.is_dropped(log, taken).await? {
                     None => return Ok(Word::Unknown),
                     Some(true) => word = Word::Dropped,

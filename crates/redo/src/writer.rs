@@ -86,7 +86,8 @@ impl Writer {
                 return pending().await;
             }
             self.acknowledge(None);
-            let progress = self.witness.begin(self.backlog.durable);
+            let progress =
+                self.witness.begin(self.backlog.durable, self.ahead.covers(self.backlog.end()));
             noting.extend(progress.map(|progress| note(&log, &membership, progress)));
             let now = log.runtime.now();
             let take_at = self.take_from_tail(now, std::mem::take(&mut timer_fired));
@@ -137,7 +138,7 @@ impl Writer {
         let (log, awaited) = (&self.log, self.backlog.awaited());
         let mut appended = log.appended.lock();
         let limit = self.limit().min(appended.held_at.unwrap_or(u64::MAX));
-        let room = (limit - appended.tail.first()) as usize;
+        let room = limit.saturating_sub(appended.tail.first()) as usize;
         if room == 0 || awaited >= self.writes_max() {
             appended.wake_from = None;
             return Next::Wait;
@@ -200,7 +201,9 @@ impl Writer {
 
     /// Reports what is durable, perhaps up to a new `last_end`, unless that has to be noted first.
     fn acknowledge(&mut self, last_end: Option<Lsn>) {
-        self.witness.look(&self.membership.view(), self.backlog.end());
+        if self.witness.look(&self.membership.view(), self.backlog.end()) {
+            self.ahead.doubt();
+        }
         let released = self.witness.release(self.backlog.durable, last_end);
         released.inspect(|&position| self.log.acknowledge(position));
     }

@@ -47,7 +47,8 @@
 //! 10. **The server of every online copy of a log has the receipts for its writes,** back to the last cold
 //!     start with restarted disks. It took those writes itself, or was given the receipts at the end of a
 //!     resync or a move. So a device that has dropped a write is found out with no other disk, and also
-//!     when that has returned blank.
+//!     when that has returned blank. A receipt that was given, or taken for a copy that was not yet read, is at
+//!     *second hand*: its write may have reached no copy that is left, with no device at fault.
 //! 11. **A block that vouches for others is set aside only if its disk may really lack a write of it.** Nothing
 //!     could vouch for it in turn. So the catalog lists each such write that skips a disk, before the write ends
 //!     and before that disk's resync begins (`metadata::absences`). It also lists what a resync overwrites, which

@@ -352,12 +352,13 @@ impl Play {
         world.repair_network();
     }
 
-    async fn act(&self) {
+    /// The first four drop writes or make some, and the fifth takes the disk back.
+    async fn act(&self, events: Range<u64>) {
         let (cluster, world, others) = (&self.cluster, &self.cluster.world, self.others());
         let (nodes, other) = (cluster.nodes(), world.choose(&others));
+        let event = world.random_in(events);
         // Nothing could show that the only vote disk has gone back.
         let may_go_back = self.newest.read(|view| !view.vote_disks().eq([self.id]));
-        let event = world.random_in(0..22);
         tracing::info!(event, liar = %self.id, "the next event");
         match event {
             0 => self.work().await,
@@ -385,7 +386,7 @@ impl Play {
 
     async fn act_often(&self, times: Range<u64>) {
         for _ in 0..self.cluster.world.random_in(times) {
-            self.act().await;
+            self.act(0..22).await;
             self.pause().await;
         }
     }
@@ -438,10 +439,9 @@ impl Play {
         let (liar, ledger) = (self.liar.lock(), self.clients.ledger.lock());
         let error = ledger.last_error.as_ref().map(Error::to_string);
         liar.has_gone_back && view.mirror_sets.iter().any(is_last)
-            || liar.has_lied && has_written_alone && error.is_some()
             || liar.has_lied
-                && liar.was_alone
-                && error.is_some_and(|it| it.contains("is damaged on every copy"))
+                && has_written_alone
+                && error.is_some_and(|it| !it.contains("is damaged on every copy"))
     }
 }
 
@@ -521,4 +521,48 @@ fn nor_if_the_other_copies_then_return_blank() {
         }
         play.comes_back().await;
     });
+}
+
+/// Each fault comes while writes are under way. With `may_go_back`, one disk may return blank or old.
+async fn no_write_is_dropped(world: World, may_go_back: bool) {
+    let play = Play::set(&world).await;
+    let cluster = &play.cluster;
+    for _ in 0..world.random_in(2..10) {
+        for _ in 0..world.random_in(1..6) {
+            play.clients.rounds.update(|it| *it += 1);
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 300)).await;
+        }
+        let all = [cluster.nodes(), cluster.disks()].concat();
+        match world.random_in(0..4) {
+            0 => all.iter().filter(|_| world.chance(0.4)).for_each(|it| play.stop(it)),
+            1 => cluster.nodes().iter().for_each(|it| play.stop(it)),
+            _ => {}
+        }
+        for _ in 0..world.random_in(1..4) {
+            let is_back = may_go_back && world.chance(0.2);
+            play.act(if is_back { 4..5 } else { 5..22 }).await;
+        }
+        if world.chance(0.3) {
+            world.heal();
+        }
+        play.pause().await;
+    }
+    let was_written_alone = play.liar.lock().was_written_alone;
+    let is_up = play.comes_back().await;
+    let error = play.clients.ledger.lock().last_error.clone();
+    if play.liar.lock().has_gone_back {
+        assert!(is_up || play.has_an_excuse(was_written_alone).await, "it stays down: {error:?}");
+    } else {
+        assert_eq!((is_up, error), (true, None));
+    }
+}
+
+#[test]
+fn disks_that_never_lie_give_no_error_and_no_endless_wait() {
+    simulate(0..6, |world| no_write_is_dropped(world, false));
+}
+
+#[test]
+fn nor_does_one_that_returns_blank_or_old_unless_it_had_the_only_copy() {
+    simulate(0..6, |world| no_write_is_dropped(world, true));
 }

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use conclave_cluster::{DiskState, DiskWait, Need, Note, Published, Topic};
 use conclave_disk::{ControlClient, Priority, RESERVED_BYTES};
 use conclave_redo::{Error, Lsn};
-use conclave_simulator::{Process, World, simulate};
+use conclave_simulator::{Lane, Probe, Process, World, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 use futures::future::join_all;
 
-use crate::damage::{copies_of, fill, ring_of};
+use crate::damage::{both_copies_of, copies_of, fill, ring_of};
 use crate::{Cluster, Layers, SECOND, commit, read_all, restart, start};
 
 type Records = Vec<(Lsn, Vec<u8>)>;
@@ -299,6 +299,119 @@ fn known_issue_a_dropped_commit_is_missed_after_a_restart_beside_a_blank_mirror(
     });
 }
 
+/// All that is left is just as if the commit had reached only the disk that dropped it, and the other had restarted.
+#[test]
+#[should_panic(expected = "a commit is lost")]
+fn known_issue_or_beside_a_mirror_that_is_old_by_less_than_a_stamp() {
+    simulate([0], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let mirror = scene.cluster.drive(scene.others[0].0);
+        let offset = scene.commit().await;
+        let (_, mirrored) = both_copies_of(&scene.cluster, b"a payment").remove(1);
+        scene.drop_write(offset);
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        mirror.poke(mirrored, &mirror.peek(mirrored + BLOCK_SIZE as u64, BLOCK_SIZE));
+        let found = scene.recover_while_others_return().await;
+        assert!(found.is_err() || found == Ok(scene.written), "a commit is lost");
+    });
+}
+
+/// All that is left is just as if the server had refused the first write, and one disk were blank.
+#[test]
+#[should_panic(expected = "a commit is lost")]
+fn known_issue_or_if_its_disk_has_kept_a_write_that_overlapped_it() {
+    simulate([0], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let redo = scene.cluster.next_life(2).await.layers.redo;
+        // The two blocks go out together, so the second does not show that the first was durable.
+        let records = [b"a payment".to_vec(), vec![7; BLOCK_SIZE]];
+        let ends = join_all(records.iter().map(|record| commit(&redo, record))).await;
+        scene.written.extend(ends.into_iter().map(Result::unwrap).zip(records));
+        let (drive, offset) = both_copies_of(&scene.cluster, b"a payment").remove(0);
+        drive.poke(offset, &drive.peek(offset + 2 * BLOCK_SIZE as u64, BLOCK_SIZE));
+        scene.cluster.node(2).kill();
+        scene.stop_others().await;
+        scene.cluster.drive(scene.others[0].0).wipe();
+        let found = scene.recover_while_others_return().await;
+        assert!(found.is_err() || found == Ok(scene.written), "a commit is lost");
+    });
+}
+
+/// The log outgrows the fillers that its mirrors have, and the lone copy drops the others.
+async fn drop_fillers_of_a_lone_copy(world: &World) -> Scene {
+    let mut scene = Scene::set(world).await;
+    scene.stop_others().await;
+    let redo = scene.cluster.next_life(2).await.layers.redo;
+    for _ in 0..80 {
+        scene.written.push((commit(&redo, b"more").await.unwrap(), b"more".to_vec()));
+    }
+    let offset = scene.commit().await;
+    world.sleep(SECOND).await;
+    scene.cluster.drive(scene.lone.0).poke(offset + BLOCK_SIZE as u64, &[0; 3 * BLOCK_SIZE]);
+    scene
+}
+
+#[test]
+fn a_filler_that_the_lone_copy_has_dropped_stops_no_recovery() {
+    simulate([0], |world| async move {
+        let scene = drop_fillers_of_a_lone_copy(&world).await;
+        scene.cluster.node(2).kill();
+        assert!(scene.recover_while_others_return().await == Ok(scene.written));
+    });
+}
+
+#[test]
+fn nor_does_it_after_the_mirrors_have_caught_up() {
+    simulate([0, 2], |world| async move {
+        let mut scene = drop_fillers_of_a_lone_copy(&world).await;
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        if world.seed() >= 2 {
+            scene.commit().await;
+        }
+        scene.cluster.node(2).kill();
+        assert!(scene.recover_while_others_return().await == Ok(scene.written));
+    });
+}
+
+/// All that is left is just as if the next log had had one block, and that had turned to zeros on both disks.
+#[test]
+#[should_panic(expected = "one disk stops recovery")]
+fn known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_note() {
+    simulate([0], |world| async move {
+        let scene = drop_fillers_of_a_lone_copy(&world).await;
+        let (drive, last) = copies_of(&scene.cluster, b"a payment").remove(0);
+        scene.cluster.node(2).kill();
+        scene.recover().await.unwrap();
+        drive.poke(last + BLOCK_SIZE as u64, &[0; BLOCK_SIZE]);
+        world.observe(|origin, Probe(name)| {
+            if *name == "redo: the end of a log is noted on every disk" {
+                origin.process.kill();
+            }
+        });
+        scene.cluster.node(2).restart();
+        world.sleep(5 * SECOND).await;
+        assert!(scene.recover_while_others_return().await.is_ok(), "one disk stops recovery");
+    });
+}
+
+/// The writer has stopped noting by then, so its last note must not pass for the end.
+#[test]
+fn a_later_commit_that_turns_to_zeros_on_every_copy_is_still_an_error() {
+    simulate([0, 2], |world| async move {
+        let scene = drop_fillers_of_a_lone_copy(&world).await;
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        world.sleep(SECOND * (world.seed() as u32 / 2)).await;
+        commit(&scene.cluster.next_life(2).await.layers.redo, b"the last").await.unwrap();
+        scene.cluster.node(2).kill();
+        for (drive, offset) in copies_of(&scene.cluster, b"the last") {
+            drive.poke(offset, &[0; BLOCK_SIZE]);
+        }
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
+    });
+}
+
 /// Writes are under way on every track when the writer dies.
 #[test]
 fn a_mirror_that_returns_blank_is_no_error_beside_a_copy_that_is_whole() {
@@ -321,6 +434,41 @@ fn a_mirror_that_returns_blank_is_no_error_beside_a_copy_that_is_whole() {
         cluster.node(1).restart();
         let logs = cluster.next_life(1).await.layers.redo.sealed_logs().await.unwrap();
         assert!(logs.iter().any(|it| it.member.node == NodeId(2) && it.end >= acknowledged));
+    });
+}
+
+/// The receipt for a block that reached one disk alone outlives that disk, on another that has caught up meanwhile.
+#[test]
+fn nor_is_a_receipt_that_was_handed_on_from_it() {
+    simulate([1, 3], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let (cluster, life) = (&scene.cluster, scene.cluster.next_life(2).await);
+        for disk in &scene.others {
+            world.cut_lane(&cluster.node(2), &cluster.disk(disk.0), Lane::DiskData);
+        }
+        let redo = life.layers.redo;
+        redo.append(redo.reserve(1).await.unwrap(), &[7]);
+        let holds_none = |disk: &DiskId| *disk != scene.lone && !scene.others.contains(disk);
+        let sets = life.membership.view().mirror_sets.clone();
+        let aloof = sets.iter().find(|set| set.iter().all(holds_none)).unwrap();
+        let (bystander, another) = (aloof[0], aloof[1]);
+        let since = || life.membership.view().disks[&bystander].since;
+        let before = since();
+        cluster.disk(bystander.0).restart();
+        world
+            .until(SECOND, || since() > before && life.membership.view().is_online(bystander))
+            .await;
+        cluster.nodes().iter().for_each(Process::kill);
+        cluster.disk(scene.lone.0).kill();
+        cluster.drive(scene.lone.0).wipe();
+        scene.others.iter().for_each(|disk| drop(cluster.disk(disk.0).restart()));
+        world.heal();
+        cluster.node(2).kill();
+        // With a second disk behind, sealing waits for the blank one.
+        cluster.disk(another.0).kill();
+        scene.others = vec![another];
+        let found = scene.recover_while_others_return().await;
+        assert_eq!(found, Ok(scene.written));
     });
 }
 

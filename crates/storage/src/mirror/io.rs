@@ -61,6 +61,18 @@ pub(crate) enum Payload {
     Zeros(u64),
 }
 
+impl Payload {
+    /// For a copy that is not yet read. If no other takes the write, a move or a resync may undo it.
+    fn at_second_hand(&self) -> Self {
+        match self {
+            Self::Receipted(data, (topic, note)) => {
+                Self::Receipted(data.clone(), (topic.at_second_hand(), *note))
+            }
+            other => other.clone(),
+        }
+    }
+}
+
 impl Put {
     fn bytes(&self) -> Range<u64> {
         match &self.payload {
@@ -124,7 +136,11 @@ impl Disks {
         span.mirrors.iter().chain(&span.shadows).map(move |copy| Put {
             disk: copy.disk,
             offset: self.offset(*copy, span.bytes.start),
-            payload: payload.clone(),
+            payload: if span.mirrors.contains(copy) {
+                payload.clone()
+            } else {
+                payload.at_second_hand()
+            },
         })
     }
 
@@ -329,6 +345,10 @@ impl Disks {
             let mut sent = Few::new();
             for put in std::mem::take(&mut unwritten) {
                 match routes.client(put.disk) {
+                    Some(client) if routes.online(put.disk).is_none() => {
+                        let early = Put { payload: put.payload.at_second_hand(), ..*put };
+                        sent.push((put, client, early.send(client, Durability::Durable, priority)));
+                    }
                     Some(client) => {
                         sent.push((put, client, put.send(client, Durability::Durable, priority)));
                     }

@@ -27,25 +27,67 @@ impl Disks {
         }
     }
 
-    /// Gives `disk` the receipts for what was copied to it. Returns whether it could, as
+    /// Gives `disk` the receipts for what was copied to it, among others. Returns whether it could, as
     /// [`Disks::copy_to`] does.
     pub async fn hand_on_receipts(&self, disk: DiskId) -> Result<bool, Error> {
         let (receipts, routes) = (self.receipts(|_| true).await?, self.routes()?);
         let Some(client) = routes.client(disk) else { return Ok(false) };
-        Ok(client.receipts(&receipts).await.is_ok())
+        Ok(client.receipts(&receipts.at_second_hand()).await.is_ok())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use conclave_cluster::Topic;
     use conclave_cluster::testing::disk_address;
+    use conclave_cluster::{Note, Topic};
+    use conclave_disk::Priority;
     use conclave_runtime::Watched;
     use conclave_simulator::{Probe, simulate};
+    use conclave_types::NodeId;
 
     use super::*;
+    use crate::mirror::{Payload, Span};
     use crate::testing::{self, Shape};
-    use crate::{NewDisk, Reshape};
+    use crate::{Location, NewDisk, Reshape};
+
+    /// A move or a resync may yet overwrite what these take, if it reaches no other copy.
+    #[test]
+    fn a_copy_that_is_not_yet_read_gets_no_receipt_at_first_hand() {
+        simulate(0..1, |world| async move {
+            let cluster = testing::start(&world, Shape::new(2, 4), testing::settings()).await;
+            let control = cluster.whole().await.control.node.0;
+            let group = cluster.next_life(3 - control).await.layers;
+            let is_resyncing = Watched::new(false);
+            let shared = is_resyncing.clone();
+            world.observe(move |origin, Probe(name)| {
+                if name.starts_with("storage: a disk was compared") {
+                    origin.process.pause();
+                    shared.set(true);
+                }
+            });
+            cluster.disk(2).restart();
+            is_resyncing.wait_for(|it| it.then_some(())).await;
+            let on = |disk| Location { disk: DiskId(disk), extent: 100 };
+            let (mirrors, shadows) = ([1, 2].map(on).into_iter(), [on(3)].into_iter());
+            let span =
+                Span { mirrors: mirrors.collect(), shadows: shadows.collect(), bytes: 0..4096 };
+            let (disks, topic, note) =
+                (&group.node().disks, Topic::OwnLog(NodeId(1)), Note([1; 3]));
+            let payload = Payload::Receipted(vec![7; 4096].into(), (topic, note));
+            disks.write(&Vec::from_iter(disks.puts(&span, payload)), Priority::Redo).await.unwrap();
+            for disk in 1..=3 {
+                let asked = disks
+                    .routes()
+                    .unwrap()
+                    .client(DiskId(disk))
+                    .unwrap()
+                    .receipts(&Notes::default());
+                let receipts = asked.await.unwrap();
+                assert_eq!(receipts.on(topic) == note, disk == 1);
+                assert_eq!(receipts.at_second_hand().on(topic.at_second_hand()), note);
+            }
+        });
+    }
 
     #[test]
     fn the_receipts_of_the_metadata_move_with_it() {

@@ -1,0 +1,18 @@
+# One disk that dropped a filler stopped recovery
+
+**How it showed.** While its mirrors were away, a disk dropped the filler after the end of a log on its first lap. The mirrors had never had it. So the place held zeros on every copy, which passes for a destroyed
+last block, and recovery needed `--give-up-damaged-log-ends`. That stayed so after the mirrors had caught up, for as far as fillers had been written ahead.
+
+**Cause.** Sealing took every such place to have held a filler on two disks.
+
+**Fix.** While a log may have one copy, its writer already notes its end before it acknowledges anything. Those notes are now *binding*: it goes on with them until it has made one that says that it stops.
+It makes that once the log has two copies again and it has written the fillers anew. If the last note is binding and the log reaches it, no commit can lie in the damaged place, and sealing goes on.
+
+**Tests.** In redo's `lone_copies`, `a_filler_that_the_lone_copy_has_dropped_stops_no_recovery` and `nor_does_it_after_the_mirrors_have_caught_up` gave the error before the fix.
+`a_later_commit_that_turns_to_zeros_on_every_copy_is_still_an_error` guards the other side. The random orders of `liar` had excused this error, and no longer do.
+
+**Still open.** A writer may die before its first binding note, at such a place. And if the lone disk drops both the filler and a block that is then cut, the zeros stay until a scrub or the next lap, which may end just there.
+Both look like a last block that two disks have destroyed, so they stay errors. The first has `known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_note`.
+
+**Cost.** When a log regains its second copy, one more note, and on the first lap commits wait for one write of at most 64 fillers. The last number of a log's note is now twice the epoch, plus one unless it binds.
+Only disks of the epoch record's format 7 have such notes.
