@@ -47,3 +47,20 @@ history. Loading it took 73, 43 and 40 s at 502bd95, and 46, 40 and 44 s at 9487
 ```sh
 target/release/conclave-scorecard OLD NEW --short --cases history-even --hold 30s    # and hub-killed for 12s, high-customers for 15s
 ```
+
+## All the fixes: 4faee0d against 463bb79
+
+As above, in turn and three times each, with the client of 463bb79, and each rate held for 20 s. The books were verified in every run. The machine's host was busy:
+its processors were withheld for 92, 23 and 4 s in all in the runs of 4faee0d, and for 56, 238 and 175 s in those of 463bb79, of some 1,500 s used. That overstates the cost, by an unknown amount.
+
+| case | commit | transfers a second | p99 ms | longest ms | hub µs | I/Os |
+|---|---|---|---|---|---|---|
+| long history | 4faee0d | 40,000 | 14.8, 12.3, 12.6 | 44, 26, 32 | 70.1, 66.0, 65.7 | 0.116, 0.119, 0.119 |
+| | 463bb79 | 40,000 | 13.8, 31.9, 13.7 | 23, 54, 37 | 76.4, 89.7, 75.8 | 0.132, 0.118, 0.121 |
+| hub killed | 4faee0d | 40,000 | 48, 88, 68 | 252, 336, 276 | | 0.091, 0.089, 0.091 |
+| | 463bb79 | 40,000 | 67, 90, 78 | 299, 295, 276 | | 0.147, 0.146, 0.147 |
+| high rate | 4faee0d | 120,600, 120,000, 120,000 | 774, 23, 17 | 815, 86, 88 | 64.3, 56.8, 54.4 | 0.026 |
+| | 463bb79 | 120,400, 116,600, 101,800 | 352, 770, 3,555 | 381, 823, 3,621 | 71.0, 76.9, 81.9 | 0.029, 0.029, 0.030 |
+
+- **40,000 a second still holds,** with about the same waits, also when the hub is killed. The hub takes some 15% more processor time for a transfer, and a run with a kill 60% more I/Os.
+- **120,000 a second did not hold in two runs of three,** and no run kept its p99 under 50 ms. 4faee0d also missed that in the one run in which much time was withheld.
