@@ -200,47 +200,101 @@ Entries stay as they were written, and many use words that the code has since gi
 
 One file for each bug that an independent review of 4faee0d found, or that attacks on the fixes found. Those still open are in the [README](../README.md#known-issues).
 
+- [A backup had the payments that came after a summary, but not the summary](bug-a-backup-between-a-drafts-place-and-its-commit.md)
 - [A bank made every payment of an account wait](bug-a-bank-makes-every-payment-wait.md)
 - [A value of the wrong type reached the ledger](bug-a-bank-makes-the-ledger-unreadable.md)
+- [A batch of settings kept its thread](bug-a-batch-of-settings-keeps-its-thread.md)
+- [With two failure groups, a page that had been written was taken for blank](bug-a-blank-page-for-one-that-was-written.md)
+- [A block that was reserved in two transactions held values that had been given](bug-a-block-in-two-transactions.md)
+- [A block that was reserved under a lock held another's values](bug-a-block-is-overtaken-before-its-commit.md)
 - [A block of a sequence that was reserved under a row's lock held values that had been given](bug-a-block-under-the-lock-of-a-row.md)
+- [A blocked request was answered after 14.5 s](bug-a-blocked-request-is-answered-late.md)
+- [A query saw changes that came after its `Bind`](bug-a-bound-query-saw-later-changes.md)
+- [A cascade had the administrator's rights](bug-a-cascade-had-the-administrators-rights.md)
 - [A change in WITH ran ahead of its reader](bug-a-change-in-with-ran-ahead.md)
+- [A change whose instance died was missing from the audit log](bug-a-change-is-missing-from-the-audit-log.md)
 - [A change of the vote disks could end the instance that was asked for it](bug-a-change-meets-an-unrecorded-move.md)
 - [A cold start left a good copy of the logs unread](bug-a-cold-start-leaves-one-copy.md)
-- [A copy appears later than its place in history (open)](bug-a-copy-appears-late.md)
+- [A column was taken from a table of the wrong schema](bug-a-column-of-the-wrong-schema.md)
+- [A command that was under way kept a retired key](bug-a-command-keeps-a-retired-key.md)
+- [A copy appeared later than its place in history](bug-a-copy-appears-late.md)
+- [Large work that reads a busy table and changes a view gets 40001 (open)](bug-a-copy-cannot-replace-a-view.md)
+- [A copy of the lone copy ended the wait, and a commit was lost](bug-a-copy-of-the-lone-copy-ended-the-wait.md)
 - [A draft committed a count that had rested on a hold which it gave up](bug-a-count-outlives-its-hold.md)
+- [A node in a crash loop could skip its rest](bug-a-crash-loop-skips-its-rest.md)
 - [The replacement of a dead disk waited for that disk](bug-a-dead-disk-is-waited-for.md)
 - [A plain file lost a write, with no disk damaged](bug-a-dead-turn-ends-twice.md)
+- [Behind late heartbeats, a disk that paused stalled payments for 5 to 7 s](bug-a-disk-pauses-behind-late-heartbeats.md)
 - [A draft waited for each key of a list](bug-a-draft-waits-for-each-key.md)
+- [A drain stalled payments for more than its quarter of a second](bug-a-drain-stalls-payments.md)
 - [A drain did not end](bug-a-drain-that-does-not-end.md)
+- [One disk that dropped a filler stopped recovery](bug-a-dropped-filler-stopped-recovery.md)
+- [A flood from a member's address kept it out](bug-a-flood-keeps-a-member-out.md)
 - [A flush could fail a bulk load](bug-a-flush-fails-a-load.md)
+- [A function ran beyond its limit, and a loop read the clock ahead](bug-a-function-ran-beyond-its-limit.md)
+- [`WHEN OTHERS` hid one of our limits](bug-a-handler-hid-one-of-our-limits.md)
+- [A caller's nonce had only 64 bits](bug-a-handshake-has-half-a-nonce.md)
+- [Behind late heartbeats, a hiccup cost a disk its place](bug-a-hiccup-behind-late-heartbeats.md)
 - [A large change in `WITH` overwrote what a trigger had written](bug-a-large-change-in-with-overwrote-a-trigger.md)
 - [A large move with `WITH` was refused](bug-a-large-move-was-refused.md)
 - [A late row was filled beyond a mark that its draft had taken](bug-a-late-row-passes-a-mark.md)
+- [A literal time moved with the session's zone](bug-a-literal-time-moved-with-the-zone.md)
+- [An advisory lock outlived its session for good](bug-a-lock-outlives-a-loss-of-contact.md)
+- [A lone disk dropped a page and its mark, and the old page was served](bug-a-lone-disk-drops-a-page-and-its-mark.md)
 - [The only online copy of a log dropped its last writes, and nobody noticed](bug-a-lone-log-drops-its-last-writes.md)
+- [A long query used up the timeout of the statement before it](bug-a-long-query-uses-up-an-earlier-timeout.md)
+- [A routine's loop read stale balances](bug-a-loop-read-stale-balances.md)
+- [A routine's loop still saw the wrong moment](bug-a-loop-saw-the-wrong-moment.md)
 - [An instance that had lost one lane stalled payments for 10 to 13 s](bug-a-lost-lane-stalls-for-ten-seconds.md)
+- [Beside an instance that hardly runs, one without a mesh stalled all for 10 s](bug-a-lost-mesh-beside-a-laggard.md)
 - [An old page was served while its mirror was away](bug-a-lost-write-of-the-only-copy.md)
+- [A machine that died with an instance and a disk stopped recovery](bug-a-machine-with-a-disk-is-waited-for.md)
 - [A small statement got 54000, because its table's manifest outgrew the cache](bug-a-manifest-larger-than-the-cache.md)
+- [A migration that looked at a busy sequence and set another never committed](bug-a-migration-beside-a-busy-sequence.md)
+- [A disk that had only just been added stopped a cold start](bug-a-new-disk-stops-a-cold-start.md)
 - [A new role could see and end the sessions of a dropped role of its name](bug-a-new-role-inherits-sessions.md)
 - [A page that had been given up came back without its last changes](bug-a-page-that-was-given-up-returns.md)
+- [A page whose only good copy could not be read during a recovery was lost for good](bug-a-page-was-given-up-for-good.md)
+- [One blank disk stopped recovery, over a block that nobody had been promised](bug-a-receipt-outlived-its-only-block.md)
+- [A lone client got 40001 because a replay could not show the same again](bug-a-replay-cannot-show-the-same.md)
+- [A report or `check` never reached the end of a growing table](bug-a-report-chases-a-growing-table.md)
+- [A restart ended the error for a dropped write, and the commit was gone](bug-a-restart-ended-the-error-for-a-dropped-write.md)
 - [A resync left no copy of a log that recovery would use](bug-a-resync-leaves-no-copy-of-a-log.md)
+- [A resync put back a sheet, which was then believed](bug-a-resync-put-back-a-sheet.md)
 - [A role filled the log](bug-a-role-fills-the-log.md)
 - [A role could hold a table for 30 s, and most of the time; an honest slow routine could not commit](bug-a-role-holds-a-table-most-of-the-time.md)
 - [A role that was held back got 57P03 or 08007; a loop of changes filled the audit log](bug-a-role-is-refused-for-its-own-load.md)
+- [A role stopped everybody's large messages](bug-a-role-stops-all-large-messages.md)
 - [A role could hold the ledger for as long as it liked](bug-a-role-stops-all-payments.md)
 - [A bank kept payments out by one turn after another](bug-a-role-takes-one-turn-after-another.md)
+- [A role's huge texts delayed the large messages of others](bug-a-roles-texts-take-the-budget-for-parsing.md)
 - [A row that kept its values was changed twice](bug-a-row-that-kept-its-values-was-changed-twice.md)
+- [A scrub left rot on a disk that had been away for a moment](bug-a-scrub-skips-a-disk-that-restarts.md)
+- [A scrub that had given up exited with 0](bug-a-scrub-that-gave-up-passed.md)
+- [Others did not see the `setval` of a transaction that cannot run again](bug-a-setval-that-cannot-run-again.md)
+- [A `setval` in large work was private until its transaction ended](bug-a-setval-was-private.md)
+- [A sick instance held the others up for 9 to 38 s, or for good](bug-a-sick-instance-stayed-too-long.md)
+- [An instance that is silent with the schema stalls all work](bug-a-silent-change-of-schema.md)
+- [A disk that was alive was given up when it was told to leave](bug-a-slow-disk-is-given-up.md)
 - [A hub that was slow, but alive, left outcomes unknown](bug-a-slow-hub-leaves-an-outcome-unknown.md)
 - [A terminated session seemed to go on](bug-a-terminated-session-seemed-to-go-on.md)
+- [A value from before a reload was given again](bug-a-value-from-before-a-reload.md)
+- [A function that returns void stopped at its first row](bug-a-void-function-stopped-at-its-first-row.md)
+- [A page was an error although its last write was on a disk](bug-a-write-without-a-mark.md)
 - [Instances never found a cluster whose disks had all been replaced](bug-all-disks-replaced.md)
 - [A request that aborted its hub was tried on the next](bug-an-abort-is-tried-on-a-second-hub.md)
+- [An earlier statement ran in place of one that failed](bug-an-earlier-statement-ran-in-place-of-one-that-failed.md)
+- [An expired certificate stopped the cluster](bug-an-expired-certificate-stops-the-cluster.md)
 - [A role that may only insert could hold a table for as long as it liked](bug-an-inserter-holds-a-table.md)
 - [A resync put an old copy in the place of the last write](bug-an-old-copy-replaces-an-unreadable-one.md)
+- [An undone setting was forgotten, and a null did not reset one](bug-an-undone-setting-was-forgotten.md)
 - [A `setval` that had been answered was lost, and a reserved block was another's](bug-answered-setval-is-lost.md)
 - [The arguments of a statement took memory without charge or limit](bug-arguments-are-not-charged.md)
 - [A verified backup restored a state that never existed](bug-backup-mixes-two-histories.md)
 - [A backup succeeded although a run that it shared had rotted](bug-backup-shares-a-rotten-run.md)
 - [A wrong filter admitted duplicates, even after the scrub had named it](bug-bad-filter-admits-a-duplicate.md)
 - [One bad sector stopped a rebuild for ever](bug-bad-sector-stops-a-rebuild.md)
+- [The barred names of a copy stopped too much](bug-barred-names-stop-too-much.md)
 - [A batch for a table that was gone spun on the hub](bug-batch-spins-on-a-dropped-tree.md)
 - [A load in many statements ran out of patches](bug-batches-in-one-transaction-run-out.md)
 - [An instance without a mesh was admitted for ever](bug-blocked-mesh-port-stalls-everyone.md)
@@ -248,6 +302,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A caller's search path redirected a hardened routine](bug-callers-search-path-redirects-settle.md)
 - [DROP TYPE … CASCADE dropped a whole column for one field](bug-cascade-drops-a-whole-column.md)
 - [`conclave check` passed tables with orphans](bug-check-misses-orphans.md)
+- [Above 2 TiB of pages, `check` looked for leaks in one stretch only](bug-check-searches-one-stretch.md)
 - [A returning disk's checksums were not heard](bug-checksums-of-a-returning-disk.md)
 - [An acknowledged update was dropped after ROLLBACK was prepared](bug-commit-dropped-after-preparing-rollback.md)
 - [An instance that kept crashing was always admitted at once](bug-crashing-instance-stops-everyone.md)
@@ -260,6 +315,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Instances that died in turn put off every recovery and checkpoint](bug-deaths-in-turn-put-off-every-recovery.md)
 - [A deferred foreign key showed a key that the role may not read](bug-deferred-check-shows-a-forbidden-key.md)
 - [Deferred triggers ran as the administrator](bug-deferred-trigger-runs-as-administrator.md)
+- [Deletes used up the headroom, and then gave no space back](bug-deletes-use-up-the-headroom.md)
+- [Wrong answers that PostgreSQL's regression SQL pointed to](bug-differences-from-the-regression-sql.md)
 - [A disk from before a restore passed for current](bug-disk-of-the-last-database.md)
 - [A drain aborted with much snapshot memory](bug-drain-aborts-with-much-snapshot-memory.md)
 - [A drain left a commit's outcome unknown](bug-drain-leaves-a-commit-unknown.md)
@@ -288,9 +345,14 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Indexes hid a transaction's own rows after ADD COLUMN](bug-index-misses-own-rows-after-add-column.md)
 - [A draft forgot what its workers read](bug-insert-from-own-table-misses-a-commit.md)
 - [A second copy of an instance had the first evicted](bug-instance-started-twice.md)
+- [Large changes in `WITH` were refused](bug-large-changes-in-with-were-refused.md)
+- [A large `DELETE` got 53100 on full disks](bug-large-delete-on-full-disks.md)
 - [A large disk that was away aborted instances](bug-large-disk-away-aborts-instances.md)
 - [A large insert returned no rows when it ran again](bug-large-insert-returns-nothing.md)
 - [A role's large messages starved other clients](bug-large-messages-pass-the-throttle.md)
+- [Large regular expressions on long texts were refused](bug-large-patterns-were-refused.md)
+- [Large work that made a sequence or a routine lost every run to others' new tables](bug-large-work-loses-its-identifiers.md)
+- [A sequence's `last_value` was ahead of its last draw](bug-last-value-was-ahead.md)
 - [A draft deleted a parent that had just been given a child](bug-late-child-of-a-parent-that-comes-again.md)
 - [With late heartbeats, the dead stayed members](bug-late-heartbeats-keep-a-dead-instance.md)
 - [With late heartbeats, payments were refused](bug-late-heartbeats-refuse-payments.md)
@@ -302,6 +364,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A load followed by many `setval`s never committed](bug-load-with-setvals-never-commits.md)
 - [`LOCK` outlasted its savepoint, and its commit failed a report](bug-lock-outlasts-its-savepoint-or-fails-a-report.md)
 - [Waits for locks that never ended](bug-lock-waits-never-end.md)
+- [Logins waited behind a role's long calls](bug-logins-wait-behind-long-calls.md)
 - [A lone client could not commit](bug-lone-client-cannot-commit.md)
 - [A long error aborted one hub after another](bug-long-error-kills-the-hubs.md)
 - [A look at a sequence that another had just set stalled for 8 s, and got 40001](bug-look-at-a-replaced-sequence.md)
@@ -310,6 +373,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A lost portal ended early, and held cursors showed rows that were rolled back](bug-lost-portal-ends-early.md)
 - [Runs that were thrown away carried out setval](bug-lost-run-restarts-a-sequence.md)
 - [A lost transaction took its `setval` with it, and its values were given again](bug-lost-setval-gives-values-twice.md)
+- [A request that locked many tables one by one got 40001](bug-many-locks-are-refused.md)
+- [Many roles left another no memory, and nothing enforced the bound](bug-many-roles-leave-another-no-memory.md)
+- [Many roles together took all connections, or all the space for spilling](bug-many-roles-take-all-connections.md)
 - [Members that each lacked a disk of their own waited for ever](bug-members-that-each-lack-a-disk.md)
 - [An instance that had once crashed in a loop was kept out for 28 s](bug-mended-instance-rejoins-late.md)
 - [A sequence gave values twice while a transaction moved it](bug-moved-sequence-gives-values-twice.md)
@@ -328,6 +394,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [One stale page was served, and deleted runs](bug-one-stale-page-is-served.md)
 - [The only copy of a log went back unnoticed](bug-only-copy-of-a-log-goes-back.md)
 - [Idle transactions made an instance refuse every statement](bug-open-transactions-stop-every-query.md)
+- [A deadlocked member's other reads and writes delayed its eviction](bug-other-traffic-hides-an-impasse.md)
+- [Parsing, compiling and wide expressions outlasted a cancel](bug-parsing-and-wide-expressions-outlast-a-cancel.md)
 - [A disk that alone was not put back was mixed with the past](bug-past-and-present-mixed.md)
 - [Plain files served rot](bug-plain-write-spreads-rot.md)
 - [The planner and stored formulas ignored a cancel](bug-planning-and-stored-formulas-ignored-a-cancel.md)
@@ -343,8 +411,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A replaced function changed what its callers compute](bug-replaced-function-changes-its-callers.md)
 - [What queries had spilled was never given back](bug-reports-fill-the-disks-for-good.md)
 - [A second run kept the older nextval and clock](bug-rerun-keeps-older-serial-and-time.md)
-- [A `LOCK` used up the timeout of an earlier statement](bug-rerun-uses-up-an-earlier-timeout.md)
 - [Later runs misplaced advisory locks](bug-rerun-misplaces-advisory-locks.md)
+- [A `LOCK` used up the timeout of an earlier statement](bug-rerun-uses-up-an-earlier-timeout.md)
 - [A transaction was run again without end, and beyond its timeout](bug-reruns-without-end.md)
 - [A batch was judged against a table as it was before a patch](bug-resent-rows-pass-after-a-large-copy.md)
 - [On a late link, each reset of a connection held a read up for 18 s](bug-reset-on-a-late-link-holds-a-read-up.md)
@@ -357,13 +425,16 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A change of type stored wrong rows](bug-retype-stores-wrong-rows.md)
 - [Descriptions of rows aborted the hub](bug-role-without-grants-crashes-the-hub.md)
 - [Heartbeats that grew with every epoch](bug-rolling-restarts-wedge-the-cluster.md)
+- [Rot on one disk lost pages whose mirrors were sound](bug-rot-in-a-page-and-its-witness.md)
 - [A draft whose writers were quicker than its rounds did not end](bug-rounds-that-only-grow.md)
 - [A routine altered the table that its caller was using](bug-routine-alters-the-table-in-use.md)
 - [A routine's search path held only for its own queries](bug-routine-truncates-the-callers-table.md)
 - [PL/pgSQL kept stale values](bug-routines-keep-stale-values.md)
+- [Routines were called wrongly](bug-routines-were-called-wrongly.md)
 - [Savepoints limited the number of batches](bug-savepoints-limit-the-batches.md)
 - [The scrub mended a block and did not say so](bug-scrub-does-not-count-a-repair.md)
 - [A log was sealed from one copy that had gone back](bug-sealed-from-one-old-copy.md)
+- [Seed 3000700: another change of disks that did not end in 90 s](bug-seed-3000700.md)
 - [Seed 617563: a change of disks that did not end in 90 s](bug-seed-617563.md)
 - [A sequence that was altered in large work gave values twice](bug-sequence-gives-values-twice.md)
 - [Handing a sequence over repeated numbers](bug-sequence-handed-over-repeats-numbers.md)
@@ -383,23 +454,33 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A stranger could test the administrator's password offline](bug-stranger-tests-passwords-offline.md)
 - [Strings in stored texts named other objects later](bug-strings-that-name-objects.md)
 - [An instance whose tasks waited for each other stayed a member](bug-tasks-that-wait-for-each-other.md)
+- [A text forgot that it came from a `name`](bug-text-forgot-that-it-was-a-name.md)
 - [The budgets of memory could add up to more than the machine has](bug-the-budgets-exceed-the-machine.md)
+- [The end of a queue before a vote disk cost a healthy instance its seat](bug-the-end-of-a-queue-costs-a-seat.md)
+- [Triggers and keys took wrong turns, and migrations touched more than they named](bug-triggers-and-keys-took-wrong-turns.md)
 - [Triggers were missed, and one could leave an orphan](bug-triggers-missed-and-orphans-kept.md)
 - [Triggers were seen, or tested, at the wrong moment](bug-triggers-store-wrong-rows.md)
+- [Triggers went on from replaced rows, and did not count a cascade](bug-triggers-went-on-from-replaced-rows.md)
 - [`TRUNCATE` gave its space back after up to 20 s](bug-truncate-gives-space-back-late.md)
 - [Two backups destroyed each other where the directory could not be locked](bug-two-backups-destroy-each-other.md)
 - [Bad sectors lost a disk, and stopped a rebuild](bug-two-bad-sectors-lose-a-disk.md)
 - [Late answers were taken for lost packets](bug-uneven-heartbeats-evict-a-healthy-instance.md)
+- [A routine's variables took other values than PostgreSQL's](bug-variables-took-other-values.md)
 - [ALTER TABLE changed what a view answers](bug-view-changes-its-answer.md)
+- [The waits for disks that stay](bug-waits-that-safety-needs.md)
 - [Large work had thousands of long values in memory at once](bug-wide-load-fills-the-memory.md)
 - [Wide numbers still outlasted a timeout](bug-wide-numbers-outlast-a-timeout.md)
 - [A WITH query was run anew at each mention](bug-with-query-loses-rows.md)
+- [What a statement said was passed over, or a name meant something else](bug-written-and-passed-over.md)
 - [Zeros overwrote the last good copy in a file that had moved](bug-zeros-beside-a-move.md)
+- [A resync wrote zeros over what may have been the last good copy](bug-zeros-replace-an-unreadable-block.md)
 
 ## Checking the fixes
 
+- [An independent attack as a bank, as a role with no grants and as a stranger](attack-on-clients.md)
 - [An attack on the rules that evict for an impasse, a slow link or a lost lane](attack-on-cluster.md)
 - [An attack on the fixes for large work and for sessions](attack-on-large-work-and-reruns.md)
+- [An independent attack on migrations, routines and portals](attack-on-migrations.md)
 - [An independent attack on the late fixes of SQL, forwarding and hostile clients](attack-on-sql.md)
 - [An attack on the witness of the pages, and on the last fixes of storage](attack-on-storage.md)
 - [Tests that the fixes for hostile clients changed](changed-tests-clients.md)
@@ -412,8 +493,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The fault tests that changed with the wait for missing disks](changed-tests-votes-and-backups.md)
 - [Checking large work after its fixes](check-of-large-work.md)
 - [Random migrations against PostgreSQL 15](check-of-migrations.md)
+- [Where the old doubts about progress stand](check-of-old-doubts.md)
 - [Random SQL against PostgreSQL 15](check-of-queries.md)
 - [Sessions, checked against PostgreSQL and under faults](check-of-sessions.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)
+- [What disks can still lose, and why](what-can-still-be-lost.md)
 - [What the fixes cost payments](what-the-fixes-cost.md)
