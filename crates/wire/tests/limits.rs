@@ -313,11 +313,21 @@ fn a_roles_large_message_delays_nobody_elses() {
     });
 }
 
-/// Its texts take many turns on the threads to be planned, and each turn comes late.
 #[test]
 fn a_role_does_not_take_the_whole_budget_for_parsing() {
+    parse_beside_the_texts_of(["bank", "bank"]);
+}
+
+#[test]
+#[should_panic(expected = "it waited for the other role's texts")]
+fn known_issue_two_roles_do_not_take_the_whole_budget_for_parsing() {
+    parse_beside_the_texts_of(["bank", "branch"]);
+}
+
+/// Those texts take many turns on the threads to be planned, and each turn comes late.
+fn parse_beside_the_texts_of(roles: [&'static str; 2]) {
     const LARGEST: usize = 80_000;
-    simulate(0..1, |world| async move {
+    simulate(0..1, move |world| async move {
         let change = |settings: &mut Settings| {
             (settings.batch_bytes_max, settings.message_bytes_max) = (1000, LARGEST);
             settings.large_messages_bytes_max = 2 * LARGEST;
@@ -326,15 +336,16 @@ fn a_role_does_not_take_the_whole_budget_for_parsing() {
         let (_server, runtime) = start_changed(&world, memory, change).await;
         let create = format!(
             "create user bank password 'secret'; create user other password 'secret'; \
-             create view wide as select array[{}1] as a; grant select on wide to bank\0",
+             create user branch password 'secret'; \
+             create view wide as select array[{}1] as a; grant select on wide to bank, branch\0",
             "1,".repeat(8_000)
         );
         let mut administrator = log_in(&runtime).await.unwrap();
         ask(&mut administrator, &message(b"Q", create.as_bytes()), b'Z').await.unwrap();
         let mut other = log_in_as(&runtime, "other").await.unwrap();
         let mut hogs = Vec::new();
-        for _ in 0..2 {
-            hogs.push(log_in_as(&runtime, "bank").await.unwrap());
+        for role in roles {
+            hogs.push(log_in_as(&runtime, role).await.unwrap());
         }
         let lag = Duration::from_millis(10);
         world.process("node1").overload(lag);

@@ -151,6 +151,26 @@ fn a_report_that_is_slower_than_the_writer_ends() {
     .assert_reached(&["snapshot: a scan ended at its horizon"]);
 }
 
+/// A row of the snapshot lies beyond the keys that are added, so the scan has no horizon.
+#[test]
+#[should_panic(expected = "it is still chasing the writer")]
+fn known_issue_a_slow_report_passes_rows_that_are_added_in_its_middle() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut connection) = start(&world, 20).await;
+        let last = "INSERT INTO notes VALUES (2000000000, 0, '')";
+        assert_eq!(ask(&mut connection, last).await.error, None);
+        cluster.node(1).overload(10 * MILLISECOND);
+        let report = async {
+            tokio::select! {
+                biased;
+                _ = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20") => {}
+                () = world.sleep(2 * BOUND - MILLISECOND * 10) => panic!("it is still chasing the writer"),
+            }
+        };
+        beside_batches_of(200, (&world, &cluster), report).await;
+    });
+}
+
 /// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.
 #[test]
 fn a_horizon_hides_no_row_of_the_snapshot() {
