@@ -180,3 +180,6 @@ One `back-up-and-fall-silent` missed its aim, as its runs were freed after 2 s; 
 that the test had stopped then counted as unanswered. For that victim's clients the pause now counts for 20 s at most. They go on waiting, and their answers are judged; all else is as before.
 
 With both fixes, 70 storms ran beside 1.6 million commits, 30 of them in scrubs and 20 in backups. The only broken claim was one more reservation's 57P03.
+
+**At 40750a0,** the same rounds ran for as long as there was time, at a load of 75 to 90: 17 of the 31, with the trades, storms, lone copies, large work and changes of disks. In 166 episodes and
+4.2 million commits nothing was lost and no answer was wrong. Both rounds with trades missed the 0.25 s of a drain (P31).
