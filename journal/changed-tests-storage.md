@@ -88,3 +88,6 @@ One more independent review compared this.
 | `a_crash_in_the_first_write_of_a_sheet_loses_no_marks` forges the sheet of the next growth | Rightly moved, since a sheet of pages that exist is no longer zeros after a crash, and it makes the same demands. **But it was milder, and is tightened.** It planted the sheet already set aside, where a crash leaves it sound. Six more seeds leave it sound, three of them with its disk away during the growth. |
 
 That review also made the earlier scenes of the witness plant `NoLabels`, so that they meet the same disks as before.
+
+**Two tests of repeated scrubs** in `settlement.rs` let a pass take one step after `status` had shown a disk offline, and then waited for it to have missed that disk. One waited in vain once.
+Probably its step came before the instance knew, and the next was due in half an hour; that is inferred, not traced. They now bring up to four steps. Their assertions and limits are the same. Nobody else has checked this yet.

@@ -205,6 +205,20 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
     cluster.succeed(["check"]);
 }
 
+/// Has a resting pass take steps until one has missed the disk that is offline. `status` reads the votes,
+/// so it can know of that before the instance does, and one step may come too early.
+fn await_missed_copies(cluster: &Testbed) {
+    let mut looks = 0;
+    cluster.await_until("the disk has been missed", || {
+        looks += 1;
+        if looks % 10 == 0 && looks <= 40 {
+            // A new rate ends the rest, and so brings a step.
+            cluster.succeed(["scrub", "--detach", "--rate", &format!("{}KiB", 1 + looks / 10)]);
+        }
+        cluster.status().scrub?.running.filter(|pass| pass.missed_copies)
+    });
+}
+
 #[test]
 fn a_scrub_fails_if_each_of_its_passes_has_missed_a_disk() {
     let cluster = Testbed::start(PROGRAM, Options { instances: 1, ..Options::default() });
@@ -226,8 +240,7 @@ fn a_scrub_fails_if_each_of_its_passes_has_missed_a_disk() {
         await_pass(number, false);
         cluster.kill(Process::Disk(disk));
         await_disk(DiskState::Offline);
-        // A new rate ends the rest, and so brings a step.
-        cluster.succeed(["scrub", "--detach", "--rate", "2KiB"]);
+        await_missed_copies(&cluster);
         await_pass(number, true);
         cluster.launch(Process::Disk(disk));
         await_disk(DiskState::Online);
@@ -254,9 +267,7 @@ fn a_scrub_that_is_repeated_tells_of_all_its_repairs() {
     cluster.kill(Process::Disk(disk as u16));
     await_disk(DiskState::Offline);
     cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
-    cluster.await_status("the disk has been missed", |status| {
-        status.scrub.iter().flat_map(|it| &it.running).any(|pass| pass.missed_copies)
-    });
+    await_missed_copies(&cluster);
     cluster.launch(Process::Disk(disk as u16));
     await_disk(DiskState::Online);
     let device = std::fs::File::options().write(true).open(cluster.disk_path(disk as u16));
