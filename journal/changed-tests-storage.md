@@ -89,5 +89,6 @@ One more independent review compared this.
 
 That review also made the earlier scenes of the witness plant `NoLabels`, so that they meet the same disks as before.
 
-**Two tests of repeated scrubs** in `settlement.rs` let a pass take one step after `status` had shown a disk offline, and then waited for it to have missed that disk. One waited in vain once.
-Probably its step came before the instance knew, and the next was due in half an hour; that is inferred, not traced. They now bring up to four steps. Their assertions and limits are the same. Nobody else has checked this yet.
+**Three tests of repeated scrubs** in `settlement.rs` let a pass take one step after `status` had shown a disk offline, and demanded that it had missed that disk. One waited in vain once.
+Probably its step came before the instance knew; that is inferred, not traced. An independent review, by reading, found the tests wrong, and a first change that brought four steps looser.
+As it advised, they now wait until the instance knows, and still allow one step. Their assertions and limits are the same.

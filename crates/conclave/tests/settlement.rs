@@ -187,7 +187,7 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
         let has_it = |status: &Status| status.disks[disk as usize - 1].state == state;
         cluster.await_status("the disk has come or gone", has_it);
     };
-    cluster.kill(Process::Disk(disk as u16));
+    kill_disk_for_the_instance(&cluster, disk as u16);
     await_disk(DiskState::Offline);
     let device = std::fs::File::options().write(true).open(cluster.disk_path(disk as u16));
     let extent_size = conclave_storage::Settings::default().extent_size;
@@ -203,20 +203,6 @@ fn a_scrub_that_missed_a_disk_reads_it_when_it_is_back() {
     await_disk(DiskState::Online);
     cluster.succeed(["scrub", "--rate", "1GiB"]);
     cluster.succeed(["check"]);
-}
-
-/// Has a resting pass take steps until one has missed the disk that is offline. `status` reads the votes,
-/// so it can know of that before the instance does, and one step may come too early.
-fn await_missed_copies(cluster: &Testbed) {
-    let mut looks = 0;
-    cluster.await_until("the disk has been missed", || {
-        looks += 1;
-        if looks % 10 == 0 && looks <= 40 {
-            // A new rate ends the rest, and so brings a step.
-            cluster.succeed(["scrub", "--detach", "--rate", &format!("{}KiB", 1 + looks / 10)]);
-        }
-        cluster.status().scrub?.running.filter(|pass| pass.missed_copies)
-    });
 }
 
 #[test]
@@ -238,9 +224,10 @@ fn a_scrub_fails_if_each_of_its_passes_has_missed_a_disk() {
     let scrub = start(cluster.command(["scrub", "--rate", "1KiB"]));
     for number in 1..=3 {
         await_pass(number, false);
-        cluster.kill(Process::Disk(disk));
+        kill_disk_for_the_instance(&cluster, disk);
         await_disk(DiskState::Offline);
-        await_missed_copies(&cluster);
+        // A new rate ends the rest, and so brings a step.
+        cluster.succeed(["scrub", "--detach", "--rate", "2KiB"]);
         await_pass(number, true);
         cluster.launch(Process::Disk(disk));
         await_disk(DiskState::Online);
@@ -264,10 +251,12 @@ fn a_scrub_that_is_repeated_tells_of_all_its_repairs() {
         let has_it = |status: &Status| status.disks[disk as usize - 1].state == state;
         cluster.await_status("the disk has come or gone", has_it);
     };
-    cluster.kill(Process::Disk(disk as u16));
+    kill_disk_for_the_instance(&cluster, disk as u16);
     await_disk(DiskState::Offline);
     cluster.succeed(["scrub", "--detach", "--rate", "1KiB"]);
-    await_missed_copies(&cluster);
+    cluster.await_status("the disk has been missed", |status| {
+        status.scrub.iter().flat_map(|it| &it.running).any(|pass| pass.missed_copies)
+    });
     cluster.launch(Process::Disk(disk as u16));
     await_disk(DiskState::Online);
     let device = std::fs::File::options().write(true).open(cluster.disk_path(disk as u16));
@@ -310,4 +299,13 @@ fn a_scrub_mends_a_rotten_disk_beside_payments_and_outlives_its_control_node() {
     assert!(finish(scrub).unwrap().contains("0 beyond repair"));
     assert_eq!(cluster.status().scrub.unwrap().last.unwrap().number, 1);
     assert_books(&cluster, 1, 6 * PAYMENTS);
+}
+
+/// `status` reads the votes, so it can show a disk offline before the only instance knows of that.
+fn kill_disk_for_the_instance(cluster: &Testbed, disk: u16) {
+    let event = format!("disk {disk} went offline");
+    let times = || cluster.log(Process::Instance(1)).matches(&event).count();
+    let before = times();
+    cluster.kill(Process::Disk(disk));
+    cluster.await_until("the instance knows of it", || (times() > before).then_some(()));
 }
