@@ -9,5 +9,5 @@ sessions of one role could hold all of it, for as long as they could make planni
 
 **Test.** `limits::a_role_does_not_take_the_whole_budget_for_parsing`, which fails without the fix.
 
-**Cost.** Three of a role's statements of 640 KiB or more are parsed at once, where four were. Two roles together can still fill the budget, which bounds memory. Others
-then wait in order of arrival.
+**Cost.** Three of a role's statements of 640 KiB or more are parsed at once, where four were. Two roles together could still fill the budget, which
+[is mended too](bug-two-roles-keep-the-budget-for-parsing.md).

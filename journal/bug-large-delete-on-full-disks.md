@@ -17,4 +17,4 @@ sixty-fourth of itself. A small one keeps an eighth, or nothing if it has no run
 The leaves that the flush empties cannot pay for it, as the file of pages never shrinks: that would take moving pages, which no layer can do.
 
 **Two neighbours of K29 stay for the same reason,** and P28 allows both, as each is a write that needs new extents: a bulk load, which sorts through runs,
-cannot use emptied pages, and a new instance needs a log of its own. The README lists them.
+cannot use emptied pages, and a new instance needs a log of its own. The README lists them, and [all three were tried again](attempts-on-full-disks.md).

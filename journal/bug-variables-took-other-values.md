@@ -15,4 +15,5 @@
 
 **Test.** `written::variables`. Its script differed before.
 
-**Cost.** A routine that PostgreSQL refuses for these reasons now fails here too. `FOREACH` that takes apart rows without a named type gets 0A000.
+**Cost.** A routine that PostgreSQL refuses for these reasons now fails here too. `FOREACH` that takes apart rows without a named type gets 0A000, which is a known issue: a routine is compiled with the types of its
+fields, and such an array has none. Taking the rows apart as they come was not tried.

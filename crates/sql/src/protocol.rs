@@ -187,7 +187,7 @@ pub trait Client: Send {
     /// that at will, but can make only so many different ones.
     fn audit_change(&mut self, _change: &str, _stage: ChangeStage) {}
 
-    /// Says that the batch has been parsed, and that a role has paid for the trees or let go of them.
+    /// Says that the batch has been parsed, and that a role has paid for the trees or let go of them. Planning follows.
     fn note_parsed(&mut self) {}
 
     /// Whether the connection is known to be closed. It is asked while a statement waits for a lock.

@@ -127,24 +127,30 @@ impl Statement {
         parts.all(|part| matches!(part.statement, ast::Statement::Query(_)))
     }
 
-    /// Charges the role that `engine` serves for the tree and the plan, unless someone has paid.
-    pub fn pay(&self, engine: &Engine, interrupts: Interrupts) -> Flow<()> {
+    /// Charges the role that `engine` serves for the tree and the plan, unless someone has paid. Just
+    /// before, it is to `refund` what has stood in for the tree.
+    pub fn pay(&self, engine: &Engine, interrupts: Interrupts, refund: impl FnOnce()) -> Flow<()> {
         if self.is_paid() {
             return Ok(());
         }
-        let length = self.template.text.len();
-        // A role that has used up its share must still be able to end a transaction, or to deallocate.
-        if self.planned().is_some() || length > CONTROL_TEXT_MAX {
+        if let Some(tree) = self.price_of_tree() {
             let catalog = engine.latest_catalog();
             let plan = interrupts.run(|| self.planned().and_then(|_| self.plan(&catalog).ok()))?;
             let small_plan = plan.as_ref().map_or(0, |plan| plan.memory_bytes.min(GRAIN));
-            let tree = (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX);
+            refund();
             let payment = Reservation::for_statement(tree + small_plan, engine)?;
             plan.map(|plan| self.pay_for(&plan, engine)).transpose()?;
             *self.payment.lock() = Some(payment);
         }
         self.is_paid.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// A role that has used up its share must still be able to end a transaction, or to deallocate: those are free.
+    pub fn price_of_tree(&self) -> Option<usize> {
+        let length = self.template.text.len();
+        (self.planned().is_some() || length > CONTROL_TEXT_MAX)
+            .then(|| (TREE_WEIGHT * length).min(4 * length + TREE_BYTES_MAX))
     }
 
     /// A statement may come to have many plans, as the search path or the schema changes.

@@ -12,7 +12,7 @@
 //! 3. Until it has proved its password, a client can make us hold a few kilobytes for a few
 //!    seconds. Afterwards what a role sends, and has yet to read, counts towards its share of the
 //!    engine's memory. Its large messages also wait for each other, and for others' only while those of
-//!    several roles are parsed.
+//!    several roles are parsed, never while they are planned.
 //! 4. Connections outlive the engine. While there is none, logins and requests get 57P03 at once,
 //!    and no idle connection keeps an evicted engine's memory alive.
 //! 5. A server that drains closes a connection only between requests, with 57P01, and runs nothing

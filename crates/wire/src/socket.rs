@@ -234,7 +234,7 @@ impl Socket {
     }
 
     /// Whether the messages so far may keep a thread for long while they are parsed and planned. If so, it
-    /// waits for its role's `share` of the budget for that, and only then for the budget itself.
+    /// waits for its role's `share` of the budget for parsing, and only then for the budget itself.
     pub async fn may_hog(&mut self, share: &Arc<Semaphore>) -> bool {
         let Some(budget) = self.budget.as_ref().filter(|_| !self.is_trusted) else { return false };
         let bytes = budget.num_permits() as u32;

@@ -319,8 +319,7 @@ fn a_role_does_not_take_the_whole_budget_for_parsing() {
 }
 
 #[test]
-#[should_panic(expected = "it waited for the other role's texts")]
-fn known_issue_two_roles_do_not_take_the_whole_budget_for_parsing() {
+fn two_roles_do_not_take_the_whole_budget_for_parsing() {
     parse_beside_the_texts_of(["bank", "branch"]);
 }
 

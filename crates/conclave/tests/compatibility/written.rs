@@ -270,6 +270,20 @@ fn known_issue_a_literal_time_is_read_only_when_postgresql_reads_it() {
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
+    let mut comparison = Comparison::start();
+    let statements = ["r IN ARRAY ARRAY[(1, 2)]", "a, b IN ARRAY ARRAY(SELECT (1, 2))"].map(|it| {
+        format!("DO $$ DECLARE r record; a int; b int; BEGIN FOREACH {it} LOOP END LOOP; END $$")
+    });
+    for sql in &statements {
+        comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
+    }
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
 /// One of each kind that `journal/attack-on-migrations.md` lists.
 #[test]
 #[should_panic(expected = "all of them differ")]

@@ -6,6 +6,7 @@
 
 mod cancel;
 mod command;
+mod deposit;
 mod forward;
 mod names;
 mod remote;
@@ -25,6 +26,7 @@ use conclave_transaction::AccessSet;
 use conclave_value::{SqlError, fuel, timestamp_of};
 
 pub use self::cancel::Canceller;
+use self::deposit::Deposit;
 pub(crate) use self::forward::{BatchTurns, serve};
 use self::names::{Names, Reader};
 pub(crate) use self::remote::HostedSessions;
@@ -40,6 +42,7 @@ use crate::execute::{
     release_is_blocked,
 };
 use crate::plan::effort::PREDICTING_FUEL;
+use crate::statement::Statement;
 use crate::stop::{Stop, blames_a_failure, not_serving};
 use crate::{ChangeStage, Client, Disconnected, Engine, Request, Response, TransactionStatus};
 
@@ -261,7 +264,7 @@ impl Session {
         let limited = engine.filter(|engine| engine.role().is_some());
         let opens_block = Step::leave_block_open(&steps);
         let is_paid = match limited {
-            Some(engine) => self.pay(engine, &mut steps).await,
+            Some(engine) => self.pay(engine, &mut steps, client).await,
             None => true,
         };
         client.note_parsed();
@@ -331,17 +334,27 @@ impl Session {
 
     /// Charges a role for its statements and their names. The first that it cannot afford fails.
     /// Returns whether it could afford all.
-    async fn pay(&mut self, engine: &Engine, steps: &mut Vec<Step>) -> bool {
-        let (position, error) = match self.names.weigh(engine) {
-            Err(error) => (0, error),
-            Ok(()) => match self.pay_for_statements(engine, steps).await {
-                Ok(()) => return true,
-                Err((position, stop)) => (position, stop.into_error()),
-            },
+    async fn pay(
+        &mut self,
+        engine: &Engine,
+        steps: &mut Vec<Step>,
+        client: &mut dyn Client,
+    ) -> bool {
+        let (mut deposit, mut is_paid) = (Deposit::default(), true);
+        let mut refuse = |steps: &mut Vec<Step>, (position, error)| {
+            steps.truncate(position);
+            steps.push(Step::Fail(error));
+            is_paid = false;
         };
-        steps.truncate(position);
-        steps.push(Step::Fail(error));
-        false
+        let names = self.names.weigh(engine).map_err(|error| (0, error));
+        if let Err(refusal) = names.and_then(|()| deposit.cover(steps, engine)) {
+            refuse(steps, refusal);
+        }
+        client.note_parsed();
+        if let Err((position, stop)) = self.pay_for_statements(engine, steps, deposit).await {
+            refuse(steps, (position, stop.into_error()));
+        }
+        is_paid
     }
 
     /// A statement is planned to be weighed, and there may be thousands.
@@ -349,6 +362,7 @@ impl Session {
         &mut self,
         engine: &Engine,
         steps: &[Step],
+        mut deposit: Deposit,
     ) -> Result<(), (usize, Stop)> {
         let (identity, runtime, mut burnt) = (&self.identity, engine.runtime(), 0);
         let timeout = self.current_configuration().statement_timeout;
@@ -356,7 +370,8 @@ impl Session {
         for (position, step) in steps.iter().enumerate() {
             let deadline = timeout.map(|limit| runtime.now() + limit);
             let interrupts = Interrupts::Session { identity, engine, deadline };
-            step.pay(engine, interrupts).map_err(|stop| (position, stop))?;
+            let pay = |it: &Statement| it.pay(engine, interrupts, || deposit.refund(position));
+            step.unpaid_statement().map_or(Ok(()), pay).map_err(|stop| (position, stop))?;
             burnt += fuel::take();
             if burnt > PREDICTING_FUEL {
                 runtime.yield_now().await;

@@ -298,14 +298,14 @@ impl Step {
         }
     }
 
-    /// Charges a role for the statement that this uses or names.
-    pub fn pay(&self, engine: &Engine, interrupts: Interrupts) -> Flow<()> {
+    /// The statement that this uses or names, if nobody has paid for it.
+    pub fn unpaid_statement(&self) -> Option<&Statement> {
         match self {
             Self::Parse(prepared)
             | Self::Run(
                 Run { arguments: Arguments::Naming(prepared), .. } | Run { prepared, .. },
-            ) => prepared.statement.pay(engine, interrupts),
-            _ => Ok(()),
+            ) => Some(&*prepared.statement).filter(|it| !it.is_paid()),
+            _ => None,
         }
     }
 
