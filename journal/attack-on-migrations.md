@@ -38,13 +38,11 @@ A change of type under a view is now refused.
 
 ## What still differs
 
-Beside what docs/sql.md lists. `written::known_issue_every_mistake_gets_postgresqls_error` has one of each. They were not mended, since PostgreSQL fails
-in all but the messages and notices, and a stricter rule here could refuse what it accepts.
+Beside what docs/sql.md lists. `written::known_issue_every_mistake_gets_postgresqls_error` has one of each. The [other mistakes that were accepted](bug-mistakes-were-accepted.md) are mended.
+Mending these was not tried. None gives a wrong value.
 
-- We accept a variable that has the name of a relation or of a column in `ON CONFLICT`;
-  `TRUNCATE`, `ALTER TABLE` or `CREATE INDEX` with checks pending, which are still made at the commit; a join that finds a row again after its trigger has changed it instead;
-  and a second `Execute` of a change, which does nothing.
+- A table under an open cursor may be emptied or altered, where PostgreSQL gives 55006. The cursor keeps its rows, or gets 0A000.
+- A join that finds a row again after its trigger has changed it instead gets 0A000, not 27000.
 - Messages name a table outside `public` with its schema.
-- A cursor that has failed is gone (34000), where PostgreSQL keeps it to give 55000.
 - If a deferred check fails an implicit commit, the notices of its last statement are dropped.
 - `SET CONSTRAINTS` in a block within one that fails is undone, which PostgreSQL forgets to do.

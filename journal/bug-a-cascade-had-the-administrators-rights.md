@@ -10,4 +10,4 @@ and wrote to a table that neither role could. PostgreSQL gives 42501.
 **Test.** `written::changed_meanwhile`, whose delete was accepted before.
 
 **Cost.** Grants have one more bit, within the catalog's format 8. The role cannot be dropped until the table is given away, as in PostgreSQL.
-The catalog still shows the administrator as the owner, so a dump lacks the `OWNER TO`.
+Dumps were [mended later](bug-a-dump-lost-its-owners.md).

@@ -23,5 +23,15 @@ each instruction with such a literal, and gets 0A000 if the value would be anoth
 **Cost.** A routine that reaches such a literal cannot run on the hub. One with `'now'` is refused in a session's second transaction, where PostgreSQL gives the time of the first.
 What a statement takes to the hub has the time too, within protocol 35.
 
+## A statement that changes the zone itself
+
+**How it showed.** An independent review inserted a literal from a query that called `set_config`. The rows got the literal as of the new zone.
+
+**Fix.** A statement that may change a setting is planned with its literals already read, and so is every `EXECUTE`. A routine's statement is checked afterwards too, and gets 0A000.
+
+**Test.** The last group of `written::literal_times`, which differed before.
+
+**Cost.** A statement with such a literal is planned at each run if its tables have triggers, or it calls what may set something.
+
 **Still open.** PostgreSQL also reads again after `ANALYZE`, which it runs by itself whenever it likes, and keeps the literals of a function in SQL only if it has inlined that into a plan which it keeps.
 No rule can follow that. Refusing every such literal would break the many statements whose value never changes. It is a known issue.

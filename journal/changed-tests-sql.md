@@ -51,3 +51,18 @@ Another independent review read these.
 | `with_large_table` | 1,000 rows and 256 KiB, for 4,000 and 1 MiB. | As strict. The table is still twice the memory, has long values, and gets 54000 in the known issue that shares it. The sums are exact. |
 
 Since then `small_answers.sql` expects the refusal of a column's `COLLATE "POSIX"`, no longer of `"C"`, which `written::collations` compares with PostgreSQL.
+
+## The changes of 89fb398b
+
+An independent review ran these against PostgreSQL 15, with about 170 messages of its own. 40ae4710 and 7ef5c388 only added tests.
+
+| test | change | verdict |
+|---|---|---|
+| `known_issue_a_literal_time_is_read_only_when_postgresql_reads_it` | Two of its three statements were replaced. | Sound. Both are in `written::literal_times`, which demands PostgreSQL's answers. All three that it has now must still differ. |
+| `changed_meanwhile.sql`, `settings.sql` | More lines. | Stricter. |
+
+`clients::a_dump_keeps_the_collation_of_a_column_that_was_made_from_a_name` fails on the program before its fix, at the restore of a default. Without that default, the old program's dump lacks the collation, and its answer is wrong.
+
+The review then moved the mended statements of `known_issue_every_mistake_gets_postgresqls_error` to `written::mistakes` and `written::a_portal_that_has_ended_changes_nothing_more`, and gave it one that still differs.
+`schema::the_functions_of_the_catalog_take_any_identifier` gave `has_table_privilege` numbers for privileges, and demanded no error, where PostgreSQL gives 22023. It now gives it real ones with
+the same identifiers, and demands a clean error for each bad text.

@@ -29,7 +29,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         plan: &Plan,
         arguments: &[Value],
         formats: &Formats,
-    ) -> Flow<()> {
+    ) -> Flow<Outcome> {
         let mut frame = Frame::new(arguments, plan.slot_count);
         let fields = plan.fields.as_deref().unwrap_or_default();
         let outcome = match &plan.body {
@@ -57,7 +57,7 @@ impl<'e, 'a> Responder<'e, 'a> {
                 outcome
             }
         };
-        self.complete(outcome)
+        self.complete(outcome).map(|()| outcome)
     }
 
     pub fn complete(&mut self, outcome: Outcome) -> Flow<()> {
@@ -228,10 +228,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     pub async fn resume_portal(&mut self, id: u64, limit: u32) -> Flow<()> {
         let Some(position) = self.executor.work.portals.iter().position(|portal| portal.id == id)
         else {
-            if !self.executor.work.effects.finished_portals.contains(id) {
-                fail!(INVALID_CURSOR_NAME, "the portal does not exist any more");
-            }
-            return self.complete(Outcome::counted("SELECT", 0));
+            return self.complete(self.executor.work.effects.finished_portals.run_again(id)?);
         };
         let mut portal = self.executor.work.portals.swap_remove(position);
         self.prepare_to_read(&portal).await?;
@@ -255,7 +252,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         if count < limit {
             portal.failure.map_or(Ok(()), Err)?;
-            self.executor.work.effects.finished_portals.add(id);
+            self.executor.work.effects.finished_portals.add(id, Some(outcome));
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
         if portal.stored.is_none() && portal.plan.uses.scans && self.executor.work.is_interactive {
@@ -427,18 +424,24 @@ impl Responder<'_, '_> {
                 .answers
                 .put(&Response::RowDescription(fields.clone(), Formats::default()))?;
         }
-        // If it fails, it is not put back.
         let mut portal =
             self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
-        if let Some(portal) = &portal {
-            self.prepare_to_read(portal).await?;
-        }
-        while limit.is_none_or(|limit| count < limit.into())
-            && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
-        {
-            formats.map(|formats| self.put_row(&fields, formats, &row)).transpose()?;
-            self.executor.relieve(false).await?;
-            count += 1;
+        let reading = async {
+            if let Some(portal) = &portal {
+                self.prepare_to_read(portal).await?;
+            }
+            while limit.is_none_or(|limit| count < limit.into())
+                && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
+            {
+                formats.map(|formats| self.put_row(&fields, formats, &row)).transpose()?;
+                self.executor.relieve(false).await?;
+                count += 1;
+            }
+            Ok(())
+        };
+        if let Err(stop) = reading.await {
+            self.executor.work.portals.extend(portal.map(Portal::into_failed));
+            return Err(stop);
         }
         self.executor.work.portals.extend(portal);
         self.complete(Outcome::counted(if formats.is_some() { "FETCH" } else { "MOVE" }, count))

@@ -326,6 +326,34 @@ fn a_dump_keeps_the_collation_of_a_column_that_was_made_from_a_name() {
     assert_eq!(psql(&cluster, 2, "select upper(x), upper(y), upper(z) from t"), "é|é|É");
 }
 
+/// Who owns what, and what each role may do with it, is the same after a restore, here and in PostgreSQL.
+#[test]
+fn a_dump_keeps_owners_and_their_privileges() {
+    let (cluster, oracle) = (start_cluster(false), Oracle::start());
+    let shell = |script: &str| {
+        let script = format!(
+            "set -eo pipefail; theirs='{}'; load='psql -Xq --set=ON_ERROR_STOP=1'; {script}",
+            oracle.address()
+        );
+        run(&cluster, 1, "bash", &["-c", &script])
+    };
+    let rights =
+        |target: &str| shell(&format!("$load -At --file={DRIVER_CHECKS}/rights.sql {target}"));
+    shell(&format!(
+        "$load --file={DRIVER_CHECKS}/owners.sql \"$theirs\"; $load --file={DRIVER_CHECKS}/owners.sql"
+    ));
+    let before = rights(r#""$theirs""#);
+    assert_eq!(rights(""), before);
+    shell(
+        r#"dump=$(pg_dump --clean); $load <<<"$dump"; $load "$theirs" <<<"${dump//OWNER TO conclave/OWNER TO oracle}""#,
+    );
+    assert_eq!(rights(""), before);
+    assert_eq!(rights(r#""$theirs""#), before);
+    let cascade =
+        "set role clerk; delete from ledger.accounts; reset role; select who from ledger.log";
+    assert_eq!(shell(&format!("$load -Atc '{cascade}'")), "issuer");
+}
+
 #[test]
 fn a_dump_has_each_object_after_what_it_needs() {
     let cluster = start_cluster(false);

@@ -189,6 +189,27 @@ fn grants() {
 }
 
 #[test]
+fn owners() {
+    compare(include_str!("cases/owners.sql"));
+}
+
+#[test]
+fn mistakes() {
+    compare(include_str!("cases/mistakes.sql"));
+}
+
+#[test]
+fn a_portal_that_has_ended_changes_nothing_more() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE TABLE t AS SELECT 1 AS n");
+    for sql in ["UPDATE t SET n = n + 1", "UPDATE t SET n = n + 1 RETURNING n", "TABLE t"] {
+        let twice =
+            [parse("", sql, &[]), bind("", "", &[], false), execute("", 0), execute("", 0), sync()];
+        comparison.exactly(sql, |peer| peer.exchange(&twice));
+    }
+}
+
+#[test]
 fn small_answers() {
     compare(include_str!("cases/small_answers.sql"));
 }
@@ -299,11 +320,8 @@ fn known_issue_every_mistake_gets_postgresqls_error() {
     );
     assert!(comparison.differences.is_empty());
     let statements = [
-        "BEGIN; INSERT INTO c VALUES (2); TRUNCATE c",
-        "BEGIN; INSERT INTO c VALUES (1); CREATE INDEX ON c (p)",
         "DELETE FROM p USING generate_series(1, 2)",
-        "DO $$ DECLARE p int; BEGIN PERFORM p FROM p; END $$",
-        "DO $$ DECLARE id int; BEGIN INSERT INTO p VALUES (1) ON CONFLICT (id) DO NOTHING; END $$",
+        "BEGIN; DECLARE k CURSOR FOR TABLE c; TRUNCATE c",
         "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
         "DO $$ BEGIN INSERT INTO other.t VALUES (NULL);
             EXCEPTION WHEN OTHERS THEN RAISE '%', SQLERRM; END $$",
@@ -315,19 +333,8 @@ fn known_issue_every_mistake_gets_postgresqls_error() {
         comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
         comparison.statement("ROLLBACK");
     }
-    let twice = [
-        parse("", "UPDATE p SET n = 3", &[]),
-        bind("", "", &[], false),
-        execute("", 0),
-        execute("", 0),
-        sync(),
-    ];
-    comparison.exactly("a second Execute", |peer| peer.exchange(&twice));
-    comparison
-        .statement("BEGIN; DECLARE k CURSOR FOR SELECT 1 / (1 - id) FROM p; SAVEPOINT a; FETCH k");
-    comparison.statement("ROLLBACK TO a; FETCH k");
     let differences = std::mem::take(&mut comparison.differences);
-    assert_ne!(differences.len(), statements.len() + 2, "all of them differ");
+    assert_ne!(differences.len(), statements.len(), "all of them differ");
 }
 
 /// Its manual calls the order of the parts of a `WITH` unpredictable, and its plans do have both.

@@ -266,6 +266,14 @@ impl Binder<'_> {
         self.insertion(table, &positions, (Node::CopyIn(Box::new(copy)), values))
     }
 
+    /// In PL/pgSQL, no column that names the key may be a variable too.
+    fn refuse_variables_in(&mut self, target: &ConflictTarget, row: Names) -> Result<()> {
+        let ConflictTarget::Index(parts, filter) = target else { return Ok(()) };
+        self.within(Scope::new(row), "ON CONFLICT", |binder| {
+            parts.iter().chain(filter).try_for_each(|it| binder.expression(it).map(drop))
+        })
+    }
+
     fn on_conflict(
         &mut self,
         clause: &ast::OnConflict,
@@ -274,6 +282,9 @@ impl Binder<'_> {
         [old, new]: [Slot; 2],
     ) -> Result<OnConflict> {
         let arbiters = arbiters(table, alias, &clause.target)?;
+        if self.variables.is_some() {
+            self.refuse_variables_in(&clause.target, Names::of_table(table, alias, old))?;
+        }
         if clause.target != ast::ConflictTarget::Any {
             self.need(Object::Table(table.clone()), Privilege::Select);
         }

@@ -200,7 +200,9 @@ impl Binder<'_> {
             }
             None => self.scope().names.columns.clone(),
             Some(alias) => match (self.find_relation(alias), self.variables) {
-                (Some(relation), _) => relation.columns.clone(),
+                (Some(relation), _) => {
+                    self.refuse_record(alias).map(|()| relation.columns.clone())?
+                }
                 (None, Some(variables)) if let Some(fields) = variables.fields(alias) => {
                     self.count_parts(fields.iter().map(|it| super::scalar::size_of(&it.0)).sum())?;
                     return Ok(fields);

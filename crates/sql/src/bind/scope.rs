@@ -204,6 +204,11 @@ pub(super) fn find_name<'n>(columns: &'n [Name], name: &str) -> Result<Option<&'
     }
 }
 
+fn also_a_variable(name: &str) -> SqlError {
+    error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+        .with_detail("It could refer to either a PL/pgSQL variable or a table column.")
+}
+
 fn not_in_schema(table: &str) -> SqlError {
     error!(UNDEFINED_TABLE, "invalid reference to FROM-clause entry for table \"{table}\"")
 }
@@ -266,15 +271,14 @@ impl Binder<'_> {
         let variable = self.variables.and_then(|variables| variables.read(qualifier, name));
         let columns_win = self.variables.is_none_or(|variables| variables.yield_to_columns);
         match (self.find_column(qualifier, name)?.cloned(), variable) {
-            (Some(_), Some(_)) if !columns_win => {
-                Err(error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
-                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
-            }
+            (Some(_), Some(_)) if !columns_win => Err(also_a_variable(name)),
             (Some(column), _) => Ok(self.read(&column)),
-            (None, Some(_))
-                if columns_win && qualifier.is_none() && self.find_relation(name).is_some() =>
-            {
-                self.row_named(name)
+            (None, Some(_)) if qualifier.is_none() && self.find_relation(name).is_some() => {
+                if columns_win {
+                    self.row_named(name)
+                } else {
+                    Err(also_a_variable(name))
+                }
             }
             (None, Some(variable)) => variable,
             (None, None) => match qualifier {
@@ -344,7 +348,7 @@ impl Binder<'_> {
             |it: &Name| self.scopes.iter().all(|own| own.names.owner_of(it.slot).is_none());
         let is_triggers = matches!(self.find_column(None, name), Ok(Some(it)) if is_triggers(it));
         match self.find_relation(name).filter(|_| !is_triggers).cloned() {
-            Some(relation) => self.value_of(&relation),
+            Some(relation) => self.refuse_record(name).and_then(|()| self.value_of(&relation)),
             None => {
                 let variable = self.variables.and_then(|variables| variables.read(None, name));
                 if variable.is_none() && self.find_column(None, name)?.is_none() {
@@ -352,6 +356,14 @@ impl Binder<'_> {
                 }
                 variable.unwrap_or_else(|| self.column(None, name))
             }
+        }
+    }
+
+    /// For `name.*`, if that is a relation's.
+    pub(super) fn refuse_record(&self, name: &str) -> Result<()> {
+        match self.variables.filter(|it| !it.yield_to_columns).and_then(|it| it.fields(name)) {
+            Some(_) => Err(also_a_variable(&format!("{name}.*"))),
+            None => Ok(()),
         }
     }
 

@@ -269,6 +269,27 @@ impl Object {
         }
     }
 
+    /// Those that can be granted on it.
+    pub fn privileges(&self) -> &'static [Privilege] {
+        use Privilege::*;
+        match self {
+            Self::Routine(_) => &[Execute],
+            Self::Sequence(_) => Sequence::PRIVILEGES,
+            Self::Schema(_) => &[Usage, Create],
+            _ => &[Select, Insert, Update, Delete, Truncate, References, Trigger],
+        }
+    }
+
+    /// Absent for the administrator.
+    pub fn owner(&self) -> Option<&str> {
+        self.grants()?.owner()
+    }
+
+    pub fn give_to(&mut self, role: Option<&str>) {
+        let possible = self.privileges();
+        self.grants_mut().expect("it can be granted").hand_over(role, possible);
+    }
+
     pub fn grants_mut(&mut self) -> Option<&mut Grants> {
         match self {
             Self::Table(table) => Some(&mut Arc::make_mut(table).grants),
@@ -287,10 +308,9 @@ pub(crate) struct Grants(BTreeMap<String, u16>);
 
 impl Grants {
     pub const EVERYONE: &str = "public";
-    /// Marks the role with whose rights a view, or a `SECURITY DEFINER` routine, runs.
-    const OWNER: u16 = 1 << 15;
-    /// Marks the role that a table has been given to. The catalog still shows the administrator.
-    const KEEPER: u16 = 1 << 14;
+    /// Marks the role that the object has been given to. A view, a `SECURITY DEFINER` routine and a cascade
+    /// into a table run with its rights. Older catalogs have only one of the two bits.
+    const OWNER: u16 = 0b11 << 14;
 
     fn bit(privilege: Privilege) -> u16 {
         match privilege {
@@ -327,24 +347,14 @@ impl Grants {
         self.0.iter().find(|(_, bits)| **bits & Self::OWNER != 0).map(|(role, _)| &**role)
     }
 
-    /// The last owner keeps nothing.
-    pub fn set_owner(&mut self, role: Option<&str>) {
-        self.0.retain(|_, bits| *bits & Self::OWNER == 0);
+    /// As in PostgreSQL, the role gets just what the last owner had, who keeps nothing. The administrator
+    /// has all that is `possible`.
+    fn hand_over(&mut self, role: Option<&str>, possible: &[Privilege]) {
+        let all = possible.iter().fold(0, |all, it| all | Self::bit(*it));
+        let last = self.0.extract_if(.., |_, bits| *bits & Self::OWNER != 0).last();
         if let Some(role) = role {
-            *self.0.entry(role.to_owned()).or_default() |= Self::OWNER;
-        }
-    }
-
-    /// The role with whose rights a cascade changes the table. Absent for the administrator.
-    pub fn keeper(&self) -> Option<&str> {
-        self.0.iter().find(|(_, bits)| **bits & Self::KEEPER != 0).map(|(role, _)| &**role)
-    }
-
-    pub fn set_keeper(&mut self, role: Option<&str>) {
-        self.0.values_mut().for_each(|bits| *bits &= !Self::KEEPER);
-        self.0.retain(|_, bits| *bits != 0);
-        if let Some(role) = role {
-            *self.0.entry(role.to_owned()).or_default() |= Self::KEEPER;
+            *self.0.entry(role.to_owned()).or_default() |=
+                Self::OWNER | last.map_or(all, |it| it.1);
         }
     }
 
@@ -402,6 +412,14 @@ pub(crate) struct Sequence {
     /// The table and the position of the serial or identity column that it was made for.
     pub owner: Option<(String, usize)>,
     pub grants: Grants,
+}
+
+impl Sequence {
+    const PRIVILEGES: &[Privilege] = &[Privilege::Usage, Privilege::Select, Privilege::Update];
+
+    pub fn give_to(&mut self, role: Option<&str>) {
+        self.grants.hand_over(role, Self::PRIVILEGES);
+    }
 }
 
 number_type! {

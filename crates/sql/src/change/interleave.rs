@@ -86,6 +86,9 @@ impl Part {
         (changer.upserted, changer.shares_table) = (self.upserted.take(), self.shares_table);
         changer.firing.as_of = frame.as_of;
         let is_changed = changer.apply(modify, frame).await?;
+        if !is_changed {
+            self.changes.release(modify, frame);
+        }
         self.upserted = changer.upserted;
         self.common.lock().pending.append(changer.pending);
         self.count += u64::from(is_changed);

@@ -4,7 +4,7 @@
 //! if a function or a trigger could tell is each made at once, as in PostgreSQL.
 
 use conclave_transaction::{AccessSet, Intent, Savepoint};
-use conclave_types::HashSet;
+use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 
 use super::Changer;
@@ -24,12 +24,31 @@ const WAVE: usize = 256;
 #[derive(Default)]
 pub(super) struct Changes {
     cursor: Cursor,
-    /// The keys of the rows that a joined source has found.
-    found: HashSet<Vec<u8>>,
+    /// The keys of the rows that a joined source has found, and whether each has had its change.
+    found: HashMap<Vec<u8>, bool>,
     charge: Charge,
 }
 
+impl Changes {
+    /// A trigger has called the change in the frame off, so the join's next match gets its turn.
+    pub(super) fn release(&mut self, modify: &Modify, frame: &Frame) {
+        if modify.is_joined() {
+            let mut key = Vec::new();
+            modify.table.encode_key(modify.before_image(frame), &mut key);
+            self.found.insert(key, false);
+        }
+    }
+}
+
 impl Modify {
+    /// Whether its source may find a row more than once.
+    fn is_joined(&self) -> bool {
+        matches!(
+            self.action,
+            Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
+        )
+    }
+
     pub(super) fn outcome(&self, count: u64) -> Outcome {
         let verb = match (&self.action, &self.source) {
             (_, Node::CopyIn(_)) => "COPY",
@@ -46,13 +65,15 @@ impl Modify {
     }
 
     /// Whether code runs as each row is changed that could affect how the next is worked out, or
-    /// could see that it has been.
+    /// could see that it has been, or could leave the row to another match of a join.
     fn is_interleaved(&self, uses: &Uses) -> bool {
         let runs_at_once = |it: &Trigger| {
             it.is_enabled && it.is_for_each_row && (it.is_before || it.condition.is_some())
         };
         let is_volatile_routine = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. }));
-        (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
+        let may_call_off = |it: &Trigger| it.is_before && it.is_for_each_row;
+        (self.is_joined() && self.triggers().any(may_call_off))
+            || (uses.has_calls && self.table.triggers.iter().any(runs_at_once))
             || (uses.routines.len() > 1 && self.late_parts().any(|it| it.any(&is_volatile_routine)))
     }
 
@@ -252,19 +273,16 @@ impl Changer<'_, '_> {
         changes: &mut Changes,
         frame: &mut Frame,
     ) -> Flow<bool> {
-        let is_joined = matches!(
-            modify.action,
-            Action::Update { is_joined: true, .. } | Action::Delete { is_joined: true }
-        );
         while changes.cursor.next(&modify.source, self.executor, frame).await? {
-            if is_joined {
+            if modify.is_joined() {
                 let mut key = Vec::new();
                 modify.table.encode_key(modify.before_image(frame), &mut key);
                 let bytes = 2 * size_of_val(&key) + key.capacity();
-                if !changes.found.insert(key) {
-                    continue;
+                match changes.found.insert(key, true) {
+                    Some(true) => continue,
+                    Some(false) => {}
+                    None => changes.charge.add(bytes, self.executor.engine)?,
                 }
-                changes.charge.add(bytes, self.executor.engine)?;
             }
             self.work_out(modify, frame).await?;
             return Ok(true);
@@ -316,7 +334,11 @@ impl Changer<'_, '_> {
         let (mut changes, mut count) = (Changes::default(), 0);
         while self.next_change(modify, &mut changes, frame).await? {
             self.executor.tick().await?;
-            count += self.apply_and_return(modify, frame, &mut returned).await?;
+            self.executor.count_written(1);
+            match self.apply_and_return(modify, frame, &mut returned).await? {
+                0 => changes.release(modify, frame),
+                changed => count += changed,
+            }
         }
         Ok(count)
     }

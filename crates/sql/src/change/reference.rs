@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use conclave_syntax::ast::ReferentialAction;
+use conclave_syntax::ast::{Privilege, ReferentialAction};
 use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, prefix_end};
 use conclave_value::{Cast, Coercion, Type, Value, key};
 
@@ -12,7 +12,7 @@ use super::parents::Parents;
 use super::patch::Unchecked;
 use super::write::differ;
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Column, ForeignKey, Path, Referrer, Table};
+use crate::catalog::{Catalog, Column, ForeignKey, Object, Path, Referrer, Table};
 use crate::execute::{Concern, Deferred, Duty, Frame, Principal, TableReader};
 use crate::plan::{Access, Choices, Expression, Scan};
 use crate::stop::{Flow, Stop, error};
@@ -51,8 +51,12 @@ impl Event {
             Self::Leaves(values, Some(_)) => (values, key.on_update),
             Self::Leaves(values, None) => (values, key.on_delete),
         };
-        (action == ReferentialAction::NoAction)
-            .then(|| Duty { oid: key.oid, values: values.clone() })
+        let is_of_parent = matches!(self, Self::Leaves(..));
+        (action == ReferentialAction::NoAction).then(|| Duty {
+            oid: key.oid,
+            values: values.clone(),
+            is_of_parent,
+        })
     }
 }
 
@@ -465,13 +469,31 @@ impl Changer<'_, '_> {
         old: &[Value],
         new: Option<Vec<Value>>,
     ) -> Flow<()> {
-        let owner = Principal::Owner(referrer.child.grants.keeper().map(Arc::from));
+        let owner = Principal::Owner(referrer.child.grants.owner().map(Arc::from));
         let outer = std::mem::replace(&mut self.executor.authority.principal, owner);
         self.executor.trigger_depth += 1;
-        let outcome = self.follow_parent(referrer, action, old, new).await;
+        let outcome = match self.authorize_action(&referrer.child, action, new.is_some()) {
+            Ok(()) => self.follow_parent(referrer, action, old, new).await,
+            refusal => refusal,
+        };
         self.executor.trigger_depth -= 1;
         self.executor.authority.principal = outer;
         outcome
+    }
+
+    /// An owner that has given up the right to change its table cannot do so by a cascade either.
+    fn authorize_action(
+        &self,
+        child: &Arc<Table>,
+        action: ReferentialAction,
+        is_update: bool,
+    ) -> Flow<()> {
+        let privilege = match action {
+            ReferentialAction::NoAction | ReferentialAction::Restrict => return Ok(()),
+            ReferentialAction::Cascade if !is_update => Privilege::Delete,
+            _ => Privilege::Update,
+        };
+        self.executor.authorize(&Object::Table(child.clone()), privilege)
     }
 
     async fn follow_parent(

@@ -175,7 +175,7 @@ impl Changer<'_, '_> {
                 self.fire(trigger, values).await?;
                 continue;
             }
-            self.pending.move_to_end(Duty { oid: trigger.oid, values });
+            self.pending.move_to_end(Duty { oid: trigger.oid, values, is_of_parent: false });
         }
         Ok(())
     }
@@ -245,7 +245,7 @@ impl Changer<'_, '_> {
         for trigger in triggers {
             let values = arguments(table, old, new)?;
             if self.is_wanted(trigger, &values).await? {
-                self.pending.add(Duty { oid: trigger.oid, values });
+                self.pending.add(Duty { oid: trigger.oid, values, is_of_parent: false });
             }
         }
         Ok(())
@@ -328,6 +328,19 @@ impl Changer<'_, '_> {
         self.refuse_if_deferred(table, |part| table.triggers.iter().any(|it| it.oid == part))
     }
 
+    /// Fails if a change of the table's own rows has left a trigger, or the check of a key, to the commit.
+    pub(crate) fn refuse_if_unsettled(&self, table: &Table) -> Flow<()> {
+        let is_its = |duty: &Duty| match duty.is_of_parent {
+            true => {
+                self.executor.catalog().referrers(table).iter().any(|it| it.key().oid == duty.oid)
+            }
+            false => {
+                self.executor.catalog().owner_of(duty.oid).is_some_and(|it| it.oid() == table.oid)
+            }
+        };
+        refuse_pending(table, self.executor.work.deferred.duties().any(is_its))
+    }
+
     pub(crate) fn refuse_if_firing(&self, table: &Table) -> Flow<()> {
         refuse_pending(table, self.executor.in_use.is_firing(table))
     }
@@ -338,8 +351,7 @@ impl Changer<'_, '_> {
         table: &Table,
         is_meant: impl Fn(Oid) -> bool,
     ) -> Flow<()> {
-        let duties = self.executor.work.deferred.clone().take();
-        refuse_pending(table, duties.iter().any(|duty| is_meant(duty.oid)))
+        refuse_pending(table, self.executor.work.deferred.duties().any(|duty| is_meant(duty.oid)))
     }
 }
 

@@ -92,6 +92,9 @@ impl Definer<'_, '_> {
             let old = before.table(&alter.name)?.clone();
             self.executor.await_access(&old).await?;
             self.changer().refuse_if_pending(&old)?;
+            if !is_rename(action) {
+                self.changer().refuse_if_unsettled(&old)?;
+            }
             match action {
                 AlterAction::SetType { .. } => {
                     Box::pin(self.begin_late_drops(alter)).await?;
@@ -454,6 +457,11 @@ impl Definer<'_, '_> {
         }
         self.follow_rename(&old.name, name).await
     }
+}
+
+fn is_rename(action: &AlterAction) -> bool {
+    use AlterAction::*;
+    matches!(action, Rename(_) | RenameColumn { .. } | RenameConstraint { .. })
 }
 
 /// The unique keys that a foreign key may have been made on: the oldest on its columns if it named those, or

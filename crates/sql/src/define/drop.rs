@@ -171,6 +171,7 @@ impl Definer<'_, '_> {
             Object::Table(table) => {
                 self.executor.await_access(table).await?;
                 self.changer().refuse_if_pending(table)?;
+                self.changer().refuse_if_unsettled(table)?;
                 table
                     .trees()
                     .try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;

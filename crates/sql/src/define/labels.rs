@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{self, ObjectKind, ObjectName, Privilege, unqualified};
+use conclave_syntax::ast::{ObjectKind, ObjectName, unqualified};
 
 use super::Definer;
 use super::drop::find_object;
@@ -77,61 +77,50 @@ impl Definer<'_, '_> {
         }
     }
 
-    /// A role that is named gets all privileges, and one that does not exist, as in most dumps, gets
-    /// nothing. Views and routines remember their owner, since they run with its rights. So do tables, for
-    /// their cascades.
+    /// Only what can be granted remembers its owner. A dump must bring back each of those, with what it may do.
     pub(super) async fn set_owner(
         &mut self,
         kind: ObjectKind,
         name: &ObjectName,
         owner: &str,
     ) -> Flow<()> {
-        let is_role = self.catalog().role(owner).is_some_and(|role| !role.is_superuser);
-        let kind = match (kind, self.catalog().relation(&name.name)) {
-            (ObjectKind::Table | ObjectKind::View, Ok(_)) => ObjectKind::Table,
-            _ => self.address(kind, name).map(|_| kind)?,
+        let found = match (kind, self.catalog().relation(&name.name)) {
+            (ObjectKind::Table | ObjectKind::View, Ok(relation)) => Ok(relation.clone()),
+            _ => self.address(kind, name).map(|_| find_object(self.catalog(), kind, name))?,
         };
-        let found = match kind {
-            ObjectKind::Table => self.catalog().relation(&name.name).cloned(),
-            _ => find_object(self.catalog(), kind, name),
+        // An index is found as its table.
+        let Some(mut object) =
+            found.ok().filter(|it| it.grants().is_some() && kind != ObjectKind::Index)
+        else {
+            return Ok(());
         };
-        match found {
-            Ok(mut object @ (Object::View(_) | Object::Routine(_))) => {
-                let role = self.new_owner(&object, owner)?;
-                object.grants_mut().expect("it can be granted").set_owner(role);
-                self.executor.work.put_object(object).await?;
+        let role = self.new_owner(&object, owner)?;
+        match &object {
+            _ if role == object.owner() => return Ok(()),
+            Object::Table(table) => self.hand_over_sequences(table, role).await?,
+            Object::Sequence(sequence)
+                if let Some((table, _)) = &sequence.owner
+                    && self.catalog().table(table)?.grants.owner() != role =>
+            {
+                fail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot change owner of sequence \"{}\"",
+                    sequence.name
+                )
             }
-            Ok(Object::Table(table)) => self.hand_over(table, is_role.then_some(owner)).await?,
             _ => {}
         }
-        if !is_role
-            || matches!(
-                kind,
-                ObjectKind::Type | ObjectKind::Domain | ObjectKind::Index | ObjectKind::Role
-            )
-        {
-            return Ok(());
-        }
-        let (objects, roles) = (Some(vec![name.clone()]), vec![owner.to_owned()]);
-        self.grant(&ast::Grant { privileges: None, kind, objects, schema: None, roles }, true).await
+        object.give_to(role);
+        self.executor.work.put_object(object).await
     }
 
-    /// As in PostgreSQL, its sequences go with it.
-    async fn hand_over(&mut self, table: Arc<Table>, role: Option<&str>) -> Flow<()> {
-        if table.grants.keeper() == role {
-            return Ok(());
-        }
-        self.executor.await_access(&table).await?;
-        let sequences = self.sequences_of(&table.name, |_| true);
-        let mut table = Object::Table(table);
-        table.grants_mut().expect("it can be granted").set_keeper(role);
-        self.executor.work.put_object(table).await?;
-        let Some(role) = role else { return Ok(()) };
-        for mut sequence in sequences.into_iter().map(Object::Sequence) {
-            let grants = sequence.grants_mut().expect("it can be granted");
-            for privilege in [Privilege::Usage, Privilege::Select, Privilege::Update] {
-                grants.set(role, privilege, true);
-            }
+    /// As in PostgreSQL, they go with their table. A dump relies on that.
+    async fn hand_over_sequences(&mut self, table: &Arc<Table>, role: Option<&str>) -> Flow<()> {
+        self.executor.await_access(table).await?;
+        for mut sequence in
+            self.sequences_of(&table.name, |_| true).into_iter().map(Object::Sequence)
+        {
+            sequence.give_to(role);
             self.executor.work.put_object(sequence).await?;
         }
         Ok(())
@@ -144,8 +133,11 @@ impl Definer<'_, '_> {
         }
         let is_administrator = name == self.executor.engine.settings().administrator
             || matches!(name, "postgres" | "current_user" | "current_role" | "session_user");
-        let lends = !matches!(object, Object::Routine(routine) if !routine.security_definer);
-        if !is_administrator && (lends || object.grants().and_then(|it| it.owner()).is_some()) {
+        let lends = match object {
+            Object::Routine(routine) => routine.security_definer,
+            other => matches!(other, Object::View(_)),
+        };
+        if !is_administrator && (lends || object.owner().is_some()) {
             crate::stop::fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
         }
         Ok(None)

@@ -92,6 +92,20 @@ impl Definer<'_, '_> {
             *owner =
                 new.as_ref().map(|it| position(it).map(|at| (it.0.clone(), at))).transpose()?;
         }
+        self.follow_owner_of_table(sequence)
+    }
+
+    /// A column's sequence belongs to whoever has the table. One that is being created is the administrator's.
+    fn follow_owner_of_table(&self, sequence: &mut Sequence) -> Flow<()> {
+        let table = sequence.owner.as_ref().and_then(|it| self.catalog().table(&it.0).ok());
+        let Some(role) = table.map(|it| it.grants.owner()) else { return Ok(()) };
+        if sequence.grants.owner().is_some_and(|own| Some(own) != role) {
+            fail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "sequence must have same owner as table it is linked to"
+            );
+        }
+        sequence.give_to(role);
         Ok(())
     }
 

@@ -75,7 +75,6 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn grant(&mut self, grant: &ast::Grant, is_granted: bool) -> Flow<()> {
-        use Privilege::*;
         let catalog = self.executor.work.catalog.clone();
         if let Some(role) = grant
             .roles
@@ -102,7 +101,7 @@ impl Definer<'_, '_> {
                 if grant.kind == ObjectKind::Schema
                     && named.iter().all(|it| it.name == crate::catalog::PUBLIC) =>
             {
-                if !is_granted && grant.privileges.as_deref() != Some(&[Create]) {
+                if !is_granted && grant.privileges.as_deref() != Some(&[Privilege::Create]) {
                     unsupported!("revoking the use of the schema public");
                 }
                 Vec::new()
@@ -115,12 +114,7 @@ impl Definer<'_, '_> {
             }
         };
         for mut object in objects {
-            let possible: &[_] = match &object {
-                Object::Routine(_) => &[Execute],
-                Object::Sequence(_) => &[Usage, Select, Update],
-                Object::Schema(_) => &[Usage, Create],
-                _ => &[Select, Insert, Update, Delete, Truncate, References, Trigger],
-            };
+            let possible = object.privileges();
             for privilege in grant.privileges.as_deref().unwrap_or(possible) {
                 let (title, grants) =
                     (object.title(), object.grants_mut().filter(|_| possible.contains(privilege)));

@@ -180,6 +180,7 @@ impl Definer<'_, '_> {
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Flow<()> {
         let old = self.catalog().table(&create.table)?.clone();
+        self.changer().refuse_if_unsettled(&old)?;
         if let Some(name) = &create.name
             && !self.claim_name(&beside(&old.name, name), create.if_not_exists)?
         {
@@ -315,6 +316,7 @@ impl Definer<'_, '_> {
             }
             self.executor.await_access(&table).await?;
             self.changer().refuse_if_pending(&table)?;
+            self.changer().refuse_if_unsettled(&table)?;
             tables.push(table);
         }
         Ok(tables)

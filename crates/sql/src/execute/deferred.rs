@@ -22,6 +22,8 @@ pub(crate) struct Duty {
     pub oid: Oid,
     /// The key that must have a parent if it has children, or the trigger's arguments.
     pub values: Vec<Value>,
+    /// It arose from a change of a foreign key's parent, and not of the key's own table.
+    pub is_of_parent: bool,
 }
 
 impl Deferred {
@@ -44,6 +46,11 @@ impl Deferred {
     pub fn add(&mut self, duty: Duty) {
         self.duty_bytes += 2 * size_of::<Duty>() + size_of_values(&duty.values);
         self.duties.push_front_mut(duty);
+    }
+
+    /// The latest first.
+    pub fn duties(&self) -> impl Iterator<Item = &Duty> {
+        self.duties.iter()
     }
 
     pub fn memory_bytes(&self) -> usize {

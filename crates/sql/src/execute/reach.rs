@@ -63,6 +63,13 @@ impl Executor<'_> {
             && (uses.skips_changed || !uses.locks_rows)
     }
 
+    /// Whether a statement, or a routine or a trigger that it leads to, may change a setting.
+    pub fn may_reconfigure(&self, uses: &Uses) -> bool {
+        uses.acts
+            || uses.tables.iter().any(|it| it.has_enabled_triggers())
+            || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.acts || it.is_dynamic)
+    }
+
     /// Whether a query, or one of its routines, may read a setting that `routine` may set.
     fn may_be_reconfigured(&self, query: &Uses, routine: &Program) -> bool {
         let reaches = |routines, test: fn(&Program) -> bool| {
@@ -70,7 +77,11 @@ impl Executor<'_> {
         };
         let may_set = || routine.acts || reaches(&routine.callees, |it| it.acts);
         if query.reads_session || reaches(&query.routines, |it| it.involves_session) {
-            routine.is_dynamic || may_set() || reaches(&routine.callees, |it| it.is_dynamic)
+            // Between the rows of a function in SQL it is its caller that runs, and that may set anything.
+            routine.is_sql()
+                || routine.is_dynamic
+                || may_set()
+                || reaches(&routine.callees, |it| it.is_dynamic)
         } else {
             (query.reads_context || !query.routines.is_empty()) && may_set()
         }

@@ -11,7 +11,7 @@ use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
 use crate::catalog::Catalog;
 use crate::memory::{GRAIN, Reservation};
 use crate::plan::{Plan, Uses};
-use crate::stop::{Flow, Stop, error, unsupported};
+use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Client, Disconnected, Engine, Formats};
 
 /// A statement whose client takes its rows a few at a time.
@@ -38,6 +38,23 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
+    /// What is left of a cursor that has failed: its name, until it is closed.
+    pub fn into_failed(self) -> Self {
+        let name = self.name.as_deref().unwrap_or_default();
+        Self {
+            failure: Some(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "portal \"{name}\" cannot be run"
+            )),
+            stored: Some((RowStore::default(), 0, Outcome::counted("SELECT", 0))),
+            frame: Frame::default(),
+            cursor: Cursor::Fresh,
+            is_held: false,
+            bound_to: None,
+            ..self
+        }
+    }
+
     /// Must precede reading on.
     pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
         let now = &executor.work.context;
@@ -75,21 +92,27 @@ impl Executor<'_> {
 
 /// The latest portals that have given all their rows. Any other that is not open has been lost.
 #[derive(Default)]
-pub(crate) struct FinishedPortals(VecDeque<u64>);
+pub(crate) struct FinishedPortals(VecDeque<(u64, Option<Outcome>)>);
 
 impl FinishedPortals {
     /// As many as a session can name.
     const MAX: usize = 1000;
 
-    pub fn add(&mut self, id: u64) {
+    /// Only one that gave rows has an `outcome` to repeat.
+    pub fn add(&mut self, id: u64, outcome: Option<Outcome>) {
         if self.0.len() == Self::MAX {
             self.0.pop_front();
         }
-        self.0.push_back(id);
+        self.0.push_back((id, outcome));
     }
 
-    pub fn contains(&self, id: u64) -> bool {
-        self.0.contains(&id)
+    /// What running it once more comes to.
+    pub fn run_again(&self, id: u64) -> Flow<Outcome> {
+        match self.0.iter().find(|it| it.0 == id) {
+            Some((_, Some(outcome))) => Ok(Outcome { count: outcome.count.map(|_| 0), ..*outcome }),
+            Some(_) => fail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again"),
+            None => fail!(INVALID_CURSOR_NAME, "the portal does not exist any more"),
+        }
     }
 }
 

@@ -137,8 +137,7 @@ impl Compiler<'_> {
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
-        // PostgreSQL reads a function in SQL anew for each statement that calls it.
-        if !moments.is_empty() && !self.routine.is_sql {
+        if !moments.is_empty() {
             program.moments.insert(program.instructions.len(), moments);
         }
         // By another path, it may come to call a routine that writes.
@@ -584,10 +583,12 @@ impl Compiler<'_> {
         let is_void =
             |fields: &[Field]| matches!(fields, [only] if only.declared.base == Type::Void);
         let is_expression = |plan: &Plan| matches!(&plan.body, plan::Body::Query(query) if matches!(query.node, plan::Node::Once));
-        let Routine { is_procedure, returns_set, .. } = self.routine;
-        !(*is_procedure || *returns_set)
+        let Routine { is_procedure, returns_set, security_definer, search_path, .. } = self.routine;
+        !(*is_procedure || *returns_set || *security_definer || search_path.is_some())
             && self.plan(last).is_ok_and(|plan| {
-                is_expression(&plan) && plan.fields.as_deref().is_some_and(is_void)
+                is_expression(&plan)
+                    && !plan.uses.has_subqueries
+                    && plan.fields.as_deref().is_some_and(is_void)
             })
     }
 

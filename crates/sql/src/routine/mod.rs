@@ -265,6 +265,10 @@ impl Program {
         self.source.routine.security_definer
     }
 
+    pub fn is_sql(&self) -> bool {
+        self.source.routine.is_sql
+    }
+
     pub fn is_volatile(&self) -> bool {
         self.source.routine.volatile
     }

@@ -17,7 +17,7 @@ use super::{
 use crate::catalog::{NEW_OID, Routine, RoutineId};
 use crate::execute::{Executor, Frame, Mark, Outcome, Principal, RowStore};
 use crate::plan::effort::PART_FUEL;
-use crate::plan::{Body, Call, Expression, Plan, Slot};
+use crate::plan::{Body, Call, Expression, Moment, Plan, Slot};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
 use crate::{Charge, Engine, Field, Severity};
 
@@ -37,7 +37,7 @@ struct Activation {
     guards: Vec<(Protection, Mark)>,
     caught: Vec<(Slot, SqlError)>,
     reshaping: Reshaping,
-    /// Those of a `DO`, which PostgreSQL plans anew each time.
+    /// Those of a `DO`, or of a routine in SQL, which PostgreSQL plans anew each time.
     readings: Readings,
     /// Its caller can ask for one row at a time.
     may_pause: bool,
@@ -326,7 +326,8 @@ impl Interpreter<'_, '_> {
             self.executor.runs_alone = runs_alone && !self.activation.confines(&program, position);
             let outcome = self.execute(&program, position, frame, rows).await;
             self.executor.runs_alone = runs_alone;
-            match outcome {
+            // It may have changed the time zone between two readings of a literal.
+            match outcome.and_then(|()| self.check_literal_times(&program, position)) {
                 Ok(()) => {}
                 Err(Stop::Error(mut error)) => {
                     self.executor.redact(&mut error);
@@ -350,9 +351,7 @@ impl Interpreter<'_, '_> {
 
     /// Readies the frame for an instruction's expressions.
     fn begin(&mut self, program: &Program, position: usize, frame: &mut Frame) -> Flow<()> {
-        if let Some(literals) = program.moments.get(&position) {
-            self.require_same_times((&program.source.routine, position), literals)?;
-        }
+        self.check_literal_times(program, position)?;
         if let Some(uses) = &program.uses[position] {
             self.executor.enter(uses, frame)?;
             // PostgreSQL runs such an expression as a query of one row, which `ROW_COUNT` shows.
@@ -435,6 +434,11 @@ impl Interpreter<'_, '_> {
         Ok(())
     }
 
+    fn check_literal_times(&mut self, program: &Program, position: usize) -> Flow<()> {
+        let Some(literals) = program.moments.get(&position) else { return Ok(()) };
+        self.require_same_times((&program.source.routine, position), literals)
+    }
+
     #[cold]
     fn require_same_times(
         &mut self,
@@ -442,9 +446,11 @@ impl Interpreter<'_, '_> {
         literals: &[Expression],
     ) -> Flow<()> {
         let context = &self.executor.work.context;
-        match place.0.oid {
-            NEW_OID => self.activation.readings.require_same(place, literals, context),
-            _ => self.executor.identity()?.readings.lock().require_same(place, literals, context),
+        match place.0.oid == NEW_OID || place.0.is_sql {
+            true => self.activation.readings.require_same(place, literals, context),
+            false => {
+                self.executor.identity()?.readings.lock().require_same(place, literals, context)
+            }
         }
     }
 
@@ -480,7 +486,9 @@ impl Interpreter<'_, '_> {
         frame.slots[program.found + 1] = Value::Int(0);
         for statement in self.executor.interrupts().run(|| conclave_syntax::parse_paced(text))?? {
             self.executor.tick().await?;
-            let bind = || crate::bind::bind(self.executor.catalog(), &statement.tree, &types, None);
+            let now = Moment::of(&self.executor.work.context);
+            let bind =
+                || crate::bind::bind(self.executor.catalog(), &statement.tree, &types, Some(&now));
             let plan = self.executor.interrupts().run(bind)??;
             plan.pay(self.executor.engine)?;
             if plan.writes() && !routine.volatile {

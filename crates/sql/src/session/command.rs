@@ -12,7 +12,7 @@ use crate::configuration::{Configuration, Isolation};
 use crate::define::Definer;
 use crate::execute::LockRequest;
 use crate::execute::{Executor, Mark, Outcome, Work};
-use crate::plan::{Body, Plan};
+use crate::plan::{Body, Moment, Plan};
 use crate::respond::Responder;
 use crate::statement::Statement;
 use crate::stop::{Flow, Stop, error, fail};
@@ -407,7 +407,10 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let Work { catalog, context, .. } = &*executor.work;
     run.bind(Surroundings { engine, catalog, context, interrupts })?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
-    run.prepared.statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
+    let fixed = fix_literal_times(&run.prepared.statement, plan, executor)?;
+    let (statement, plan) =
+        fixed.as_ref().map_or((&run.prepared.statement, plan), |it| (&it.0, &it.1));
+    statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
     let shows_rows = executor.queues && plan.may_show_stored_rows();
     if shows_rows {
         executor.authorize_all(&plan.uses)?;
@@ -424,7 +427,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     }
     match run.limit.filter(|_| plan.fields.is_some() && !matches!(plan.body, Body::CopyOut(..))) {
         Some((portal, limit)) => {
-            let own = plan_of_portal(&run.prepared.statement, plan, executor)?;
+            let own = plan_of_portal(statement, plan, executor)?;
             let plan = own.as_ref().unwrap_or(plan);
             Box::pin(Responder::new(executor).open_portal(
                 portal,
@@ -436,9 +439,10 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
             .await
         }
         None => {
-            Responder::new(executor).answer(plan, arguments, &run.formats).await?;
+            let outcome = Responder::new(executor).answer(plan, arguments, &run.formats).await?;
+            let outcome = plan.fields.is_some().then_some(outcome);
             let finished = &mut executor.work.effects.finished_portals;
-            run.portal.into_iter().for_each(|portal| finished.add(portal));
+            run.portal.into_iter().for_each(|portal| finished.add(portal, outcome));
             Ok(())
         }
     }?;
@@ -446,6 +450,20 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
         executor.queue_for_changed_rows().await?;
     }
     Ok(())
+}
+
+/// A statement that may change the time zone as it runs must have read all its literals before.
+fn fix_literal_times(
+    statement: &Statement,
+    plan: &Plan,
+    executor: &Executor,
+) -> Flow<Option<(Arc<Statement>, Arc<Plan>)>> {
+    if !plan.uses.has_moments() || !executor.may_reconfigure(&plan.uses) {
+        return Ok(None);
+    }
+    let fixed = statement.read_at(Moment::of(&executor.work.context));
+    let plan = executor.interrupts().run(|| fixed.plan(executor.catalog()))??;
+    Ok(Some((fixed, plan)))
 }
 
 /// A query that locks needs a plan of its own if other statements may come between its rows.

@@ -189,14 +189,17 @@ impl Describer<'_> {
         role.map_or(ADMINISTRATOR_OID, |role| role.oid)
     }
 
-    /// Absent if they are as at first.
+    /// Absent if they are as at first. An owner comes first, and may lack some.
     fn access(&self, kind: &str, grants: &Grants) -> Option<Vec<String>> {
         let (privileges, letters) = privileges(kind);
         let owner = grants.owner().unwrap_or(self.administrator);
         let mut usual = default_access(kind, owner);
         let owner = conclave_syntax::quote_identifier(owner);
-        let mut list = usual[usual.len() - 1..].to_vec();
-        for (role, has) in grants.list(privileges).filter(|it| Some(it.0) != grants.owner()) {
+        let mut list =
+            Vec::from_iter(grants.owner().is_none().then(|| usual[usual.len() - 1].clone()));
+        let mut all = Vec::from_iter(grants.list(privileges));
+        all.sort_by_key(|it| Some(it.0) != grants.owner());
+        for (role, has) in all {
             let held: String = letters.chars().zip(has).filter(|it| it.1).map(|it| it.0).collect();
             let role = (role != Grants::EVERYONE).then(|| conclave_syntax::quote_identifier(role));
             list.extend(
@@ -296,7 +299,8 @@ impl Describer<'_> {
             Object::Sequence(sequence) => self.sequence(object, sequence)?,
             Object::Routine(routine) => self.routine(routine)?,
             Object::Schema(schema) => {
-                put!(self, pg_namespace, oid: oid, nspname: key, nspacl: self.access("n", &schema.grants));
+                put!(self, pg_namespace, oid: oid, nspname: key, nspowner: self.owner(&schema.grants),
+                    nspacl: self.access("n", &schema.grants));
             }
             Object::Role(role) if role.name != self.administrator => {
                 put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
@@ -384,7 +388,7 @@ impl Describer<'_> {
             && table.foreign_keys.is_empty()
             && self.catalog.referrers(table).is_empty());
         put!(self, pg_class, oid: table.oid, relname: unqualified(&table.name), relpersistence: persistence(&table.name),
-            relkind: "r", relam: HEAP,
+            relkind: "r", relam: HEAP, relowner: self.owner(&table.grants),
             relnamespace: self.namespace(&table.name), reltype: table.oid + 1, relreplident: "d",
             relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(),
             relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
@@ -419,7 +423,7 @@ impl Describer<'_> {
         let (oid, index) = (table.oid_of(path), table.index(path));
         let parts = deparse::index_parts(table, path)?;
         put!(self, pg_class, oid: oid, relname: table.name_of(path), relpersistence: persistence(&table.name),
-            relkind: "i",
+            relkind: "i", relowner: self.owner(&table.grants),
             relam: if index.is_some_and(|it| it.is_inverted()) { GIN } else { BTREE },
             relnamespace: self.namespace(&table.name), relnatts: parts.len());
         self.attributes(
@@ -504,7 +508,7 @@ impl Describer<'_> {
 
     fn sequence(&mut self, object: &Object, it: &Sequence) -> Result<()> {
         put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relpersistence: persistence(&it.name),
-            relkind: "S", relnatts: 3,
+            relkind: "S", relnatts: 3, relowner: self.owner(&it.grants),
             relnamespace: self.namespace(&it.name), relacl: self.access("s", &it.grants));
         put!(self, pg_sequence, seqrelid: it.oid, seqtypid: it.base.oid(), seqstart: it.start, seqcycle: it.cycle,
             seqincrement: it.increment, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache);

@@ -210,6 +210,18 @@ fn refer_to_each(executor: &Executor, kind: Type, arguments: &[Value]) -> Result
     arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
 }
 
+/// With whether it is the option to grant it that is meant. `RULE` is a name that nobody has any more.
+fn privilege_named(text: &str) -> Result<(Option<Privilege>, bool)> {
+    let whole = text.trim().to_lowercase();
+    let name = whole.strip_suffix(" with grant option").unwrap_or(&whole);
+    let mut all = ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0);
+    let privilege = all.find(|it| format!("{it:?}").eq_ignore_ascii_case(name)).copied();
+    if privilege.is_none() && name != "rule" {
+        fail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{}\"", text.trim());
+    }
+    Ok((privilege, privilege.is_some() && name != whole))
+}
+
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
     let (named, arguments) = arguments.split_at(arguments.len() - 2);
     let role = match named {
@@ -229,10 +241,15 @@ fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Op
     if text(&arguments[1..]).len() > PRIVILEGES_BYTES_MAX {
         fail!(INVALID_PARAMETER_VALUE, "the list of privileges is too long");
     }
-    let wanted = |privilege: &&Privilege| {
-        let (mut named, own) = (text(&arguments[1..]).split(','), format!("{privilege:?}"));
-        named.any(|name| name.trim().eq_ignore_ascii_case(&own))
-    };
+    let named: Vec<_> =
+        text(&arguments[1..]).split(',').map(privilege_named).collect::<Result<_>>()?;
+    // Only an owner has the option, since it cannot be granted.
+    let owner = lookup(executor).object(oid).and_then(Object::owner);
+    let has_option = role.is_none() || role == owner;
+    if has_option && named.iter().any(|(_, with_option)| *with_option) {
+        return Ok(Some(true));
+    }
+    let wanted = |privilege: &&Privilege| named.contains(&(Some(**privilege), false));
     let Some(grants) = lookup(executor).object(oid).and_then(Object::grants) else {
         if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {
             return Ok(Some(role.is_none() || wanted(&&Privilege::Usage)));

@@ -62,8 +62,7 @@ fn a_dropped_role_is_not_the_next_of_its_name() {
 
 /// A dump takes the owner from there, and a cascade into the table runs as its owner.
 #[test]
-#[should_panic(expected = "the catalog hides the owner")]
-fn known_issue_the_catalog_shows_the_owner_of_a_table() {
+fn the_catalog_shows_the_owner_of_a_table() {
     simulate(0..1, |world| async move {
         let setup = format!("{PRIVATE}; ALTER TABLE private OWNER TO bank");
         let (_cluster, mut administrator, _) = with_bank(&world, &setup).await;

@@ -187,7 +187,8 @@ fn the_functions_of_the_catalog_take_any_identifier() {
         let calls = "o::regclass, o::regtype, o::regproc, o::regprocedure, o::regnamespace, o::regrole,
             format_type(o, n), pg_get_indexdef(o, n, true), pg_get_constraintdef(o), pg_get_triggerdef(o),
             pg_get_viewdef(o), pg_get_functiondef(o), pg_get_function_result(o), pg_table_is_visible(o),
-            col_description(o, n), acldefault('?', o), has_table_privilege(o, n::text), ('é'::name)[n]";
+            col_description(o, n), acldefault('?', o), ('é'::name)[n],
+            has_table_privilege(o, CASE WHEN n >= 0 THEN 'select' WHEN n < 0 THEN 'usage with grant option' END)";
         let query = format!(
             "SELECT count(DISTINCT ROW({calls})::text) FROM
                 (SELECT generate_series::oid o FROM generate_series(16380, 16520)
@@ -196,9 +197,14 @@ fn the_functions_of_the_catalog_take_any_identifier() {
         );
         b.run(&query).await;
         for text in ["", ".", "\"", "a.b.c.d", "(", "é(", "ledger.", "f(int,"] {
-            for call in
-                ["pg_get_expr(?, 0)", "?::regclass", "?::regtype", "?::regprocedure", "?::regrole"]
-            {
+            for call in [
+                "pg_get_expr(?, 0)",
+                "?::regclass",
+                "?::regtype",
+                "?::regprocedure",
+                "?::regrole",
+                "has_table_privilege(0::oid, ?)",
+            ] {
                 let query = format!("SELECT {}", call.replace('?', &format!("'{text}'")));
                 assert!(
                     b.query(&query).await.is_err_and(|state| !state.starts_with("XX")),

@@ -31,3 +31,12 @@ select t = now(), plain() = now() from fresh() t; do $$begin insert into log val
 set timezone = 'Asia/Tokyo'
 select t = now(), plain() = now() from fresh() t; do $$begin insert into log values ('now'); end$$
 begin; declare c cursor for select 1 from log where at > '2000-01-01 00:00+00'; fetch c; set local timezone = 'UTC'; fetch c; commit
+
+-- A statement that changes the time zone has read its literals before.
+create function travel() returns int language plpgsql as $$begin set local timezone = 'Asia/Tokyo'; return 1; end$$
+set timezone = 'UTC'; select '2020-01-01'::timestamptz, set_config('timezone', 'Asia/Tokyo', true) from generate_series(1, 2)
+truncate log; insert into log select '2020-01-01' from generate_series(1, 2) g where travel() <= g; reset timezone; table log
+create function days() returns setof timestamptz language sql as $$select '2020-01-01'::timestamptz from generate_series(1, 2) g where travel() <= g$$
+refused: select * from days()
+refused: do $$begin insert into log select '2020-01-01' from generate_series(1, 2) g where travel() <= g; end$$
+do $$begin execute 'insert into log select ''2020-01-01'' from generate_series(1, 2) g where travel() <= g'; end$$; reset timezone; table log

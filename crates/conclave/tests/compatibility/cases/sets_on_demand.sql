@@ -47,3 +47,8 @@ create function late_turns(by_call bool) returns int language plpgsql as $$decla
     if first is null then perform pg_sleep(0.01); first := clock_timestamp(); end if; n := n + (t >= first)::int; end loop;
   end if; return n; end$$
 select late_turns(false), late_turns(true)
+
+-- Its caller may change a setting between two rows. And PostgreSQL puts only a plain expression in place of a call.
+create function shown() returns setof text language sql as $$select current_setting('app.turn') from generate_series(1, 3)$$
+set app.turn = 'first'; select shown(), set_config('app.turn', 'later', false)
+create function lent_nap() returns void language sql security definer as 'select pg_sleep(0)'; select lent_nap()
