@@ -32,6 +32,9 @@ The numbers of parameters, and the plainest cases of the user's overloads, were 
 
 More answers differ because more statements run: 17 more views are shown as they were written.
 
+After [the accepted mistakes](bug-mistakes-were-accepted.md) the counts were 219, 93, 103 and 119; two of the last are joins that ran out of time on a full machine. An independent review read the other answers again,
+all but the texts and flags of views, and every accepted statement. It found no wrong value of a table. `has_table_privilege` with a misspelt privilege was the one that it mended.
+
 **What is left** (`known_issue_all_of_postgresqls_regression_sql_gives_its_answers`):
 
 - *Answers.* Three quarters describe the catalog: views as they were written, no changes through views, no built-in functions, sizes or statistics, plain types in `information_schema`.

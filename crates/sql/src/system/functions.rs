@@ -223,6 +223,9 @@ fn privilege_named(text: &str) -> Result<(Option<Privilege>, bool)> {
 }
 
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
+    if arguments.iter().any(Value::is_null) {
+        return Ok(None);
+    }
     let (named, arguments) = arguments.split_at(arguments.len() - 2);
     let role = match named {
         [] => match executor.rights() {

@@ -12,7 +12,7 @@ set role south; table v
 set role south; insert into t (n) values (nextval('s')) returning *; reset role
 select relname, pg_get_userbyid(relowner), relacl::text from pg_class where relname in ('t', 'v', 's', 't_id_seq') order by 1
 select who, has_table_privilege(who, 't', 'select with grant option'), has_table_privilege(who, 't', 'rule, DELETE') from unnest('{north,south}'::text[]) who
-select has_table_privilege('t', 'select with grant option')
+select has_table_privilege('t', 'select with grant option'), has_table_privilege('t', null)
 select has_table_privilege('t', 'selct')
 drop role north
 drop role south
