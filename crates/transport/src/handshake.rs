@@ -41,9 +41,12 @@ pub(crate) type Pass = [u8; PASS_BYTES];
 /// The half of the caller's nonce whose place in the greeting the pass has taken.
 type Rest = [u8; PASS_BYTES];
 
-/// For each stage of a handshake. With TLS one has two round trips, which may be five seconds late.
+/// For each stage of a handshake, unless the caller has shown a pass.
+const STRANGERS_DEADLINE: Duration = Duration::from_secs(10);
+
+/// With TLS the second stage has two round trips, which may be five seconds late.
 /// Callers that must act sooner add a timeout of their own.
-const DEADLINE: Duration = Duration::from_secs(12);
+const MEMBERS_DEADLINE: Duration = Duration::from_secs(12);
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +100,7 @@ pub async fn connect(
     address: &str,
     purpose: Purpose,
 ) -> Result<Connection, Error> {
-    within_deadline(runtime, call(runtime, credentials, address, purpose)).await
+    within(runtime, MEMBERS_DEADLINE, call(runtime, credentials, address, purpose)).await
 }
 
 /// [`connect`] without a deadline.
@@ -155,7 +158,7 @@ impl Incoming {
         mut stream: Stream,
         served: &[Purpose],
     ) -> Result<Self, Error> {
-        within_deadline(runtime, async {
+        within(runtime, STRANGERS_DEADLINE, async {
             let mut greeting = [0; GREETING_BYTES];
             stream.read_exact(&mut greeting).await?;
             match judge(&greeting, credentials, served) {
@@ -193,8 +196,9 @@ impl Incoming {
         runtime: &Runtime,
         credentials: &Credentials,
     ) -> Result<Connection, Error> {
+        let deadline = self.pass(credentials).map_or(STRANGERS_DEADLINE, |_| MEMBERS_DEADLINE);
         let Self { mut stream, greeting, .. } = self;
-        within_deadline(runtime, async {
+        within(runtime, deadline, async {
             let challenge = challenge(runtime, WELCOME);
             stream.write_all(&challenge).await?;
             let transcript = [&greeting[..], &challenge].concat();
@@ -214,11 +218,12 @@ impl Incoming {
     }
 }
 
-async fn within_deadline<T>(
+async fn within<T>(
     runtime: &Runtime,
+    deadline: Duration,
     stage: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
-    runtime.timeout(DEADLINE, stage).await.unwrap_or(Err(Error::TimedOut))
+    runtime.timeout(deadline, stage).await.unwrap_or(Err(Error::TimedOut))
 }
 
 fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> (Vec<u8>, Rest) {
@@ -352,6 +357,26 @@ mod tests {
             }
         })
         .unwrap();
+    }
+
+    #[test]
+    fn a_stranger_has_ten_seconds_for_each_stage_and_a_member_twelve_for_the_second() {
+        conclave_simulator::simulate(0..1, |world| async move {
+            let runtime = world.process("host").boot();
+            let listener = runtime.listen("host:1").unwrap();
+            let credentials = |secret| Credentials::new(ClusterId(7), [secret; 32]);
+            let (ours, other) = (credentials(1), credentials(2));
+            for (greeter, seconds) in [(None, 10), (Some(&other), 10), (Some(&ours), 12)] {
+                let mut caller = runtime.connect(listener.address()).await.unwrap();
+                if let Some(greeter) = greeter {
+                    caller.write_all(&greeting(&runtime, greeter, Purpose::Mesh).0).await.unwrap();
+                }
+                let (callee, began) = (listener.accept().await.unwrap().0, runtime.now());
+                let outcome = accept(&runtime, &ours, callee, Purpose::Mesh).await;
+                assert!(matches!(outcome, Err(Error::TimedOut)));
+                assert_eq!((runtime.now() - began).as_secs_f64().round(), f64::from(seconds));
+            }
+        });
     }
 
     #[test]
