@@ -1,5 +1,8 @@
 //! The state of a cluster, as `conclave status` gives it. The disks' word decides who is a member;
 //! the instances only add whether they are ready.
+//!
+//! Silence is no fact about the cluster, since the observer may be the one who is slow or cut off. What
+//! could be known only from a process that did not answer in time is told as not known.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -26,8 +29,9 @@ pub struct Status {
     pub control: Option<NodeId>,
     /// Absent when `epoch` is.
     pub formatted: Option<bool>,
-    /// Whether some instance takes work, and the votes and all the data can be reached.
-    pub serving: bool,
+    /// Whether some instance takes work, and the votes and all the data can be reached. Absent
+    /// if that rests on processes that were silent.
+    pub serving: Option<bool>,
     /// Whether more requests were blocked or refused in the last second than were committed.
     pub stalled: bool,
     /// The sets of mirrors of which no disk that is up to date answered.
@@ -131,6 +135,9 @@ pub enum InstanceState {
     /// Voted out, although its process does not seem to have ended: paused, or cut off.
     Evicted,
     Down,
+    /// It was silent, and so were the vote disks that could tell of it. In JSON this is `null`.
+    #[serde(untagged)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +172,9 @@ pub enum DiskState {
     Online,
     Offline,
     Resyncing,
+    /// It was silent, but no epoch is known to have taken it out. In JSON this is `null`.
+    #[serde(untagged)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -207,7 +217,7 @@ impl Status {
                 .as_ref()
                 .and_then(|view| view.contains(view.control).then_some(view.control.node)),
             formatted,
-            serving: takes_work && seen.has_vote_majority && lost_mirror_sets.is_empty(),
+            serving: is_serving(&instances, &seen, &lost_mirror_sets),
             stalled: progress_of(&instances).is_stalled(),
             runs: Runs::of(&instances),
             ios_per_commit: progress_of(&instances).ios_per_commit(),
@@ -251,6 +261,42 @@ impl Status {
 fn progress_of(instances: &[InstanceStatus]) -> Progress {
     let serving = instances.iter().filter(|it| it.state == InstanceState::Serving);
     serving.filter_map(|it| it.progress).sum()
+}
+
+fn is_serving(
+    instances: &[InstanceStatus],
+    seen: &Observation,
+    lost_mirror_sets: &[Vec<DiskId>],
+) -> Option<bool> {
+    let any = |state| instances.iter().any(|it| it.state == state);
+    if any(InstanceState::Serving) && seen.has_vote_majority && lost_mirror_sets.is_empty() {
+        return Some(true);
+    }
+    let may_serve = (any(InstanceState::Serving) || any(InstanceState::Unknown))
+        && (seen.has_vote_majority || are_votes_unheard(seen))
+        && lost_mirror_sets.iter().all(|set| set.iter().any(|&disk| is_unheard(seen, disk)));
+    (!may_serve).then_some(false)
+}
+
+fn is_silent(seen: &Observation, disk: DiskId) -> bool {
+    matches!(seen.disks[&disk], Err(conclave_disk::Error::Silent))
+}
+
+/// Whether the disk was silent, and may be in use for all that the others say.
+fn is_unheard(seen: &Observation, disk: DiskId) -> bool {
+    let recorded = seen.view.as_ref().and_then(|view| view.disks.get(&disk));
+    is_silent(seen, disk)
+        && recorded.is_none_or(|it| it.state != conclave_cluster::DiskState::Offline)
+}
+
+/// Whether a majority of the vote disks is missing only for want of the silent ones.
+fn are_votes_unheard(seen: &Observation) -> bool {
+    let Some(view) = &seen.view else {
+        return seen.disks.keys().any(|&disk| is_silent(seen, disk));
+    };
+    let voters = || view.disks.iter().filter(|(_, disk)| disk.vote).map(|(&id, _)| id);
+    let possible = voters().filter(|&id| seen.disks[&id].is_ok() || is_silent(seen, id));
+    !seen.has_vote_majority && 2 * possible.count() > voters().count()
 }
 
 /// Blank disks are believed only if no instance knows better.
@@ -334,7 +380,11 @@ fn instance_status(
         (Some(Some(report)), _) if member && report.serving && report.member == Some(last) => {
             InstanceState::Serving
         }
+        (Some(Some(report)), _) if report.serving && are_votes_unheard(seen) => {
+            InstanceState::Serving
+        }
         (Some(Some(report)), _) if report.draining => InstanceState::Draining,
+        (None, NodeState::Down) if are_votes_unheard(seen) => InstanceState::Unknown,
         (_, NodeState::Evicted) => InstanceState::Evicted,
         (Some(Some(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
         // Perhaps only this command is cut off from it. If not, it will soon be evicted.
@@ -367,6 +417,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
     // The record of a cluster with no instance running says nothing of what has happened since.
     let is_as_recorded = |boot| answer.is_ok_and(|header| header.boot == boot);
     let state = match recorded.filter(|it| is_as_recorded(it.boot)).map(|it| it.state) {
+        _ if is_unheard(seen, disk.id) => DiskState::Unknown,
         Some(conclave_cluster::DiskState::Online) => DiskState::Online,
         Some(conclave_cluster::DiskState::Resyncing) => DiskState::Resyncing,
         Some(conclave_cluster::DiskState::Offline) | None => DiskState::Offline,

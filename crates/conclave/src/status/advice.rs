@@ -26,7 +26,10 @@ const RECENT: Duration = Duration::from_secs(3600);
 /// One line for a glance.
 pub fn headline(status: &Status) -> String {
     if status.disks.iter().all(|disk| disk.unreachable.is_some()) {
-        return "No disk server answers. Start them: `conclave up`, or `conclave disk ID`.".into();
+        return match status.serving {
+            None => "Not known: no disk server has answered this host in time.".into(),
+            _ => "No disk server answers. Start them: `conclave up`, or `conclave disk ID`.".into(),
+        };
     }
     let (Some(epoch), Some(true)) = (status.epoch, status.formatted) else {
         return "The disks that answer are not formatted. Start all, then `conclave format`."
@@ -34,19 +37,28 @@ pub fn headline(status: &Status) -> String {
     };
     let (instances, disks) = (status.instances.len(), status.disks.len());
     let serving = count_in(status, InstanceState::Serving);
-    let online = status.disks.iter().filter(|disk| disk.state == DiskState::Online).count();
-    let health = match serving {
-        _ if !status.serving => "Not serving",
+    let disks_in = |state| status.disks.iter().filter(|disk| disk.state == state).count();
+    let online = disks_in(DiskState::Online);
+    let unknown = count_in(status, InstanceState::Unknown) + disks_in(DiskState::Unknown);
+    let health = match status.serving {
+        Some(false) => "Not serving",
         _ if status.stalled => "Stalled",
         _ if status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0) => "Damaged",
-        _ if serving < instances || online < disks => "Degraded",
+        None => "Not known",
+        _ if serving + online + unknown < instances + disks => "Degraded",
         _ if status.instances.iter().any(|it| it.slow.is_some()) => "Degraded",
+        _ if unknown > 0 => "Not known",
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
     };
-    let verb = if serving == 0 || status.serving && !status.stalled { "serve" } else { "wait" };
+    let waits = status.serving == Some(false) || status.stalled;
+    let verb = if serving > 0 && waits { "wait" } else { "serve" };
+    let silence = match unknown {
+        0 => String::new(),
+        _ => format!(" Of the others, {unknown} did not answer this host in time."),
+    };
     format!(
-        "{health}: {serving} of {instances} instances {verb}, and {online} of {disks} disks are online (epoch {epoch})."
+        "{health}: {serving} of {instances} instances {verb}, and {online} of {disks} disks are online (epoch {epoch}).{silence}"
     )
 }
 
@@ -88,9 +100,15 @@ fn about_votes(status: &Status) -> Option<String> {
     let line = if !status.vote_majority {
         let absent = voters().filter(|disk| disk.unreachable.is_some());
         let disks = Vec::from_iter(absent.map(|disk| format!("disk {}", disk.id))).join(", ");
-        return Some(format!(
-            "Most vote disks do not answer. The cluster waits until they do: bring back {disks}."
-        ));
+        return Some(match status.serving {
+            None => format!(
+                "Most vote disks do not answer this host. If they do not answer the instances either, \
+                 the cluster waits for {disks}."
+            ),
+            _ => format!(
+                "Most vote disks do not answer. The cluster waits until they do: bring back {disks}."
+            ),
+        });
     } else if is_starting && status.disks.iter().any(|disk| disk.unreachable.is_some()) {
         return Some(about_missing_disks(status));
     } else if present == voters().count() / 2 + 1 {
@@ -185,6 +203,7 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
         (InstanceState::Evicted, _) => {
             "is paused or cut off. It rejoins by itself once that ends.".into()
         }
+        (InstanceState::Unknown, _) => "does not answer this host.".into(),
         (InstanceState::Draining, _) => {
             "is handing its work to the others, and will then stop.".into()
         }

@@ -1,5 +1,6 @@
 //! What `status` says while every process is up and nothing is settled.
 
+use conclave_instance::status::{DiskState, InstanceState, Status};
 use conclave_simulator::{Process, simulate};
 use conclave_types::DiskId;
 
@@ -18,7 +19,7 @@ fn a_lock_that_blocks_everybody_is_a_stall_and_a_long_request_is_none() {
         };
         let (_, status) =
             tokio::join!(biased; ask(&mut payer, "SELECT 1 FROM pg_sleep(5)"), look());
-        assert!(status.serving && !status.stalled);
+        assert!(status.serving == Some(true) && !status.stalled);
 
         let lock = "SELECT n FROM counts WHERE id = 1 FOR UPDATE";
         ask(&mut holder, &format!("BEGIN; {lock}")).await;
@@ -64,7 +65,7 @@ fn nothing_is_served_without_a_pair_of_mirrors() {
         pair.iter().for_each(|disk| cluster.disk(disk.0).kill());
         world.sleep(SECOND).await;
         let status = cluster.status().await;
-        assert!(status.vote_majority && !status.serving);
+        assert!(status.vote_majority && status.serving == Some(false));
         assert_eq!(status.lost_mirror_sets, std::slice::from_ref(pair));
     });
 }
@@ -76,9 +77,46 @@ fn without_any_disk_nothing_is_made_up() {
         let epoch = cluster.status().await.epoch;
         cluster.disks().iter().for_each(Process::kill);
         let status = cluster.status().await;
-        assert_eq!((status.epoch, status.formatted, status.serving), (epoch, Some(true), false));
+        assert_eq!(
+            (status.epoch, status.formatted, status.serving),
+            (epoch, Some(true), Some(false))
+        );
         cluster.nodes().iter().for_each(Process::kill);
         let status = cluster.status().await;
-        assert_eq!((status.epoch, status.formatted, status.serving), (None, None, false));
+        assert_eq!((status.epoch, status.formatted, status.serving), (None, None, Some(false)));
+    });
+}
+
+/// The observer is cut off from more and more, while the cluster has no fault at all.
+#[test]
+fn what_the_observer_does_not_hear_is_not_known() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let observer = world.process("observer");
+        let (runtime, settings) = (observer.boot(), Default::default());
+        let lose = async |process: &Process| {
+            world.cut(&observer, process);
+            let status = Status::collect(&runtime, &cluster.deployment, &settings).await.unwrap();
+            assert_ne!(status.serving, Some(false), "without {}", process.name());
+            for disk in &status.disks {
+                let is_heard = disk.unreachable.is_none();
+                assert_eq!(
+                    disk.state,
+                    if is_heard { DiskState::Online } else { DiskState::Unknown }
+                );
+            }
+            status
+        };
+        for (lost, disk) in cluster.disks().iter().enumerate() {
+            let status = lose(disk).await;
+            assert!(status.all_serve() && (lost > 0 || status.serving == Some(true)));
+        }
+        for (lost, node) in cluster.nodes().iter().enumerate() {
+            let status = lose(node).await;
+            assert_eq!(
+                (status.serving, status.instances[lost].state),
+                (None, InstanceState::Unknown)
+            );
+        }
     });
 }

@@ -147,7 +147,7 @@ pub fn in_move(stage: &mut Stage) {
     // An order that is repeated gives up a leaving disk that is away.
     cluster.await_status("every disk is back, or out", |status| {
         let is_out = |id| Some(id) == old && status.rebalancing.is_none();
-        status.serving
+        status.serving == Some(true)
             && status.disks.iter().all(|it| it.state == DiskState::Online || is_out(it.id.0))
     });
     cluster.await_all_serving();
