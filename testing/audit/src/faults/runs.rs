@@ -1,11 +1,20 @@
 //! Instances that fail while they write runs, or sleep while runs are freed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use conclave_testbed::Process;
 
 use super::instances::relaunch;
+use crate::Claim;
 use crate::stage::{Stage, list_files};
+
+/// How long a sleeper may keep the others from the space of its runs.
+const REUSE_BOUND: Duration = Duration::from_secs(45);
+
+/// Only work replaces runs, so in a lenient run that bound does not end before so many payments. With
+/// the usual load an idle machine settles them in 30 s.
+const REUSE_PAYMENTS: u64 = 30_000;
 
 pub const STEPS_OF_A_FLUSH: &[&str] = &[
     "flush: copied",
@@ -38,6 +47,8 @@ pub fn pause_until_its_runs_are_reused(stage: &mut Stage, victim: u16) {
     stage.excuse_victims();
     let crowd = stage.crowd.clone();
     let _pause = crowd.pauses.begin(victim);
+    let payments = || (1..=cluster.instances().len() as u16).map(|id| crowd.settled_by(id)).sum();
+    let (began, paid_before): (_, u64) = (crowd.now(), payments());
     cluster.pause(Process::Instance(victim));
     stage.await_eviction();
     cluster.await_until("the space of three runs has gone to others", || {
@@ -46,6 +57,12 @@ pub fn pause_until_its_runs_are_reused(stage: &mut Stage, victim: u16) {
         let reused = BTreeSet::from_iter(known.iter().filter(is_taken).map(|(_, run)| run));
         (reused.len() >= 3).then_some(())
     });
+    let (time, paid) = (crowd.now() - began, payments() - paid_before);
+    let reuse = format!("Three runs' space was reused after {time:.1?} and {paid} payments.");
+    if time > REUSE_BOUND && (crowd.load.is_strict || paid > REUSE_PAYMENTS) {
+        crowd.object(Claim::Reclaimed, &reuse);
+    }
+    stage.remarks.push(reuse);
     stage.repair();
     cluster.resume(Process::Instance(victim));
 }
