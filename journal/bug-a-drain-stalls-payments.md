@@ -19,3 +19,18 @@ processors are free, the longest of nine clients' interactive transfers takes 12
 **Left.** On saturated machines the bound is still missed, since a request that meets the change of hub makes some more trips than others. That is in the README.
 
 **Cost.** A transaction that moves is run again, and loses its places in the old hub's queues a moment before they would have gone anyway.
+
+## On cores that are not saturated
+
+An independent review repeated the audit's drains with one or two clusters on ten cores, where four had missed the bound in 18 of 22.
+
+| beside | drains | longest stall |
+|---|---|---|
+| payments and lists | 20 | 0.03 to 0.18 s |
+| every trade | 13 | 0.06 to 0.23 s, and once 0.256 s |
+| large work | 10 | 0.05 to 0.22 s, and once each 0.26 and 0.28 s |
+
+The three misses were traced in the record. That beside the trades met the drain's first epoch while a column was being added. Such moments were the slowest of these drains:
+the leaver's sessions then drop their temporary tables, and all wait for each change of schema. The next was a request on an instance that was loading 24,000 rows, and ended within 5 ms of that load. The last came 13 s after the signal,
+while the hub was still waiting for its standby, and before any epoch had marked it. In the saturated rounds with large work, the slowest payments of a drain were spread over all its length,
+and those of the 2 s before it took as long, 0.29 to 0.54 s. No timer or wait of the drain's own was found, and nothing was changed.

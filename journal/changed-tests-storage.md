@@ -92,3 +92,5 @@ That review also made the earlier scenes of the witness plant `NoLabels`, so tha
 **Three tests of repeated scrubs** in `settlement.rs` let a pass take one step after `status` had shown a disk offline, and demanded that it had missed that disk. One waited in vain once.
 Probably its step came before the instance knew; that is inferred, not traced. An independent review, by reading, found the tests wrong, and a first change that brought four steps looser.
 As it advised, they now wait until the instance knows, and still allow one step. Their assertions and limits are the same.
+A second review, which wrote neither change, found them **as strict**: no assertion, limit or rate differs, and one step must still miss the disk. The instance logs the event just before
+it adopts the view, but two commands run between that line and the step. And `status` did show a dead disk as offline before any epoch, so the first tests were wrong.

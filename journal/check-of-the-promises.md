@@ -183,3 +183,26 @@ With both fixes, 70 storms ran beside 1.6 million commits, 30 of them in scrubs 
 
 **At 40750a0,** the same rounds ran for as long as there was time, at a load of 75 to 90: 17 of the 31, with the trades, storms, lone copies, large work and changes of disks. In 166 episodes and
 4.2 million commits nothing was lost and no answer was wrong. Both rounds with trades missed the 0.25 s of a drain (P31).
+
+## The whole check at 40750a0
+
+Another independent review ran it all: strict, with debug assertions and a quarter of the default load, four clusters at once on ten cores of their own, which they saturated.
+It had every trade, and every fault but `thousands-of-epochs`: 31 rounds, 273 episodes and 4.7 million commits. **Nothing was lost, no answer was wrong, nothing crashed or hung,
+and no healthy instance was evicted.** Seven rounds broke these promises:
+
+| promise | what happened |
+|---|---|
+| P41, P56, P70 | In three of the four rounds with trades, reservations lost their runs for 9 s and got 57P03 with no fault. |
+| P70 | Once, two reservations on one instance ran again in turn, a second apart, and all requests of the other instances stood still for 4.5 s, until the last had committed. Two small transactions got 57P03. Probably the loser kept the catalog's page while it waited for the other's turn; that is read from the code, not shown. |
+| P31 | 18 of 22 drains missed their 0.25 s: they took 0.29 to 0.52 s, and 1.4 to 4.3 s beside the trades. [That is mostly the load](bug-a-drain-stalls-payments.md#on-cores-that-are-not-saturated). |
+| P30, P32 | Beside the trades, two kills took 2.2 and 2.5 s, and five refusals 10.1 to 11.1 s. Those requests had waited for 1.5 to 4 s before their faults came. |
+
+The two rounds of faults with all trades were then repeated with the ten cores for one cluster, and with the two fixes below. In 32 episodes and 550,000 commits every promise held,
+but for one drain of 0.256 s. Kills stalled payments for 0.23 s at most, no refusal took over 8.9 s, and no reservation got 57P03.
+
+**The list and the documents.** docs/promises.md has every line of the saved list unchanged. Each test, fault and trade that it names exists, and each row of the README's known issues has its test.
+Two promises were broken where no judge looked closely enough, and are mended: [P49](bug-status-told-its-own-timeout-as-a-fact.md) and [P76](bug-a-stranger-had-twelve-seconds.md).
+docs/guarantees.md allows a sick instance 12 s in some cases, where P30 has 4 s. The README lacked two of them: one that is deadlocked while busy, and blocks that miss a vote disk while other instances miss disks too.
+
+**The changed test above** was rightly changed, since no request to a stopped process can be answered. But it no longer failed if the reuse of the runs took 45 to 90 s. Now it does again:
+always in a strict run, and otherwise once 30,000 payments have been settled, which with the usual load takes an idle machine 30 s. In seven episodes the reuse took 1,700 to 11,800 payments, and 3 to 35 s.
