@@ -21,7 +21,7 @@ made no note since, its end is in doubt, wherever that lies:
 **Rejected.** To wait, without receipts, whenever a disk has come online since another left: after a power cut that is true of all, so one disk that had been dead for a week would stop the start.
 To make every hole before a receipt an error: a sound server can take a dying writer's last write and refuse the one before, and beside a blank mirror that stopped 1 sound cluster in 600.
 
-**What is left.** [Three cases with two bad disks](what-can-still-be-lost.md), which nothing can tell from a sound history.
+**What is left.** Three cases with two bad disks, of which [two were mended later](bug-a-dropped-commit-beside-a-bad-mirror.md). [One stays](what-can-still-be-lost.md).
 
 **Tests.** In redo's `lone_copies`: `nor_does_it_if_the_server_of_the_lone_one_has_forgotten_its_receipts`, `nor_does_a_mirror_that_leaves_again…`, `if_the_mirror_returns_blank…` and
 `a_full_ring_that_has_dropped_its_cut…`. In storage's `metadata`: `if_the_other_returns_blank…`. Each lost its commit or file before the fix.

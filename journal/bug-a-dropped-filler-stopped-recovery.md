@@ -12,7 +12,8 @@ It makes that once the log has two copies again and it has written the fillers a
 `a_later_commit_that_turns_to_zeros_on_every_copy_is_still_an_error` guards the other side. The random orders of `liar` had excused this error, and no longer do.
 
 **Still open.** A writer may die before its first binding note, at such a place. And if the lone disk drops both the filler and a block that is then cut, the zeros stay until a scrub or the next lap, which may end just there.
-Both look like a last block that two disks have destroyed, so they stay errors. The first has `known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_note`.
+Both look like a last block that two disks have destroyed, so they stay errors. The first has `known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_note`,
+and the second `known_issue_nor_one_that_has_come_round_its_ring_to_that_place`. No fix for them was tried. `liar` does not excuse the first, and meets it in about 1 of 1,000 histories (seeds 1407 and 2133).
 
 **Cost.** When a log regains its second copy, one more note, and on the first lap commits wait for one write of at most 64 fillers. The last number of a log's note is now twice the epoch, plus one unless it binds.
 Only disks of the epoch record's format 7 have such notes.

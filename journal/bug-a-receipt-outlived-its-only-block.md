@@ -13,4 +13,4 @@ resync or the move may overwrite what no other copy took.
 In redo's `liar`, `disks_that_never_lie…` and `nor_does_one_that_returns_blank…` have the random orders.
 
 **Cost.** Two more topics in the protocol of the disks. If a disk is given a log's last block by a resync or a move, and drops it, and every other copy returns blank or old, that is now silent, where it was an error.
-It takes two bad disks, and the receipts are then just as in the history above, which has one.
+It takes two bad disks, and the receipts are then just as in the history above, which has one. [Labels have since closed that](bug-a-dropped-commit-beside-a-bad-mirror.md).

@@ -4,6 +4,6 @@
 
 **Fix.** It exits with 1. A disk that is still away at the end of an earlier pass remains a notice, as a scrub is advised before that disk is replaced.
 
-**Test.** `a_scrub_fails_if_each_of_its_passes_has_missed_a_disk`.
+**Test.** `a_scrub_fails_if_each_of_its_passes_has_missed_a_disk`. Without the fix it fails, as the command succeeds.
 
 **Cost.** None.

@@ -94,3 +94,19 @@ Probably its step came before the instance knew; that is inferred, not traced. A
 As it advised, they now wait until the instance knows, and still allow one step. Their assertions and limits are the same.
 A second review, which wrote neither change, found them **as strict**: no assertion, limit or rate differs, and one step must still miss the disk. The instance logs the event just before
 it adopts the view, but two commands run between that line and the step. And `status` did show a dead disk as offline before any epoch, so the first tests were wrong.
+
+## With the labels of logs and copies
+
+One more independent review compared the changes of 41525c8 and 2bebd49.
+
+| test | the review found |
+|---|---|
+| the scenes that plant `NoLabels` | As strict: they meet the disks that they met before, and a failing witness still fails them. But they no longer show what ships, so they were run once with labels too: all 72 tests of `damage`, `set_aside`, `last_copy`, `witness` and `one_bad_disk` pass. |
+| two known issues of the witness | Stricter: the same bodies must now pass. |
+| `a_crash_in_the_first_write_of_a_sheet…` has six more seeds | Stricter. The first three are as they were, but for a wait until all disks are online. |
+| `liar` no longer excuses "is damaged on every copy" | Stricter, with the same draws. It is stricter than the system, and [fails on some seeds](bug-a-dropped-filler-stopped-recovery.md) beyond those of `make test`. |
+
+**Changed by that review, and yet to be checked by another.** `liar` excuses the loss of a write that only the liar took, but knew of one only if the view already showed a single copy.
+In seed 5000539 the mirror lost power as the write went out, and was given up two seconds later. The writer then noted and acknowledged it, and the liar dropped it. The error is right, and nothing is left to mend it from.
+The oracle now also counts a block that no other disk took, if its writer itself lived to see the liar alone. Seeds, workload and the check for silent loss are the same.
+`lone_copies::so_is_one_that_was_under_way_as_the_mirror_died` has that history, and demands the error.

@@ -12,21 +12,23 @@ and where nothing shows that a copy is *not* older, to serve it might be a wrong
 **Every disk that took a write silently drops it.** No fix is possible: the disks are then just as if the writer had died before it, and from that state the cluster must go on.
 Telling more disks only raises how many must lie. For a log or the metadata that is at least two, and promise 1 is about one. For a page it is at least two with three failure groups, unless disks of two are away.
 
-When the two disks fail in different ways, one dropping the write and the other going back, the first server's [receipt](bug-a-copy-of-the-lone-copy-ended-the-wait.md) makes it an error.
-Three cases stay silent, because each looks just like a history with one bad disk and no acknowledgement, from which the cluster must go on:
+When the two disks fail in different ways, one dropping the write and the other going back, the first server's [memory](bug-a-dropped-commit-beside-a-bad-mirror.md) makes it an error.
+It stays silent if that server has forgotten, as by a restart. That looks just like a power cut after which one disk is blank, from which the cluster must go on.
+`known_issue_a_dropped_commit_is_missed_after_a_restart_beside_a_blank_mirror` shows it.
 
-- The first server has restarted before its receipt was asked for, and forgotten. That is a power cut after which one disk is blank. So it is if the block came to it by a resync or a move, which leaves only [a receipt at second hand](bug-a-receipt-outlived-its-only-block.md).
-- The second disk has gone back by less than a stamp, and passes for restarted. That is a last write that reached only the first disk, which dropped it.
-- The first disk has kept a later write that was under way at the same time. That is a write which it refused, beside a blank disk.
-
-Each has a test that is expected to fail. The third could be told if a server kept every range that it took, and not just the highest. That was not built.
+- *Tried:* an error whenever a blank or old disk has returned and the servers have no receipts. The loss became an error. So did every restart of the disks with one of them blank,
+  with no write dropped: `a_mirror_that_returns_blank_is_no_error…` and `nor_is_a_receipt_that_was_handed_on_from_it` stayed down. That breaks promise 1.
+- *Tried:* to note a log's end on every disk before each acknowledgement, and not only while it has one copy. The loss became an error. But a note waits for every disk, so one paused disk
+  stalled all commits: `a_paused_disk_does_not_hold_up_commits` and four more tests of hedged writes failed. It also adds a round of writes to each commit, and fails if the first disk drops the note too.
+- *Not tried:* notes that need only some of the disks, or a server that writes its receipts to its device. Each needs a new format, and only raises the number of writes that must be dropped.
 
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
 The disk's server now [remembers what it took](bug-a-lone-disk-drops-a-page-and-its-mark.md), so it must also have restarted, or made room, before the loss is found. For that case:
 
 - *Tried:* to believe no sheet that has one copy online. With one of two disks down, 47 of 48 pages were refused, so the loss of one disk stopped the cluster. And it does not even help:
   the mirror has missed both writes, so after its resync two copies agree on the old page and the old mark.
-- To keep the redo until the mirror returns has no bound, and the logs would stop the cluster instead.
+- *Tried:* to write no page while its sheet has one copy online. With one of two disks down no checkpoint ended, in any of the scenes of `set_aside` that make one, so the logs would stop the cluster instead.
+  To keep the redo until the mirror returns comes to the same.
 - Where the group that is left has a single disk, no fix is possible. Where it has more, the marks could go to a second one. That needs extents with four copies on two pairs, which neither the allocator
   nor the balancer has, or a tree of editions whose root is noted on all disks, at three more rounds for each write of pages. Neither was built.
 - With three groups the same holds while both other holders of the sheet are away. To refuse then would stop a cluster that has its votes and a copy of everything.

@@ -42,7 +42,7 @@ fn describe(report: &CheckReport) -> Result<String> {
         "Checked {files} files of {extents} extents, {pages} pages, {runs} runs, and {trees} trees of {entries} entries.\n"
     );
     for disk in &report.unchecked_disks {
-        writeln!(text, "Disk {disk} is not online, so its copies were left out.")?;
+        writeln!(text, "Disk {disk} was not online throughout, so its copies were left out.")?;
     }
     for problem in &report.problems {
         let outcome = if problem.repaired { " (repaired)" } else { "" };

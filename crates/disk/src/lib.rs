@@ -34,7 +34,7 @@
 //! 10. For as long as a server runs, it knows the highest [`Receipt`] on each topic among the writes
 //!     that it has answered, whatever its device has done with them.
 //! 11. Likewise it knows the [`BlockLabel`] of each block whose last write asked for that, for the 8 GiB or more
-//!     in which it has last had such writes.
+//!     in which it has last had such writes for that [`Shelf`].
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.
@@ -53,6 +53,6 @@ pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
     Ballot, BlockLabel, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Note,
-    Notes, Priority, RECORD_BYTES_MAX, Reading, Receipt, Register, SLOT_BYTES_MAX, Slot, Slots,
-    Stamp, Survey, TRANSFER_MAX, Topic, VolumeId, Vote,
+    Notes, Priority, RECORD_BYTES_MAX, Reading, Receipt, Register, SLOT_BYTES_MAX, Shelf, Slot,
+    Slots, Stamp, Survey, TRANSFER_MAX, Topic, VolumeId, Vote,
 };

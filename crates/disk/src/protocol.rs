@@ -13,7 +13,7 @@ use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Receipt, Stamp};
+use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Receipt, Shelf, Stamp};
 
 number_type! {
     /// Pairs an answer with its request.
@@ -57,7 +57,8 @@ pub(crate) enum DataRequest {
         durable: bool,
         times: u16,
         receipt: Option<Receipt>,
-        keeps_labels: bool,
+        /// Where the labels of its blocks are kept, if they are.
+        shelf: Option<Shelf>,
     },
     Zero {
         offset: u64,
@@ -79,6 +80,7 @@ pub(crate) enum DataRequest {
     Labels {
         offset: u64,
         length: u64,
+        shelf: Shelf,
     },
     /// Like `Read`, and the labels come before the blocks.
     ReadWithLabels {

@@ -73,6 +73,7 @@ impl Topic {
 pub type Receipt = (Topic, Note);
 
 /// Which block of its file a block is, and which write of that. They are its bytes 8 to 24, in little-endian.
+/// A log has its writer's life and the block's number there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockLabel {
     pub place: u64,
@@ -84,6 +85,13 @@ impl BlockLabel {
         let at = |at: usize| u64::from_le_bytes(*block[at..].first_chunk().expect("a whole block"));
         Self { place: at(8), version: at(16) }
     }
+}
+
+/// Where a server keeps a [`BlockLabel`]. Each has its own room, so that no log or resync makes it forget a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shelf {
+    Pages,
+    LogsAndCopies,
 }
 
 /// What a device holds, and what its server remembers having written there.
@@ -111,6 +119,10 @@ impl Notes {
     /// Zeros, if there is none.
     pub fn on(&self, topic: Topic) -> Note {
         self.0.get(&topic).copied().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, topic: Topic, note: Note) {
+        self.0.insert(topic, note);
     }
 
     pub fn merge(&mut self, other: &Self) {

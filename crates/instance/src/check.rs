@@ -27,7 +27,7 @@ pub struct CheckReport {
     pub unlisted_runs: u64,
     /// Rows and index entries, in leaves and in runs. Those that newer ones hide count too.
     pub entries: u64,
-    /// Those that were not online, so that their copies could not be looked at.
+    /// Those that were not online throughout, so that some copies may not have been looked at.
     pub unchecked_disks: Vec<DiskId>,
     pub problems: Vec<Problem>,
 }
@@ -51,9 +51,9 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
     let mut report = CheckReport { sound: true, ..CheckReport::default() };
     let started = stack.runtime.now();
     let done = |layer| tracing::info!(layer, after = ?(stack.runtime.now() - started), "checked");
+    let outset = stack.group.outset().await?;
     let storage = stack.group.check(repair).await?;
     (report.files, report.extents) = (storage.files, storage.extents);
-    report.unchecked_disks = storage.unchecked_disks;
     for problem in storage.problems {
         report.note("storage", problem.description, problem.repaired);
     }
@@ -89,6 +89,7 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         done("tables");
     }
     check_redo(stack, repair, &mut report).await?;
+    report.unchecked_disks = stack.group.disks_left_out_since(&outset).await?;
     Ok(report)
 }
 

@@ -237,3 +237,29 @@ fn a_pass_knows_of_a_disk_that_left_and_returned_within_one_step() {
         assert!(pass.missed_copies, "{pass:?}");
     });
 }
+
+/// The disk cannot read its copy of a block, nor any of the places by which it is told from a failing device.
+async fn spoil_a_copy_and_the_probes(cluster: &SimulatedCluster, name: &str, block: u64) {
+    let (drive, offset) = copies_of(cluster, name, block).await.remove(0);
+    let view = cluster.stack(1).unwrap().pages.membership().view();
+    let stride = view.disks.values().next().unwrap().capacity / BLOCK_SIZE as u64 / 3;
+    (0..3).for_each(|it| drive.spoil_sector(RESERVED_BYTES + it * stride * BLOCK_SIZE as u64));
+    drive.spoil_sector(offset);
+}
+
+/// The pass is over before the cluster has heard of that.
+#[test]
+fn a_pass_knows_of_a_copy_that_a_failing_device_did_not_give() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        let mut session = attach(&cluster).await;
+        session.create("the-last".into(), BLOCK_SIZE as u64, 2).await.unwrap();
+        session.open("the-last".into()).await.unwrap();
+        session.write(0, vec![7; BLOCK_SIZE].into()).await.unwrap();
+        order(&cluster, Order::Run { bytes_per_second: 256 << 10 }).await;
+        until(&cluster, |scrub| scrub.running.as_ref().unwrap().file == "plain").await;
+        spoil_a_copy_and_the_probes(&cluster, "the-last", 0).await;
+        let pass = scrub(&cluster).await;
+        assert!(pass.missed_copies, "{pass:?}");
+    });
+}

@@ -28,6 +28,8 @@ pub struct Flaws {
     pub damaged: u64,
     /// Those of them that could not be mended. They matter until the next checkpoint has ended.
     pub beyond_repair: u64,
+    /// Whether the ring's writer, which may be another member, could not read some copy.
+    pub missed_copies: bool,
 }
 
 impl Redo {
@@ -125,6 +127,7 @@ impl Log {
             return Ok(());
         }
         let copies = self.ring.read_places(piece).await?;
+        flaws.missed_copies |= !copies.complete;
         let (untaken, mut remedies) = (self.untaken(), Vec::new());
         for (place, start) in places.into_iter().zip((0..).step_by(BLOCK_SIZE)) {
             // The log may have reached it during the read.

@@ -40,9 +40,10 @@
 //!    is an error. If its writer died before noting anything, the second word is that of the disk's server,
 //!    which keeps a receipt for each write. Sealing waits for a second copy only if the server took a block
 //!    that its device lacks, or has restarted since. A copy that has caught up from the lone one is no second
-//!    copy, and if the disk that was waited for returns blank or old, a block that the server itself took is an
-//!    error. That is noted, so that it stays one. A writer goes on noting until its fillers have two copies
-//!    again, and notes that it stops. Until then, damage after the noted end hides no commit.
+//!    copy. A block that a server took, from the writer or from a resync or a move, and that no copy then has, is an
+//!    error: the disk that was waited for may have gone back, by too little to show. That is noted, so that it stays
+//!    one. A writer goes on noting until its fillers have two copies again, and notes that it stops. Until then,
+//!    damage after the noted end hides no commit.
 //! 9. **Every write of a directory is noted on every disk before it is used.** So a copy is current,
 //!    even one that is set aside, just if it is not older than the note.
 

@@ -57,6 +57,8 @@ pub(crate) struct Gap {
     pub(crate) online_copies: usize,
     pub(crate) has_all_copies: bool,
     pub(crate) state: GapState,
+    /// The server of some copy put that very block there, and none of them has it.
+    pub(crate) is_dropped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -348,7 +350,7 @@ impl Ring {
         number: u64,
     ) -> Result<Option<bool>, Error> {
         // The hedge logs share their receipts.
-        let gaps = self.gaps(number).await?.into_iter();
+        let gaps = self.gaps(member, number).await?.into_iter();
         let mut is_dropped = Some(true);
         for gap in gaps.filter(|gap| (gap.track == Track::Ring) == (track == Track::Ring)) {
             let (found, _) = self.read_copies(gap.track, member, number..number + 1).await?;
@@ -427,7 +429,7 @@ impl Ring {
     ///
     /// Blocks cannot tear, so a place that was not written holds a filler or a block of an earlier
     /// log, and in a hedge log perhaps zeros.
-    pub(crate) async fn gaps(&self, number: u64) -> Result<Vec<Gap>, Error> {
+    pub(crate) async fn gaps(&self, member: Member, number: u64) -> Result<Vec<Gap>, Error> {
         let hedge_logs = (0..HEDGE_LOGS).map(Track::HedgeLog);
         let look = |track| async move {
             let is_intact = |copy: &Bytes| {
@@ -436,8 +438,10 @@ impl Ring {
                     || track != Track::Ring && copy.iter().all(|&byte| byte == 0)
             };
             let (offset, length) = self.pieces(track, number..number + 1).next().expect("a block");
-            let Copies { current, complete, .. } =
-                self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
+            let copies = self.file_of(track).read_copies(offset, length, Priority::Redo).await?;
+            let was_taken = copies.was_taken(0, member.incarnation.0, number);
+            let Copies { current, complete, .. } = copies;
+            let found = identify(member, number, current.iter().cloned());
             let destroyed = current.iter().filter(|copy| !is_intact(&block::revived(copy)));
             let state = match current.iter().any(is_intact) {
                 true => GapState::Unwritten,
@@ -449,6 +453,7 @@ impl Ring {
                 online_copies: current.len(),
                 has_all_copies: complete,
                 state,
+                is_dropped: was_taken && matches!(found, Found::Nothing),
             })
         };
         try_join_all(hedge_logs.chain([Track::Ring]).map(look)).await

@@ -58,7 +58,7 @@ pub(crate) async fn find_span(
         give_up_end(ring, end, "was acknowledged, and is on no copy", given_up)?;
     }
     // Even a ring that is full may have gone on, if the cut mark is old too.
-    let gaps = ring.gaps(end).await?;
+    let gaps = ring.gaps(member, end).await?;
     let (witnessed_in, old_copy_in) = (noted.epoch.max(opened_in), notes.on(Topic::OldCopy).0[0]);
     // Unless its writer lived to note it, the time with a single copy leaves only that copy's word.
     if view.last_single_copy() > witnessed_in && !given_up.missing_disks {
@@ -120,7 +120,7 @@ enum Word {
     Whole,
     /// Only a disk that is away could tell.
     Unknown,
-    /// A device has dropped a write, and the copy that could show whether that was acknowledged is lost.
+    /// A device has dropped a write, and no other copy can show that it was never acknowledged.
     Dropped,
 }
 
@@ -139,12 +139,18 @@ impl Search<'_> {
             let log = (self.member, gap.track);
             let taken = self.ring.taken_from(log, end).await?;
             let is_alone = !gap.has_all_copies && (gap.online_copies < 2 || doubt.lacks_a_disk);
-            if taken.is_any && !gap.has_all_copies || is_alone && !doubt.is_receipted {
+            if (taken.is_any || gap.is_dropped) && !gap.has_all_copies
+                || is_alone && !doubt.is_receipted
+            {
                 return Ok(Word::Unknown);
             } else if is_alone {
                 self.runtime.probe("redo: receipts vouch for a lone copy");
             }
-            // A hole before that block proves nothing: a sound server may have refused a dying writer.
+            // Even a copy that seems current may have had it, and gone back by less than a stamp.
+            if gap.is_dropped {
+                word = Word::Dropped;
+            }
+            // A hole before the last receipt proves nothing by itself: a sound server may have refused a dying writer.
             if let Some(taken) = taken.last_at_first_hand.filter(|_| doubt.has_old_copy) {
                 match self.ring.is_dropped(log, taken).await? {
                     None => return Ok(Word::Unknown),

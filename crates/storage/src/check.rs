@@ -3,7 +3,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use conclave_cluster::DiskState;
 use conclave_disk::TRANSFER_MAX;
 use conclave_types::DiskId;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +17,7 @@ use crate::{Error, File, FileMap, Kind};
 pub struct CheckReport {
     pub files: u64,
     pub extents: u64,
-    /// The disks that were not online, so that their copies could not be looked at.
+    /// The disks that were not online throughout, so that some copies may not have been looked at.
     pub unchecked_disks: Vec<DiskId>,
     pub problems: Vec<Problem>,
 }
@@ -46,7 +45,7 @@ impl fmt::Display for Problem {
 /// The mirrors of database files are left to their owners, who know which blocks matter, when they
 /// are at rest, and which copy is right.
 pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, Error> {
-    let view = node.disks.catch_up().await?;
+    let outset = node.disks.outset().await?;
     let mut problems: Vec<Problem> = node.ask_control(ControlRequest::Check { repair }).await?;
     let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
@@ -70,11 +69,10 @@ pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, E
             problems.push(Problem { description, repaired: found == Extent::Repaired });
         }
     }
-    let away = view.disks.iter().filter(|(_, disk)| disk.state != DiskState::Online);
     Ok(CheckReport {
         files: files.len() as u64,
         extents: files.iter().map(|map| map.extents.len()).sum(),
-        unchecked_disks: away.map(|(id, _)| *id).collect(),
+        unchecked_disks: node.disks.left_out_since(&outset).await?,
         problems,
     })
 }

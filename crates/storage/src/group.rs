@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_cluster::{Change, Disk, DiskState, Membership, Notes, ProposeError};
 use conclave_runtime::Runtime;
+use conclave_types::DiskId;
 use conclave_types::Epoch;
 
 use crate::control::Log;
@@ -13,8 +14,8 @@ use crate::mirror::Estate;
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
 use crate::{
-    CheckReport, Error, Extent, File, FileMap, Options, Problem, Purpose, Reshape, Settings,
-    Status, check, service,
+    CheckReport, Error, Extent, File, FileMap, Options, Outset, Problem, Purpose, Reshape,
+    Settings, Status, check, service,
 };
 
 /// Makes an empty disk group of the cluster's disks, and opens it. No other member may exist yet.
@@ -87,6 +88,15 @@ impl DiskGroup {
     /// This member's reads and writes so far, counting each copy.
     pub fn ios(&self) -> u64 {
         self.node.disks.ios.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    pub async fn outset(&self) -> Result<Outset, Error> {
+        self.node.disks.outset().await
+    }
+
+    /// The disks whose copies some read of all copies by this member may have left out.
+    pub async fn disks_left_out_since(&self, outset: &Outset) -> Result<Vec<DiskId>, Error> {
+        self.node.disks.left_out_since(outset).await
     }
 
     /// Whether any of this member's reads and writes is waiting for a disk.

@@ -48,13 +48,15 @@
 //!     start with restarted disks. It took those writes itself, or was given the receipts at the end of a
 //!     resync or a move. So a device that has dropped a write is found out with no other disk, and also
 //!     when that has returned blank. A receipt that was given, or taken for a copy that was not yet read, is at
-//!     *second hand*: its write may have reached no copy that is left, with no device at fault.
+//!     *second hand*: its write may have reached no copy that is left, with no device at fault. The metadata
+//!     has no such receipts, as only that of a finished write is handed on.
 //! 11. **A block that vouches for others is set aside only if its disk may really lack a write of it.** Nothing
 //!     could vouch for it in turn. So the catalog lists each such write that skips a disk, before the write ends
 //!     and before that disk's resync begins (`metadata::absences`). It also lists what a resync overwrites, which
 //!     may undo a write that races with it.
 //! 12. **The copies of a versioned block come with the version that their servers last took,** if they remember
-//!     it. That shows a dropped write with no other disk. A resync or a move hands on what no copy shows.
+//!     it. That shows a dropped write with no other disk. So it is with the blocks of a log. A resync or a move
+//!     tells the server what it has written there, and hands on the versions that no copy shows.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
@@ -91,6 +93,7 @@ pub use file::{Copies, File};
 pub use group::{DiskGroup, format};
 pub use headroom::{Purpose, RUN_FILE_PREFIX};
 pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options};
+pub use mirror::Outset;
 pub use protocol::{DiskUsage, ResyncProgress, Status};
 pub use reshape::{Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 pub use settings::Settings;

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
 use crate::protocol::{self, ClientId, DataRequest, Hello, Opening};
-use crate::{BlockLabel, BootId, Error, Notes, Priority, Reading, Receipt, Settings, TRANSFER_MAX};
+use crate::{
+    BlockLabel, BootId, Error, Notes, Priority, Reading, Receipt, Settings, Shelf, TRANSFER_MAX,
+};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -104,7 +106,7 @@ impl DataClient {
         self.write_with_receipt(offset, data, None, durability, priority)
     }
 
-    /// Like [`DataClient::write`], and the server keeps `receipt` if the write succeeds.
+    /// Like [`DataClient::write`], and the server keeps `receipt` if the write succeeds, and with it the labels.
     pub fn write_with_receipt(
         &self,
         offset: u64,
@@ -113,7 +115,13 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
-        self.send_write(offset, data, (receipt, false), durability, priority)
+        self.send_write(
+            offset,
+            data,
+            (receipt, receipt.map(|_| Shelf::LogsAndCopies)),
+            durability,
+            priority,
+        )
     }
 
     /// Like [`DataClient::write`], and the server keeps each block's [`BlockLabel`] if the write succeeds.
@@ -124,14 +132,14 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
-        self.send_write(offset, data, (None, true), durability, priority)
+        self.send_write(offset, data, (None, Some(Shelf::Pages)), durability, priority)
     }
 
     fn send_write(
         &self,
         offset: u64,
         data: Bytes,
-        (receipt, keeps_labels): (Option<Receipt>, bool),
+        (receipt, shelf): (Option<Receipt>, Option<Shelf>),
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
@@ -144,7 +152,7 @@ impl DataClient {
             durable: durability == Durability::Durable,
             times,
             receipt,
-            keeps_labels,
+            shelf,
         };
         self.lane(priority).submit(request, data, |_| Ok(()))
     }
@@ -182,10 +190,11 @@ impl DataClient {
     pub fn labels(
         &self,
         bytes: Range<u64>,
-        least: &[(u64, BlockLabel)],
+        (shelf, least): (Shelf, &[(u64, BlockLabel)]),
         priority: Priority,
     ) -> Pending<Vec<(u64, BlockLabel)>> {
-        let request = DataRequest::Labels { offset: bytes.start, length: bytes.end - bytes.start };
+        let request =
+            DataRequest::Labels { offset: bytes.start, length: bytes.end - bytes.start, shelf };
         self.lane(priority).submit(request, codec::encode(&least).into(), super::control::decode)
     }
 

@@ -18,13 +18,13 @@ use tokio::sync::Semaphore;
 
 use super::control::ControlLane;
 use super::gate::{Access, Admission, Gate, Stopped};
-use super::labels::Labels;
+use super::labels::Shelves;
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
-use crate::{BlockLabel, Error, Notes, Priority, Receipt, Settings, TRANSFER_MAX};
+use crate::{BlockLabel, Error, Notes, Priority, Receipt, Settings, Shelf, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -44,7 +44,7 @@ pub(super) struct DataLane {
     pulse: Arc<Pulse>,
     written: Written,
     receipts: Mutex<Notes>,
-    labels: Labels,
+    labels: Shelves,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -114,7 +114,7 @@ impl DataLane {
     fn measure(&self, request: DataRequest, payload: &[u8]) -> Result<u64, Error> {
         let (offset, length) = match request {
             DataRequest::Read { offset, length }
-            | DataRequest::Labels { offset, length }
+            | DataRequest::Labels { offset, length, .. }
             | DataRequest::ReadWithLabels { offset, length } => (offset, length),
             DataRequest::Write { offset, times, .. } => {
                 (offset, payload.len() as u64 * u64::from(times))
@@ -186,10 +186,10 @@ impl Session {
                 labels = Some(self.lane.labels.among(offset..offset + length));
                 self.read(offset, length).await
             }
-            DataRequest::Write { offset, durable, times, receipt, keeps_labels } => {
+            DataRequest::Write { offset, durable, times, receipt, shelf } => {
                 let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
-                self.write(offset, data, durability, (receipt, keeps_labels)).await.map(done)
+                self.write(offset, data, durability, (receipt, shelf)).await.map(done)
             }
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
@@ -202,8 +202,8 @@ impl Session {
                 parts.map(|parts| codec::encode(&parts).into())
             }
             DataRequest::Receipts => self.exchange_receipts(&payload),
-            DataRequest::Labels { offset, length } => {
-                self.exchange_labels(offset..offset + length, &payload)
+            DataRequest::Labels { offset, length, shelf } => {
+                self.exchange_labels(offset..offset + length, shelf, &payload)
             }
         };
         match (outcome, labels) {
@@ -231,11 +231,18 @@ impl Session {
         Ok(codec::encode(&*receipts).into())
     }
 
-    fn exchange_labels(&self, bytes: Range<u64>, payload: &[u8]) -> Result<Bytes, Stopped> {
+    fn exchange_labels(
+        &self,
+        bytes: Range<u64>,
+        shelf: Shelf,
+        payload: &[u8],
+    ) -> Result<Bytes, Stopped> {
         // It counts as a write, so that a fenced member leaves no label on what has become another file's.
         let _in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
         let given: Vec<(u64, BlockLabel)> = codec::decode(payload).map_err(invalid)?;
-        self.lane.labels.raise(given.into_iter().filter(|(offset, _)| bytes.contains(offset)));
+        if !self.lane.runtime.planted(Bug::NoLabels) {
+            self.lane.labels.raise(shelf, given.into_iter().filter(|(at, _)| bytes.contains(at)));
+        }
         Ok(codec::encode(&self.lane.labels.among(bytes)).into())
     }
 
@@ -244,7 +251,7 @@ impl Session {
         offset: u64,
         data: Bytes,
         durability: Durability,
-        (receipt, keeps_labels): (Option<Receipt>, bool),
+        (receipt, shelf): (Option<Receipt>, Option<Shelf>),
     ) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
@@ -256,10 +263,10 @@ impl Session {
         }
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
-        match (keeps_labels && !self.lane.runtime.planted(Bug::NoLabels), &result) {
-            (true, Ok(())) => self.lane.labels.keep(offset, &data),
-            (true, Err(_)) => {}
-            (false, _) => self.lane.labels.forget(offset..offset + length),
+        match (shelf.filter(|_| !self.lane.runtime.planted(Bug::NoLabels)), &result) {
+            (Some(shelf), Ok(())) => self.lane.labels.keep(shelf, offset, &data),
+            (Some(_), Err(_)) => {}
+            (None, _) => self.lane.labels.forget(offset..offset + length),
         }
         self.observe_write(offset, length, Some(data));
         if let (Ok(()), Some((topic, note))) = (&result, receipt) {

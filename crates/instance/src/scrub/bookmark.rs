@@ -86,7 +86,7 @@ mod tests {
             ..Pass::default()
         };
         let problems = vec!["é".repeat(1000); 10];
-        pass.note(Findings { bytes_read: 0, repaired: most, unrepairable: most, problems });
+        pass.note(Findings { repaired: most, unrepairable: most, problems, ..Findings::default() });
         let scrub = Scrub { running: Some(pass.clone()), last: Some(pass), repaired_total: most };
         assert_eq!(decode(&encode(&scrub)), Some(scrub));
     }

@@ -116,6 +116,7 @@ impl Pass {
     fn note(&mut self, findings: Findings) {
         self.repaired += findings.repaired;
         self.unrepairable += findings.unrepairable;
+        self.missed_copies |= findings.missed_copies;
         for mut problem in findings.problems.into_iter().take(PROBLEMS_KEPT - self.problems.len()) {
             problem.truncate(problem.floor_char_boundary(PROBLEM_BYTES_MAX));
             self.problems.push(problem);

@@ -21,6 +21,8 @@ pub(super) struct Findings {
     pub unrepairable: u64,
     /// Describes those that are unrepairable.
     pub problems: Vec<String>,
+    /// In a part that another member has read.
+    pub missed_copies: bool,
 }
 
 impl Findings {
@@ -32,6 +34,7 @@ impl Findings {
         self.bytes_read += other.bytes_read;
         self.repaired += other.repaired;
         self.unrepairable += other.unrepairable;
+        self.missed_copies |= other.missed_copies;
         self.problems.extend(other.problems);
     }
 }
@@ -61,7 +64,8 @@ impl Worker {
             Ok(Role::Redo(node)) => {
                 let flaws = self.pages.check_ring(node, bytes, true).await?;
                 let (bytes_read, repaired) = (flaws.checked * BLOCK, flaws.damaged);
-                Ok(Findings { bytes_read, repaired, ..Findings::default() })
+                let missed_copies = flaws.missed_copies;
+                Ok(Findings { bytes_read, repaired, missed_copies, ..Findings::default() })
             }
             Ok(Role::StrandedRedo) => {
                 self.pages.tidy_stranded_redo().await?;
@@ -123,6 +127,7 @@ impl Worker {
             repaired,
             unrepairable: report.problem_count - in_vain - repaired + lost.len() as u64,
             problems,
+            ..Findings::default()
         })
     }
 

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{DiskState, Membership};
+use conclave_cluster::Membership;
 use conclave_compaction::Compactor;
 use conclave_pages::Pages;
 use conclave_runtime::{Instant, Runtime, Watched};
-use conclave_storage::{DiskGroup, FileMap};
+use conclave_storage::{DiskGroup, FileMap, Outset};
 use conclave_transaction::Database;
-use conclave_types::Epoch;
 
 use super::bookmark::Bookmark;
 use super::step::Findings;
@@ -89,7 +88,7 @@ impl Worker {
 
     /// Checks one extent, and rests for as long as the rate demands.
     async fn step(&self, mut pass: Pass, files: &[Arc<FileMap>]) {
-        let (started, epoch) = (self.runtime.now(), self.membership.view().epoch);
+        let (started, outset) = (self.runtime.now(), self.group.outset().await);
         let is_new = pass.file.is_empty();
         let mut findings = match is_new {
             true => self.persist("the metadata", || self.scrub_metadata()).await,
@@ -102,16 +101,16 @@ impl Worker {
             findings.add(self.persist(&what, || self.scrub_part(file, bytes.clone())).await);
             pass.offset = bytes.end;
         }
-        pass.missed_copies |= self.has_lacked_a_disk_since(epoch);
+        pass.missed_copies |= self.has_left_out_a_disk(outset.ok()).await;
         let (bytes, number) = (findings.bytes_read, pass.number);
         self.finish_step(pass, findings, file.is_none());
         self.rest(started, bytes, number).await;
     }
 
-    /// A disk can leave and return while one step waits for it.
-    fn has_lacked_a_disk_since(&self, epoch: Epoch) -> bool {
-        let view = self.membership.view();
-        view.disks.values().any(|disk| disk.state != DiskState::Online || disk.since > epoch)
+    /// A member that has been evicted cannot tell.
+    async fn has_left_out_a_disk(&self, outset: Option<Outset>) -> bool {
+        let Some(outset) = outset else { return true };
+        !self.group.disks_left_out_since(&outset).await.is_ok_and(|disks| disks.is_empty())
     }
 
     async fn persist<F>(&self, what: &str, attempt: impl Fn() -> F) -> Findings

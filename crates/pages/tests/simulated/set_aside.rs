@@ -7,7 +7,7 @@ use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
 use conclave_runtime::Bug;
-use conclave_simulator::{Process, World, simulate};
+use conclave_simulator::{Lane, Process, World, simulate};
 use conclave_storage::{Location, NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
@@ -409,6 +409,24 @@ fn a_mirror_that_has_gone_back_a_moment_brings_back_no_page_that_has_rotted_else
         old.iter().for_each(|(at, block)| drive.poke(*at, block));
         scene.rot();
         scene.resync_in_full().await;
+        scene.assert_no_old_page().await;
+    });
+}
+
+#[test]
+fn a_dropped_write_is_known_if_a_resync_has_made_it() {
+    simulate(0..1, |world| async move {
+        let scene = Scene::with_labels(&world, 2).await;
+        let (cluster, drive) = (&scene.rig.cluster, scene.rig.cluster.drive(scene.bad));
+        let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        let disk = cluster.disk(scene.bad);
+        cluster.nodes().iter().for_each(|node| world.cut_lane(node, &disk, Lane::DiskData));
+        change(&scene.rig, 1, PAGE).await.unwrap();
+        checkpoint(&scene.rig).await;
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        restart_all(&scene.rig).await;
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        scene.stop_the_others().await;
         scene.assert_no_old_page().await;
     });
 }

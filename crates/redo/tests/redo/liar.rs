@@ -208,6 +208,8 @@ struct Liar {
     /// It may have been the only online copy of some log.
     was_alone: bool,
     was_written_alone: bool,
+    /// The blocks that no other disk has taken so far, with their writers.
+    only_copies: BTreeMap<Bytes, Member>,
 }
 
 struct Play {
@@ -255,6 +257,7 @@ impl Play {
                 liar.lock().was_written_alone |= newest.read(|it| is_alone(it));
             }
         });
+        self.watch_for_writes_that_end_alone(is_alone);
         let (liar, drive) = (self.liar.clone(), self.cluster.drive(id.0));
         world.observe(move |_, BlocksWritten { path, offset, data, .. }| {
             let is_hit = path.ends_with(format!("disk{id}")) && *offset >= RESERVED_BYTES;
@@ -262,6 +265,33 @@ impl Play {
                 let places = (*offset..offset + data.len() as u64).step_by(BLOCK_SIZE);
                 places.for_each(|at| past.put_back(&drive, at));
             }
+        });
+    }
+
+    /// The liar may take a block while the view still shows its mirror, which is dead. That too is written alone,
+    /// if no other disk takes it and its writer lives to see the mirror given up.
+    fn watch_for_writes_that_end_alone(&self, is_alone: impl Fn(&View) -> bool + Send + 'static) {
+        let (world, id, newest) = (&self.cluster.world, self.id, self.newest.clone());
+        let (liar, mut elsewhere) = (self.liar.clone(), BTreeSet::new());
+        world.observe(move |_, event: &conclave_disk::Event| {
+            let conclave_disk::Event::Written { disk, member, data: Some(data), .. } = event else {
+                return;
+            };
+            for block in data.chunks(BLOCK_SIZE).map(|block| data.slice_ref(block)) {
+                if *disk != id {
+                    liar.lock().only_copies.remove(&block);
+                    elsewhere.insert(block);
+                } else if !elsewhere.contains(&block) && newest.read(|it| it.is_online(id)) {
+                    liar.lock().only_copies.insert(block, *member);
+                }
+            }
+        });
+        let liar = self.liar.clone();
+        world.observe(move |_, Published { member, view }| {
+            let liar = &mut *liar.lock();
+            liar.was_written_alone |=
+                is_alone(view) && liar.only_copies.values().any(|writer| writer == member);
+            liar.only_copies.retain(|_, writer| !view.has_evicted(*writer));
         });
     }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use conclave_cluster::testing::disk_address;
 use conclave_cluster::{DiskState, DiskWait, Need, Note, Published, Topic};
 use conclave_disk::{ControlClient, Priority, RESERVED_BYTES};
 use conclave_redo::{Error, Lsn};
 use conclave_simulator::{Lane, Probe, Process, World, simulate};
+use conclave_storage::{NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 use futures::future::join_all;
 
@@ -72,6 +74,17 @@ impl Scene {
         drive.poke(offset, &drive.peek(offset + BLOCK_SIZE as u64, BLOCK_SIZE));
     }
 
+    async fn drop_the_payment_and_wipe_the_others(&mut self) {
+        let drive = self.cluster.drive(self.lone.0);
+        let is_it = |at: &u64| drive.peek(*at, 64).windows(9).any(|it| it == b"a payment");
+        self.drop_write(drive.used_blocks().into_iter().find(is_it).unwrap());
+        self.cluster.node(2).kill();
+        self.stop_others().await;
+        self.others.iter().for_each(|disk| self.cluster.drive(disk.0).wipe());
+        let found = self.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
+    }
+
     async fn recover(&self) -> Result<Records, Error> {
         self.cluster.members([1]).await;
         let (redo, mut found) = (self.cluster.next_life(1).await.layers.redo, Vec::new());
@@ -103,6 +116,19 @@ fn a_commit_that_no_other_copy_took_is_an_error_until_the_operator_gives_it_up()
         assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
         scene.cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
         assert!(scene.recover().await.unwrap() == scene.written[..1]);
+    });
+}
+
+/// The view still shows the mirror when the lone copy takes the write.
+#[test]
+fn so_is_one_that_was_under_way_as_the_mirror_died() {
+    simulate([0], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.cluster.disk(scene.others[0].0).cut_power();
+        scene.commit_and_drop().await;
+        scene.cluster.node(2).kill();
+        let found = scene.recover_while_others_return().await;
+        assert!(matches!(found, Err(Error::Corrupt { .. })), "a commit is lost");
     });
 }
 
@@ -301,8 +327,7 @@ fn known_issue_a_dropped_commit_is_missed_after_a_restart_beside_a_blank_mirror(
 
 /// All that is left is just as if the commit had reached only the disk that dropped it, and the other had restarted.
 #[test]
-#[should_panic(expected = "a commit is lost")]
-fn known_issue_or_beside_a_mirror_that_is_old_by_less_than_a_stamp() {
+fn a_dropped_commit_is_an_error_beside_a_mirror_that_is_old_by_less_than_a_stamp() {
     simulate([0], |world| async move {
         let mut scene = Scene::set(&world).await;
         let mirror = scene.cluster.drive(scene.others[0].0);
@@ -317,10 +342,28 @@ fn known_issue_or_beside_a_mirror_that_is_old_by_less_than_a_stamp() {
     });
 }
 
-/// All that is left is just as if the server had refused the first write, and one disk were blank.
+/// The price of that: here the commit did reach only the disk that dropped it, and was never acknowledged.
 #[test]
-#[should_panic(expected = "a commit is lost")]
-fn known_issue_or_if_its_disk_has_kept_a_write_that_overlapped_it() {
+#[should_panic(expected = "recovery stops")]
+fn known_issue_a_dropped_write_that_was_never_acknowledged_stops_no_recovery() {
+    simulate([0], |world| async move {
+        let scene = Scene::set(&world).await;
+        let (cluster, mirror) = (&scene.cluster, scene.cluster.disk(scene.others[0].0));
+        let redo = cluster.next_life(2).await.layers.redo;
+        world.cut_lane(&cluster.node(2), &mirror, Lane::DiskData);
+        redo.append(redo.reserve(9).await.unwrap(), b"a payment");
+        world.until(SECOND, || !copies_of(cluster, b"a payment").is_empty()).await;
+        world.sleep(SECOND / 50).await;
+        scene.drop_write(copies_of(cluster, b"a payment").remove(0).1);
+        cluster.node(2).kill();
+        scene.stop_others().await;
+        assert!(scene.recover_while_others_return().await.is_ok(), "recovery stops");
+    });
+}
+
+/// By the highest receipt alone, the server might have refused the first write.
+#[test]
+fn a_later_write_that_overlapped_the_dropped_one_does_not_hide_it() {
     simulate([0], |world| async move {
         let mut scene = Scene::set(&world).await;
         let redo = scene.cluster.next_life(2).await.layers.redo;
@@ -335,6 +378,40 @@ fn known_issue_or_if_its_disk_has_kept_a_write_that_overlapped_it() {
         scene.cluster.drive(scene.others[0].0).wipe();
         let found = scene.recover_while_others_return().await;
         assert!(found.is_err() || found == Ok(scene.written), "a commit is lost");
+    });
+}
+
+#[test]
+fn a_block_that_a_resync_has_given_is_an_error_if_it_is_dropped_beside_blank_mirrors() {
+    simulate([1], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.cluster.disk(scene.lone.0).kill();
+        world.sleep(3 * SECOND).await;
+        let redo = scene.cluster.next_life(2).await.layers.redo;
+        commit(&redo, b"a payment").await.unwrap();
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        scene.drop_the_payment_and_wipe_the_others().await;
+    });
+}
+
+#[test]
+fn so_is_a_block_that_a_move_has_given() {
+    simulate([1], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        scene.commit().await;
+        let (old, id, life) = (scene.lone, DiskId(9), scene.cluster.next_life(1).await);
+        scene.cluster.start_disk(id.0);
+        let failure_group = life.membership.view().disks[&old].failure_group;
+        let (address, capacity_bytes) = (disk_address(id.0), scene.cluster.shape.disk_capacity);
+        let add = Some(NewDisk { id, address, failure_group, capacity_bytes });
+        let order = Reshape { add, remove: Some(old), ..Reshape::default() };
+        life.layers.group.reshape(order).await.unwrap();
+        world.until(60 * SECOND, || !life.membership.view().disks.contains_key(&old)).await;
+        let files = life.layers.group.list().await.unwrap();
+        let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+        let holders = ring.extents().next().unwrap().into_iter().map(|it| it.disk);
+        (scene.lone, scene.others) = (id, holders.filter(|it| *it != id).collect());
+        scene.drop_the_payment_and_wipe_the_others().await;
     });
 }
 
@@ -392,6 +469,26 @@ fn known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_
         scene.cluster.node(2).restart();
         world.sleep(5 * SECOND).await;
         assert!(scene.recover_while_others_return().await.is_ok(), "one disk stops recovery");
+    });
+}
+
+/// The lone disk has dropped a filler, and the block that followed it, which was cut before anybody read it.
+#[test]
+#[should_panic(expected = "one disk stops recovery")]
+fn known_issue_nor_one_that_has_come_round_its_ring_to_that_place() {
+    simulate([0], |world| async move {
+        let scene = drop_fillers_of_a_lone_copy(&world).await;
+        let (drive, place) = copies_of(&scene.cluster, b"a payment").remove(0);
+        let redo = scene.cluster.next_life(2).await.layers.redo;
+        redo.cut(commit(&redo, b"more").await.unwrap()).await.unwrap();
+        drive.poke(place, &[0; BLOCK_SIZE]);
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        while drive.peek(place - BLOCK_SIZE as u64, 64).windows(5).all(|it| it != b"again") {
+            commit(&redo, b"again").await.unwrap();
+        }
+        scene.cluster.node(2).kill();
+        let error = scene.recover().await.err().map(|it| it.to_string()).unwrap_or_default();
+        assert!(!error.contains("is damaged on every copy"), "one disk stops recovery");
     });
 }
 

@@ -73,9 +73,19 @@ impl Copies {
     /// A version that the block at `index`, which is `place` in a [`BlockFormat::Versioned`] file, had reached
     /// before it was read, whatever the devices hold (invariant 12). Zero if no server remembers one.
     pub fn receipted_version(&self, index: usize, place: u64) -> u64 {
+        let labels = self.labels_of(index).filter(|label| label.place == place);
+        labels.map(|label| label.version).max().unwrap_or(0)
+    }
+
+    /// Whether a server remembers having put this block of this life of a log at `index`, whatever its device
+    /// holds (invariant 12).
+    pub fn was_taken(&self, index: usize, life: u64, number: u64) -> bool {
+        self.labels_of(index).any(|label| (label.place, label.version) == (life, number))
+    }
+
+    fn labels_of(&self, index: usize) -> impl Iterator<Item = &BlockLabel> {
         let from = &self.labels[self.labels.partition_point(|(at, _)| *at < index)..];
-        let labels = from.iter().take_while(|(at, _)| *at == index).map(|(_, label)| label);
-        labels.filter(|label| label.place == place).map(|label| label.version).max().unwrap_or(0)
+        from.iter().take_while(move |(at, _)| *at == index).map(|(_, label)| label)
     }
 
     /// The copies of the block at `index` among those that were read.

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_disk::{BlockLabel, DataClient, Error as DiskError, Priority};
+use conclave_disk::{BlockLabel, DataClient, Error as DiskError, Priority, Shelf};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -153,8 +153,26 @@ impl Verifier<'_> {
             let is_there = |block| self.quality(*index, block) >= Quality::Sound(*place, *version);
             *place == self.first + *index as u64 && !sources.of_block(*index).any(is_there)
         };
-        let dropped = sources.labels.iter().filter(is_dropped);
+        let dropped = sources.labels.iter().filter(|it| self.is_witnessed() && is_dropped(it));
         dropped.map(|&(index, label)| (offset + (index * BLOCK_SIZE) as u64, label)).collect()
+    }
+
+    /// The labels of the `written` blocks, each with its index, for a span at `offset`. Only a source's sound
+    /// block has one: that of a damaged or a stray block might name a write that was never made.
+    fn copied_writes<'a>(
+        &self,
+        (sources, offset): (&Copies, u64),
+        written: impl Iterator<Item = (usize, &'a [u8])>,
+    ) -> Vec<(u64, BlockLabel)> {
+        let label = |(index, block): (usize, &[u8])| match self.quality(index, block) {
+            Quality::Sound(place, version) if sources.of_block(index).any(|it| it == block) => {
+                Some((offset + (index * BLOCK_SIZE) as u64, BlockLabel { place, version }))
+            }
+            _ => None,
+        };
+        let is_asked_for = self.is_witnessed() || self.format.is_log();
+        let labels = written.filter(|_| is_asked_for).filter_map(label);
+        labels.filter(|(_, label)| *label != BlockLabel::default()).collect()
     }
 
     /// What a new copy of a block should hold.
@@ -236,10 +254,12 @@ impl Disks {
             let payload = payload_of(wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
+        let blocks = runs.iter().cloned().flatten().map(|index| (index, &*wanted[index]));
+        let copied = verifier.copied_writes((&sources, offset), blocks);
         let writes = Vec::from_iter(runs.into_iter().map(write));
         let written = async {
             join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
-            hand_on_labels(client, offset, (verifier, &sources), priority).await
+            hand_on_labels(client, offset, (verifier, &sources), copied, priority).await
         };
         let written = written.await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
@@ -286,11 +306,13 @@ impl Disks {
         };
         let routes = self.routes()?;
         let Some(client) = routes.client(copy.disk) else { return Ok(false) };
-        let (offset, payload) = (self.offset(copy, span.bytes.start), payload_of(data));
-        let put = Put { disk: copy.disk, offset, payload };
+        let offset = self.offset(copy, span.bytes.start);
+        let copied =
+            verifier.copied_writes((&sources, offset), data.chunks(BLOCK_SIZE).enumerate());
+        let put = Put { disk: copy.disk, offset, payload: payload_of(data) };
         let written = async {
             put.send(client, Durability::Durable, priority).await?;
-            hand_on_labels(client, offset, (verifier, &sources), priority).await
+            hand_on_labels(client, offset, (verifier, &sources), copied, priority).await
         };
         let written = written.await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
@@ -317,19 +339,22 @@ impl Disks {
     }
 }
 
-/// Lets the server of a copy, which is at `offset`, know what `sources` lack (invariant 12).
+/// Lets the server of a copy, which is at `offset`, know what was `copied` to it, and what `sources` lack (invariant 12).
 async fn hand_on_labels(
     client: &DataClient,
     offset: u64,
     (verifier, sources): (&Verifier<'_>, &Copies),
+    copied: Vec<(u64, BlockLabel)>,
     priority: Priority,
 ) -> Result<(), DiskError> {
-    let dropped = verifier.dropped_writes(sources, offset);
-    if dropped.is_empty() {
-        return Ok(());
-    }
     let bytes = offset..offset + sources.current[0].len() as u64;
-    client.labels(bytes, &dropped, priority).await.map(drop)
+    let dropped = verifier.dropped_writes(sources, offset);
+    for (shelf, labels) in [(Shelf::LogsAndCopies, copied), (Shelf::Pages, dropped)] {
+        if !labels.is_empty() {
+            client.labels(bytes.clone(), (shelf, &labels), priority).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Zeros are sent as such, which keeps a sparse device sparse.

@@ -268,7 +268,11 @@ impl Disks {
     /// Like [`Disks::write`], but it goes on after this member's bequest.
     pub async fn write_metadata(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
         let _tracked = self.track_as(puts, true).await?;
-        self.send(puts, priority).await.map(drop)
+        self.send(puts, priority).await?;
+        if let Some(Put { payload: Payload::Receipted(_, (_, note)), .. }) = puts.last() {
+            *self.metadata_receipt.lock() = *note;
+        }
+        Ok(())
     }
 
     /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
@@ -410,6 +414,7 @@ impl Disks {
     /// For a disk that can read nothing. It is compared in full before it is read again.
     fn distrust(&self, routes: &Routes, client: &DataClient) {
         let (disk, boot) = (client.disk(), client.boot());
+        self.omissions.note(disk);
         self.complain(routes, disk, Change::Distrust { disk, boot });
     }
 

@@ -1,6 +1,6 @@
 //! What the disks' servers remember of the writes of logs (invariant 10).
 
-use conclave_disk::Notes;
+use conclave_disk::{Notes, Topic};
 use conclave_types::DiskId;
 
 use super::Disks;
@@ -32,14 +32,17 @@ impl Disks {
     pub async fn hand_on_receipts(&self, disk: DiskId) -> Result<bool, Error> {
         let (receipts, routes) = (self.receipts(|_| true).await?, self.routes()?);
         let Some(client) = routes.client(disk) else { return Ok(false) };
-        Ok(client.receipts(&receipts.at_second_hand()).await.is_ok())
+        let mut receipts = receipts.at_second_hand();
+        // A takeover demands all that has a receipt, and a frame that is under way may reach one disk only.
+        receipts.set(Topic::Metadata, *self.metadata_receipt.lock());
+        Ok(client.receipts(&receipts).await.is_ok())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use conclave_cluster::Note;
     use conclave_cluster::testing::disk_address;
-    use conclave_cluster::{Note, Topic};
     use conclave_disk::Priority;
     use conclave_runtime::Watched;
     use conclave_simulator::{Probe, simulate};
@@ -48,7 +51,7 @@ mod tests {
     use super::*;
     use crate::mirror::{Payload, Span};
     use crate::testing::{self, Shape};
-    use crate::{Location, NewDisk, Reshape};
+    use crate::{Location, NewDisk, Options, Reshape};
 
     /// A move or a resync may yet overwrite what these take, if it reaches no other copy.
     #[test]
@@ -86,6 +89,35 @@ mod tests {
                 assert_eq!(receipts.on(topic) == note, disk == 1);
                 assert_eq!(receipts.at_second_hand().on(topic.at_second_hand()), note);
             }
+        });
+    }
+
+    /// The frame reaches one disk alone, its writer dies, and that disk returns blank.
+    #[test]
+    fn no_receipt_is_handed_on_for_a_frame_of_the_metadata_that_is_under_way() {
+        simulate(0..2, |world| async move {
+            let shape = Shape { failure_groups: 2, ..Shape::new(2, 4) };
+            let cluster = testing::start(&world, shape, testing::settings()).await;
+            let control = cluster.whole().await.control.node.0;
+            let group = cluster.next_life(control).await.layers;
+            group.create("file", 0, Options::database()).await.unwrap();
+            let (disks, map) = (&group.node().disks, group.node().maps.metadata_map());
+            let holders = Vec::from_iter(map.extents.mirrors(0).iter().map(|it| it.disk));
+            let bystander = (1..=4).map(DiskId).find(|it| !holders.contains(it)).unwrap();
+            let reached = holders[world.seed() as usize % 2];
+            let Note([epoch, checkpoint, end]) =
+                disks.receipts(|_| true).await.unwrap().on(Topic::Metadata);
+            let next = Notes::of(Topic::Metadata, Note([epoch, checkpoint, end + (4096 << 32)]));
+            disks.routes().unwrap().client(reached).unwrap().receipts(&next).await.unwrap();
+            assert!(disks.hand_on_receipts(bystander).await.unwrap());
+
+            cluster.node(control).kill();
+            cluster.disk(reached.0).kill();
+            cluster.drive(reached.0).wipe();
+            cluster.disk(reached.0).restart();
+            let group = cluster.next_life(3 - control).await.layers;
+            let names = world.runtime().timeout(testing::PATIENCE, group.names("")).await;
+            assert_eq!(names.ok(), Some(Ok(vec!["file".to_owned()])), "one blank disk stops all");
         });
     }
 

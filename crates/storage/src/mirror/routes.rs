@@ -7,13 +7,15 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
-use conclave_disk::{DataClient, Endpoint};
+use conclave_disk::{DataClient, Endpoint, Note};
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::ChunkMask;
 use super::hedge::ReadTimes;
+use super::omissions::Omissions;
 use super::tracker::Tracker;
 use super::{Bequest, Bequests, Changes, Estate, Grain};
 use crate::Mirrors;
@@ -37,6 +39,9 @@ pub(crate) struct Disks {
     pub(super) read_times: ReadTimes,
     /// Reads and writes of files and metadata, one for each copy.
     pub ios: AtomicU64,
+    /// For the last write of the metadata that this member has seen to its end.
+    pub(super) metadata_receipt: Mutex<Note>,
+    pub(super) omissions: Omissions,
     state: Watched<State>,
 }
 
@@ -140,6 +145,8 @@ impl Disks {
             set_aside: Watched::default(),
             read_times: ReadTimes::new(),
             ios: AtomicU64::default(),
+            metadata_receipt: Mutex::default(),
+            omissions: Omissions::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use conclave_disk::{DataClient, Error as DiskError, Priority, Reading};
+use conclave_disk::{DataClient, Error as DiskError, Priority, Reading, Shelf};
 use conclave_types::BLOCK_SIZE;
 
 use super::Disks;
@@ -41,7 +41,8 @@ impl Disks {
                     self.runtime.probe("storage: a bad sector was read round");
                     tracing::warn!(disk = %client.disk(), offset = at, "a block cannot be read");
                     data[part].copy_from_slice(&UNREADABLE);
-                    labels.extend(client.labels(at..at + BLOCK_SIZE as u64, &[], priority).await?);
+                    let block = at..at + BLOCK_SIZE as u64;
+                    labels.extend(client.labels(block, (Shelf::Pages, &[]), priority).await?);
                 }
                 Err(DiskError::Device(_)) => {
                     let middle = part.start + part.len() / BLOCK_SIZE / 2 * BLOCK_SIZE;
