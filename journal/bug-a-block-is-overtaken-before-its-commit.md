@@ -15,5 +15,5 @@ in the same one. Sent as a whole message, its commit checked only that nobody ha
 ## With two sequences
 
 An independent review drew from a second sequence before the `setval`, which then skipped another client's value without an error. The session remembered only its very last draw under a lock.
-It now remembers the last of each sequence. The test is `a_block_under_a_lock_is_nobody_elses_although_another_sequence_was_drawn_from_since`.
+It now remembers the last of each sequence. The test is `a_block_under_a_lock_is_nobody_elses_although_another_sequence_was_drawn_from_since`, which a later review saw fail without the fix.
 A hub's reply has that list in place of the one value, within protocol 35.

@@ -15,4 +15,9 @@ on the tape, up to 4 MiB (`execute::sights`).
 
 **Cost.** Such a writer runs once more, also before a 40001 that it has earned, and then commits as large work does. A transaction that has looked at sessions, locks or timings stays off the hub.
 
-**Left.** The tape keeps about half a million readings of the clock or random numbers, so a lone client that is shown what rests on more still gets 40001 at a replay.
+## Over half a million random numbers
+
+The tape keeps about so many values of each source, so a lone client that was shown what rests on more got 40001 at a replay. Further random numbers are now a hash of a secret seed
+of 128 bits and a count, which is all that the tape keeps of them. Each costs one SHA-256. `a_lone_client_may_lock_after_a_million_random_numbers` was a known issue.
+
+**Left.** Readings of the clock follow from no seed, so they must be kept, and memory is bounded. Spilling them to the disks was not tried.

@@ -66,3 +66,13 @@ An independent review ran these against PostgreSQL 15, with about 170 messages o
 The review then moved the mended statements of `known_issue_every_mistake_gets_postgresqls_error` to `written::mistakes` and `written::a_portal_that_has_ended_changes_nothing_more`, and gave it one that still differs.
 `schema::the_functions_of_the_catalog_take_any_identifier` gave `has_table_privilege` numbers for privileges, and demanded no error, where PostgreSQL gives 22023. It now gives it real ones with
 the same identifiers, and demands a clean error for each bad text.
+
+## The changes of fab4924, 19faa42 and 7a55840
+
+Another independent review read these.
+
+| test | change | verdict |
+|---|---|---|
+| `cases/small_answers.sql` | The refusal is demanded of `COLLATE "POSIX"`, not of `"C"`. | Sound. The line kept `"C"` from being ignored; `collations.sql` now compares its effect with PostgreSQL's, which is stricter. |
+| `the_last_value_of_a_busy_sequence_is_its_last_draw` | It lost `should_panic`. | The body is the same. |
+| `collations.sql`, `clients.rs`, `shown_values.rs` | They only gained cases. | Stricter. |

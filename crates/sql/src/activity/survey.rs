@@ -71,6 +71,9 @@ pub(crate) fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + S
         let engine = engine();
         async move {
             let question = codec::decode(&question).expect("members speak one protocol");
+            if let (Some(engine), Question::Surplus(end)) = (&engine, &question) {
+                _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(end)).await;
+            }
             codec::encode(&engine.map_or(Answer::NoSuchSession, |it| answer(&it, &question)))
         }
     });
@@ -197,13 +200,16 @@ pub(crate) async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
 }
 
-/// Has whoever holds this run give up the rest of it. Returns the last value before those, unless it is slow to answer.
+/// Has whoever holds this run give up the rest of it. Returns the last value before those, if any member that answers
+/// soon has some.
 pub(crate) async fn surplus_of(engine: &Engine, end: RunEnd) -> Option<i64> {
+    _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(&end)).await;
+    let is_shorter = |kept: &i64| *kept != end.last;
     if let Some(kept) = engine.stocks().give_up(&end) {
-        return Some(kept);
+        return Some(kept).filter(is_shorter);
     }
     let kept = |answer| if let Answer::Surplus(kept) = answer { kept } else { None };
-    ask_briefly(engine, &Question::Surplus(end)).await.find_map(kept)
+    ask_briefly(engine, &Question::Surplus(end)).await.filter_map(kept).find(is_shorter)
 }
 
 /// Once this returns, no member gives a value that it had taken from the sequence before the call. It waits

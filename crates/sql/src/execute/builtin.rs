@@ -7,7 +7,6 @@ use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
 use conclave_value::{Result, Value, fuel};
 
-use super::tape::Source;
 use super::{Executor, Frame, Principal, RowStore, query};
 use crate::activity::{self, Pid, Signal};
 use crate::catalog::parse_name;
@@ -55,11 +54,8 @@ impl Executor<'_> {
     }
 
     pub(crate) fn random(&mut self) -> u64 {
-        let (draws, runtime) = (&mut self.work.tape.draws, self.engine.runtime());
-        let repeated = draws.repeat(Source::Random);
-        repeated
-            .unwrap_or_else(|| draws.record(Source::Random, runtime.random().cast_signed()))
-            .cast_unsigned()
+        let runtime = self.engine.runtime();
+        self.work.tape.draws.random(|| runtime.random().cast_signed()).cast_unsigned()
     }
 
     async fn builtin(&mut self, builtin: Builtin, arguments: &[Value]) -> Flow<Value> {

@@ -472,7 +472,11 @@ impl Executor<'_> {
         let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
         let title_to = |&tree| {
             let table = catalog.tables().find(|it| it.tree == tree);
-            table.map_or(Title::Lent, |table| self.work.title_to(table))
+            match table {
+                Some(table) => self.work.title_to(table),
+                None if self.work.tape.contests.may_hold(tree) => Title::Full,
+                None => Title::Lent,
+            }
         };
         trees.iter().map(title_to).min()
     }
@@ -517,7 +521,8 @@ impl Executor<'_> {
     /// it has kept nothing of what it read of those tables.
     pub fn release_late_holds(&mut self) {
         let base = self.work.draft().base.clone();
-        if !base.holds().any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
+        let mut of_tables = base.holds().filter(|it| !self.work.tape.contests.may_hold(it.tree));
+        if !of_tables.any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
             self.work.tape.holds = None;
             self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
         }

@@ -10,6 +10,7 @@ mod analysis;
 mod authority;
 mod bars;
 mod builtin;
+mod contest;
 mod deferred;
 mod draft;
 mod effects;

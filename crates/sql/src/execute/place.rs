@@ -18,6 +18,7 @@
 //! the commit check that. A `setval` that goes on from a value which the run has seen may be reserving the
 //! values that it skips, so others must not have drawn those either. **One that goes onwards from what its client
 //! has seen never goes back,** although a value from the stock is not the latest, and no lock stops all draws.
+//! A transaction that keeps losing to them has them wait (`contest`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -29,6 +30,7 @@ use conclave_transaction::{Allowance, Intent, Transaction, TreeId};
 use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
+use super::contest::Contests;
 use super::sequence::{
     ROW_KEY, await_ranges_ahead, commit_row, decode_last, give_back, within_limits,
 };
@@ -145,7 +147,10 @@ impl Move {
         place != self.to || (self.reserves && place.has_given(&self.sequence, self.limit()))
     }
 
-    fn overtaken(&self) -> Stop {
+    fn overtaken(&self, contests: &mut Contests) -> Stop {
+        if self.reserves {
+            contests.note_loss(self.sequence.id);
+        }
         let passed = "Others have meanwhile drawn from a sequence that it has moved.";
         if self.is_answered { Stop::Lost(not_serializable(passed)) } else { Stop::Conflict }
     }
@@ -266,7 +271,7 @@ impl Work {
         last: Option<i64>,
         track: (Source, Position),
     ) {
-        let is_under_lock = self.catalog.is_private || self.tape.has_holds();
+        let is_under_lock = self.catalog.is_private || self.holds_tables();
         let (looks, statement) = (&mut self.effects.places.looks, self.statement);
         looks.retain(|look| look.track.0 != track.0);
         looks.push(Look { sequence: sequence.clone(), last, statement, track, is_under_lock });
@@ -338,10 +343,10 @@ impl Executor<'_> {
         }
         // A range that the run's own draws have called for must not pass for another's later on.
         await_ranges_ahead(self.engine, sequence).await;
-        Box::pin(self.take_back_surplus(sequence)).await?;
         loop {
             let latest = self.follow(sequence).await?;
-            match self.look_at(&latest).await {
+            let settled = Box::pin(self.take_back_surplus(&latest)).await;
+            match self.look_at(&latest, settled).await {
                 Err(Stop::Conflict) if self.follow(sequence).await?.tree != latest.tree => {}
                 look => {
                     let (place, has_row, track) = look?;
@@ -401,8 +406,12 @@ impl Executor<'_> {
     }
 
     /// The place, and whether the sequence had a row. A replay sees what its client was shown, whatever has been
-    /// drawn or set since.
-    async fn look_at(&mut self, sequence: &Sequence) -> Flow<(Place, bool, (Source, Position))> {
+    /// drawn or set since. The row is not read if it has just been `settled` on a value.
+    async fn look_at(
+        &mut self,
+        sequence: &Sequence,
+        settled: Option<i64>,
+    ) -> Flow<(Place, bool, (Source, Position))> {
         let source = Source::Place(self.work.tape.draws.tree_of(sequence));
         let (is_pinned, draws) = (self.work.is_pinned(), &mut self.work.tape.draws);
         let track = (source, draws.position(source));
@@ -416,7 +425,10 @@ impl Executor<'_> {
                 track,
             ));
         }
-        let row = self.read_apart(sequence.tree, ROW_KEY).await?;
+        let row = match settled {
+            Some(last) => Some(last.to_le_bytes().to_vec()),
+            None => self.read_apart(sequence.tree, ROW_KEY).await?,
+        };
         let place = Place::decode(sequence, row.as_deref())?;
         for part in [row.is_some().into(), place.last, place.is_called.into()] {
             self.work.tape.record_anew(source, self.work.statement, part);
@@ -533,6 +545,7 @@ impl Executor<'_> {
             return Err(Stop::Lost(not_serializable(detail)));
         };
         self.work.tape.forget_from(track, statement);
+        self.work.tape.contests.note_loss(sequence.id);
         Err(Stop::Conflict)
     }
 
@@ -577,7 +590,7 @@ impl Executor<'_> {
         // A range that the run's own draws have called for must not pass for another's.
         await_ranges_ahead(self.engine, sequence).await;
         self.work.require_sequence(sequence)?;
-        let latest = self.look_at(sequence).await?.0;
+        let latest = self.look_at(sequence, None).await?.0;
         let from =
             self.work.effects.places.pending.get(&sequence.tree).map_or(latest, |it| it.from);
         let sequence = Arc::new(sequence.clone());
@@ -657,11 +670,11 @@ impl Executor<'_> {
         match self.store_apart(sequence.tree, moved.to, moved.limit_for(moved.to)).await? {
             Stored::Done => {}
             Stored::Replaced => return Err(Stop::Conflict),
-            Stored::Overtaken => return Err(moved.overtaken()),
+            Stored::Overtaken => return Err(moved.overtaken(&mut self.work.tape.contests)),
         }
         self.engine.runtime().probe("sql: carried out a setval before its transaction ended");
         self.note_carried_out(moved);
-        Ok(())
+        self.work.release_sequences(self.engine).await
     }
 
     /// No later run carries it out again.
@@ -670,6 +683,7 @@ impl Executor<'_> {
         let tree = tape.draws.tree_of(sequence);
         tape.forget_since(&tape.draws.positions(), *statement, |it| it.is_of(tree));
         tape.draws.note_carried_out(sequence, moved.position);
+        tape.contests.note_win(sequence.id);
         tape.redraws_from = None;
         tape.spending.note_progress();
     }
@@ -813,7 +827,7 @@ impl Executor<'_> {
         }
         let is_unused = |_, last| !Place::stored(sequence, last).has_given(sequence, moved.limit());
         let is_written = write_row(engine, sequence, place, is_unused).await?;
-        is_written.then_some(()).ok_or_else(|| moved.overtaken())
+        is_written.then_some(()).ok_or_else(|| moved.overtaken(&mut self.work.tape.contests))
     }
 
     /// The place that `placed` is about to get may have been worked out from what the run has seen, as when
@@ -850,6 +864,9 @@ impl Executor<'_> {
                 && !give_back(self.engine, &look.sequence, drawn).await?
             {
                 self.work.tape.forget_from(look.track, look.statement);
+                if look.sequence.id == placed.id {
+                    self.work.tape.contests.note_loss(placed.id);
+                }
                 return Err(Stop::Conflict);
             }
             if look.sequence.id != placed.id {
@@ -862,7 +879,7 @@ impl Executor<'_> {
     /// Whether in PostgreSQL the transaction could have a lock on something that others know.
     fn may_keep_others_out(&self) -> bool {
         let shared = self.engine.latest_catalog();
-        self.work.tape.has_holds()
+        self.work.holds_tables()
             || self.catalog().names_changed_since(&shared).any(|it| shared.is_name_taken(it))
     }
 
@@ -1102,7 +1119,8 @@ impl Work {
                 Guard::Before(moved)
                     if has_given(transaction, &moved.sequence, moved.limit()).await? =>
                 {
-                    return if moved.is_answered { Err(moved.overtaken()) } else { Ok(false) };
+                    let stop = moved.overtaken(&mut self.tape.contests);
+                    return if moved.is_answered { Err(stop) } else { Ok(false) };
                 }
                 _ => {}
             }

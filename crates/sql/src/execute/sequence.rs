@@ -28,6 +28,7 @@ use crate::catalog::{Catalog, Object, Sequence, SequenceId, parse_name, spell_fu
 use crate::stop::{Flow, Stop, error, fail};
 
 pub(super) const ROW_KEY: &[u8] = &[0];
+const GIVEN_UP_MAX: usize = 16;
 const RANGE_MAX: i64 = 1 << 14;
 /// Once ranges are this long, the next is taken before it is needed.
 const RANGE_TO_TAKE_AHEAD: i64 = 32;
@@ -46,6 +47,8 @@ struct Stock {
     low_mark: i64,
     range_length: i64,
     last_given: Option<i64>,
+    /// Those of its range. In another cycle the same value is another's.
+    given_in: Option<Turns>,
     /// The end of the last range.
     last_taken: Option<i64>,
     taken_at: Option<Instant>,
@@ -56,13 +59,19 @@ struct Stock {
     ahead: Watched<usize>,
     /// Counts the times that it has been ended. A range that was being taken meanwhile is not kept.
     endings: u64,
+    /// The latest runs that it has dropped, for those who ask before the row has gone back: the end, the turns, and the
+    /// value before them.
+    given_up: VecDeque<(i64, Turns, i64)>,
+    /// Until then no role that may not draw has a run taken back.
+    spared_until: Instant,
 }
 
 impl Stock {
     /// Also says whether the next range is now due.
     fn take(&mut self, increment: i64) -> Option<(i64, bool)> {
         let is_last_range = self.ranges.len() == 1;
-        let (next, left, _) = self.ranges.front_mut()?;
+        let (next, left, turns) = self.ranges.front_mut()?;
+        self.given_in = Some(*turns);
         let value = i64::try_from(*next).expect("a range lies within the sequence's limits");
         let is_low = is_last_range && *left == self.low_mark;
         (*next, *left) = (*next + i128::from(increment), *left - 1);
@@ -71,22 +80,28 @@ impl Stock {
         Some((value, is_low))
     }
 
-    /// Drops the unbroken run of values that ends at `last`, and returns the value before them.
+    /// Drops the unbroken run of values that ends at `last`, and returns the value before them. That is `last` itself
+    /// if it was the last to be given here, and absent if nothing is known of it.
     fn give_up(&mut self, increment: i64, last: i64, turns: Turns) -> Option<i64> {
-        if self.last_taken != Some(last) {
-            return None;
+        if let Some(&(.., kept)) = self.given_up.iter().find(|it| (it.0, it.1) == (last, turns)) {
+            return Some(kept);
         }
-        let (increment, mut kept) = (i128::from(increment), i128::from(last));
-        while let Some((next, ..)) = self.ranges.pop_back_if(|&mut (next, left, own)| {
-            own == turns && next + i128::from(left - 1) * increment == kept
-        }) {
-            kept = next - increment;
+        let increment = i128::from(increment);
+        let end_of =
+            |&(next, left, _): &(i128, i64, Turns)| next + i128::from(left - 1) * increment;
+        let mut kept = i128::from(last);
+        while let Some(at) = self.ranges.iter().position(|it| it.2 == turns && end_of(it) == kept) {
+            kept = self.ranges.remove(at)?.0 - increment;
         }
         let kept = i64::try_from(kept).ok()?;
-        if kept != last {
-            // What is given up may be lost, so the next range is short.
-            (self.last_taken, self.range_length) = (Some(kept), 0);
+        if kept == last {
+            return self.last_given.filter(|&it| it == last && self.given_in == Some(turns));
         }
+        self.last_taken = self.ranges.back().map(|it| end_of(it) as i64).or(self.last_given);
+        // What is given up may be lost, so the next range is short.
+        self.range_length = 0;
+        self.given_up.push_front((last, turns, kept));
+        self.given_up.truncate(GIVEN_UP_MAX);
         Some(kept)
     }
 
@@ -161,7 +176,23 @@ impl Stocks {
         }
     }
 
-    /// See [`Stock::give_up`]. Absent if another instance took the last range.
+    /// A range is in the row a moment before it is in the stock.
+    pub async fn await_refill(&self, end: &RunEnd) {
+        let refilled = self.0.lock().get(&(end.tree, end.steps)).and_then(|it| it.refilled.clone());
+        if let Some(refilled) = refilled {
+            refilled.wait_until(|&is_over| is_over).await;
+        }
+    }
+
+    pub(super) fn spared_until(&self, sequence: &Sequence) -> Instant {
+        self.with(sequence, |stock| stock.spared_until)
+    }
+
+    pub(super) fn spare_until(&self, sequence: &Sequence, until: Instant) {
+        self.with(sequence, |stock| stock.spared_until = until);
+    }
+
+    /// See [`Stock::give_up`].
     pub fn give_up(&self, end: &RunEnd) -> Option<i64> {
         self.0.lock().get_mut(&(end.tree, end.steps))?.give_up(end.steps[0], end.last, end.turns)
     }
@@ -218,13 +249,16 @@ impl Executor<'_> {
             match may_repeat.then(|| self.work.repeat_draw(source, Some(sequence))).flatten() {
                 Some(value) => value,
                 None => {
+                    if self.catalog().has_holds() {
+                        self.await_draws(sequence).await?;
+                    }
                     if self.work.transaction.is_on_snapshot() {
                         Box::pin(self.require_current(sequence)).await?;
                     }
                     if self.shown_draws.is_some() {
                         Box::pin(self.draw_level(sequence)).await?;
                     }
-                    let value = Box::pin(draw(self.engine, sequence)).await?;
+                    let value = Box::pin(draw(self.engine, sequence, self.hold_token())).await?;
                     // The value is good only while the schema is the same: nobody has set the sequence, or locked its table.
                     self.work.transaction.rely_on_reads();
                     self.work.tape.record_anew(source, self.work.statement, value)
@@ -353,24 +387,25 @@ fn draw_at_once(engine: &Engine, sequence: &Arc<Sequence>) -> Option<i64> {
         ahead.update(|count| *count += 1);
         // If this fails, whoever finds the stock empty tries again, and hears why.
         engine.runtime().spawn(async move {
-            drop(refill(&own, &sequence).await);
+            drop(refill(&own, &sequence, None).await);
             ahead.update(|count| *count -= 1);
         });
     }
     Some(value)
 }
 
-async fn draw(engine: &Engine, sequence: &Arc<Sequence>) -> Flow<i64> {
+/// The `token` is that of the drawer's holds.
+async fn draw(engine: &Engine, sequence: &Arc<Sequence>, token: Option<u64>) -> Flow<i64> {
     loop {
         match draw_at_once(engine, sequence) {
             Some(value) => return Ok(value),
-            None => refill(engine, sequence).await?,
+            None => refill(engine, sequence, token).await?,
         }
     }
 }
 
 /// Adds a range to the stock, or waits for whoever is already doing so.
-async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
+async fn refill(engine: &Engine, sequence: &Sequence, token: Option<u64>) -> Flow<()> {
     let (is_first, refilled, range_length, taken_at) = engine.stocks().with(sequence, |stock| {
         let is_first = stock.refilled.is_none();
         (
@@ -395,9 +430,9 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     let endings = engine.stocks().with(sequence, |stock| stock.endings);
     let mut transaction = engine.database().begin();
     let (first, length, turns) = loop {
-        match take_range(engine, &mut transaction, sequence, wanted).await {
+        match take_range(engine, &mut transaction, sequence, wanted, token).await {
             Err(Stop::Conflict) => transaction.restart().await?,
-            // It was dropped, so the transaction that still sees it is out of date.
+            // It was dropped or held, so the transaction that has not seen that is out of date.
             taken => break taken?.ok_or(Stop::Conflict)?,
         }
     };
@@ -415,15 +450,18 @@ async fn refill(engine: &Engine, sequence: &Sequence) -> Flow<()> {
     Ok(())
 }
 
-/// Returns the range's first value, its length and the row's turns, or nothing if the sequence no longer exists.
+/// Returns the range's first value, its length and the row's turns, or nothing if the sequence is gone or held by another.
 async fn take_range(
     engine: &Engine,
     transaction: &mut Transaction,
     sequence: &Sequence,
     wanted: i64,
+    token: Option<u64>,
 ) -> Flow<Option<(i128, i64, Turns)>> {
     let catalog = engine.read_catalog(transaction).await?;
-    if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree) {
+    if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree)
+        || catalog.hold_on(sequence.tree).is_some_and(|it| Some(it.token) != token)
+    {
         return Ok(None);
     }
     let increment = i128::from(sequence.increment);
@@ -435,6 +473,8 @@ async fn take_range(
         Ok(first) => i128::from(first),
         Err(stop) => return transaction.confirm().await.map_err(Stop::from).and(Err(stop)),
     };
+    // In a cycle the row will say the same again.
+    let turns = if first == next { turns } else { turns.count_another(transaction, sequence)? };
     // Near the end ranges shrink, so that no instance hoards the last values.
     let end = i128::from(if increment > 0 { sequence.maximum } else { sequence.minimum });
     let length = ((end - first) / increment / 64).clamp(1, wanted.into());
@@ -474,6 +514,8 @@ pub(super) async fn give_back(engine: &Engine, sequence: &Sequence, drawn: i64) 
     await_refill(engine, sequence).await;
     let unused_until = engine.stocks().with(sequence, |stock| {
         let run = stock.last_taken.zip(stock.ranges.back().map(|&(.., turns)| turns));
+        // A reader of `last_value` may have had it drop them a moment ago.
+        let run = run.or(stock.given_up.front().map(|&(last, turns, _)| (last, turns)));
         let kept = run.and_then(|(last, turns)| stock.give_up(sequence.increment, last, turns));
         stock.ranges.clear();
         stock.last_taken = None;

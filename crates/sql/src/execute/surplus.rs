@@ -2,7 +2,8 @@
 //!
 //! The instance drops those values first, and then the row goes back over them, if it still ends with them. Whoever
 //! fails in between leaves a gap. **A row that says the same again is not the same row:** reads are compared by value, so every
-//! write but the taking of a range counts one of its [`Turns`], and a row goes back only if it has had none since it was seen.
+//! write but the taking of the next range counts one of its [`Turns`], and a row goes back only if it has had none since it was seen.
+//! **A reader is shown only what the row has said,** since it may set the sequence by that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use conclave_transaction::{Intent, Transaction, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::Executor;
+use super::place::Place;
 use super::sequence::{ROW_KEY, commit_row, decode_last, steps_of};
 use crate::Engine;
 use crate::activity::surplus_of;
@@ -22,13 +24,19 @@ use crate::stop::{Flow, Stop, error};
 const TURNS_KEY: &[u8] = &[1];
 /// After this a reader makes do with the end of the run.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Others may take a new range before the row has gone back.
+const TRIES_MAX: usize = 4;
+/// That are taken back at once.
+const RUNS_MAX: usize = 16;
+/// Taking a run back slows the next draws. A role that may not draw does so no more often than this, on one instance.
+const RESPITE: Duration = Duration::from_millis(100);
 
-/// How often a sequence's row has been set, or has gone back.
+/// How often a sequence's row has been set, has gone back, or has begun another cycle.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Turns(u64);
 
 /// What a sequence's row has said.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RunEnd {
     pub tree: TreeId,
     pub steps: [i64; 3],
@@ -55,8 +63,9 @@ impl Turns {
         self,
         transaction: &mut Transaction,
         sequence: &Sequence,
-    ) -> Flow<()> {
-        Ok(transaction.put(sequence.tree, TURNS_KEY, &(self.0 + 1).to_le_bytes())?)
+    ) -> Flow<Self> {
+        transaction.put(sequence.tree, TURNS_KEY, &(self.0 + 1).to_le_bytes())?;
+        Ok(Self(self.0 + 1))
     }
 }
 
@@ -65,30 +74,69 @@ impl Executor<'_> {
         Turns::decode(sequence, self.read_apart(sequence.tree, TURNS_KEY).await?.as_deref())
     }
 
-    /// For a client that asks for `last_value`. A dump waits for nobody, and a role that may not draw slows no draws.
-    pub(super) async fn take_back_surplus(&mut self, sequence: &Arc<Sequence>) -> Flow<()> {
-        if sequence.cache > 1
-            || sequence.cycle
-            || self.work.configuration.is_read_only
-            || self.work.is_pinned()
-            || self.authorize_any(sequence, &[Privilege::Usage, Privilege::Update]).is_err()
-        {
-            return Ok(());
+    /// For a client that asks for `last_value`. Returns a value with which the row has ended meanwhile, and beyond which
+    /// no stock had any. Absent if the row is simply to be read.
+    pub(super) async fn take_back_surplus(&mut self, sequence: &Arc<Sequence>) -> Option<i64> {
+        if sequence.cache > 1 || self.work.is_pinned() {
+            return None;
         }
-        let Some(last) = self.last_taken(sequence).await? else { return Ok(()) };
-        let turns = self.turns_of(sequence).await?;
-        let end = RunEnd { tree: sequence.tree, steps: steps_of(sequence), last, turns };
-        let (engine, sequence, over) = (self.engine.clone(), sequence.clone(), Watched::new(false));
-        let is_over = over.clone();
+        let may_draw = self.authorize_any(sequence, &[Privilege::Usage, Privilege::Update]).is_ok();
+        let (engine, sequence, outcome) =
+            (self.engine.clone(), sequence.clone(), Watched::new(None));
+        let own = outcome.clone();
         // The commit must outlive a reader that gives up.
         self.engine.runtime().spawn(async move {
-            if let Some(kept) = surplus_of(&engine, end).await.filter(|&kept| kept != last) {
-                drop(shorten_run(&engine, &sequence, Some((last, turns)), kept).await);
+            if !may_draw {
+                engine.runtime().sleep_until(engine.stocks().spared_until(&sequence)).await;
             }
-            over.set(true);
+            own.set(Some(settle(&engine, &sequence).await.ok().flatten()));
         });
-        _ = self.engine.runtime().timeout(PATIENCE, is_over.wait_until(|&it| it)).await;
-        Ok(())
+        _ = self.engine.runtime().timeout(PATIENCE, outcome.wait_until(Option::is_some)).await;
+        outcome.get().flatten()
+    }
+}
+
+/// Has the row end with a value that has been given, and returns that.
+async fn settle(engine: &Engine, sequence: &Sequence) -> Flow<Option<i64>> {
+    for _ in 0..TRIES_MAX {
+        let Some(end) = read_end(engine, sequence).await? else { break };
+        let mut kept = end.last;
+        // The run before one that was taken ahead of need may be another instance's.
+        for _ in 0..RUNS_MAX {
+            let Some(last) = surplus_of(engine, RunEnd { last: kept, ..end }).await else { break };
+            kept = last;
+            engine.stocks().spare_until(sequence, engine.runtime().now() + RESPITE);
+        }
+        if kept == end.last
+            || shorten_run(engine, sequence, Some((end.last, end.turns)), kept).await?
+        {
+            return Ok(Some(kept));
+        }
+    }
+    Ok(None)
+}
+
+/// Absent if the sequence has left its tree, or has given nothing since it was placed.
+async fn read_end(engine: &Engine, sequence: &Sequence) -> Flow<Option<RunEnd>> {
+    let (tree, mut transaction) = (sequence.tree, engine.database().begin());
+    loop {
+        let attempt = async {
+            let catalog = engine.read_catalog(&mut transaction).await?;
+            if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != tree) {
+                return Ok(None);
+            }
+            let turns =
+                Turns::decode(sequence, transaction.get(tree, TURNS_KEY, Intent::Read).await?)?;
+            let row = transaction.get(tree, ROW_KEY, Intent::Read).await?;
+            let place = row.map(|_| Place::decode(sequence, row)).transpose()?;
+            transaction.confirm().await?;
+            let last = place.filter(|it| it.is_called).map(|it| it.last);
+            Ok(last.map(|last| RunEnd { tree, steps: steps_of(sequence), last, turns }))
+        };
+        match attempt.await {
+            Err(Stop::Conflict) => transaction.restart().await?,
+            outcome => return outcome,
+        }
     }
 }
 
@@ -120,5 +168,77 @@ pub(super) async fn shorten_run(
             Err(Stop::Conflict) => transaction.restart().await?,
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_routing::Router;
+    use conclave_simulator::simulate;
+    use conclave_transaction::testing;
+    use futures::future::BoxFuture;
+
+    use super::*;
+    use crate::{
+        Client, CopyInput, Disconnected, Request, Response, Session, Settings, TransactionStatus,
+        User,
+    };
+
+    struct Silent;
+
+    impl Client for Silent {
+        fn send(&mut self, response: Response<'_>) {
+            if let Response::Error(error) = response {
+                panic!("{error}");
+            }
+        }
+
+        fn ready(&mut self, _: TransactionStatus) {}
+
+        fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
+            Box::pin(std::future::ready(Ok(())))
+        }
+
+        fn has_gone(&mut self) -> bool {
+            false
+        }
+
+        fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {
+            unreachable!("nothing is copied")
+        }
+    }
+
+    /// A reader is held up between the two steps. Meanwhile the sequence is set back by its row, and gives the dropped values.
+    #[test]
+    fn a_row_that_has_come_to_the_same_end_again_does_not_go_back() {
+        simulate(0..1, |world| async move {
+            let open = async |runtime, database| {
+                let settings = Settings { replay_bytes: 0, ..Settings::default() };
+                Engine::start(runtime, Router::small(&database), settings)
+            };
+            let settings = conclave_transaction::Settings::small();
+            let cluster = testing::start(&world, 1, settings, open).await;
+            let engine = cluster.next_life(1).await.layers.for_role(None);
+            let user = User { name: "conclave".into(), is_administrator: true };
+            let mut session = Session::new(user, "conclave", &[]).unwrap();
+            let mut run = async |text: &str| {
+                let mut requests = [Request::Query(text.to_owned().into())].into_iter().collect();
+                session.run(Some(&engine), &mut requests, &mut Silent).await.unwrap();
+            };
+            run("CREATE SEQUENCE s").await;
+            run("SELECT nextval('s') FROM generate_series(1, 10)").await;
+            let catalog = engine.current_catalog().await.ok().unwrap();
+            let sequence = catalog.sequences().next().unwrap();
+            let last = async || read_end(&engine, sequence).await.ok().flatten().unwrap();
+            let end = last().await;
+            assert_eq!((end.last, surplus_of(&engine, end).await), (15, Some(10)));
+
+            for text in ["BEGIN", "SELECT 1", "SELECT setval('s', 14)", "SELECT nextval('s')"] {
+                run(text).await;
+            }
+            assert_eq!(last().await.last, 15);
+            drop(shorten_run(&engine, sequence, Some((end.last, end.turns)), 10).await);
+            assert_eq!(last().await.last, 15, "15 will be given twice");
+        });
     }
 }

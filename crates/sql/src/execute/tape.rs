@@ -14,12 +14,14 @@ use super::hold::{Holds, TableLocks};
 use super::sights::Sights;
 use super::signal::Signals;
 use super::spending::Spending;
-use crate::answers::Hash;
+use crate::answers::{Hash, Hasher};
 use crate::catalog::{SchemaVersion, Sequence, SequenceId};
 use crate::spill::Spool;
 
 /// Of each source. Later draws are not repeated.
 const SERIES_MAX: usize = 1 << 18;
+/// But random numbers are: their last series is a secret seed, and counts those that were made from it.
+const SEED: usize = SERIES_MAX - 1;
 
 #[derive(Default)]
 pub(crate) struct Tape {
@@ -41,6 +43,7 @@ pub(crate) struct Tape {
     pub(crate) signals: Signals,
     pub(super) sights: Sights,
     pub(super) handovers: super::place::Handovers,
+    pub(crate) contests: super::contest::Contests,
     /// The sequences that it has set by their rows alone, and their trees.
     pub(super) set_by_row: Vec<(SequenceId, TreeId)>,
     /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
@@ -273,6 +276,13 @@ impl Series {
     fn value(&self, index: i64) -> i64 {
         self.first.wrapping_add(self.step.wrapping_mul(index))
     }
+
+    /// A random number of which this is the [`SEED`]. It tells nothing of the others.
+    fn derive(&self, index: i64) -> i64 {
+        let mut hasher = Hasher::default();
+        hasher.add([self.first, self.step, index].map(i64::to_le_bytes).as_flattened());
+        i128::from_le_bytes(hasher.finish()) as i64
+    }
 }
 
 impl Track {
@@ -394,6 +404,22 @@ impl Draws {
         is_same
     }
 
+    /// The random number that an earlier run drew at this point, or else a new one.
+    pub fn random(&mut self, fresh: impl Fn() -> i64) -> i64 {
+        let Some(track) = self.track(Source::Random).filter(|it| it.series.len() >= SEED) else {
+            let repeated = self.repeat(Source::Random);
+            return repeated.unwrap_or_else(|| self.record(Source::Random, fresh()));
+        };
+        if !track.has_values_after(track.position) {
+            match track.series.get_mut(SEED) {
+                Some(seed) => seed.count += 1,
+                None => track.series.push(Series { first: fresh(), step: fresh(), count: 1 }),
+            }
+        }
+        let kept = track.next().expect("it has one more");
+        if let (SEED, index) = track.position { track.series[SEED].derive(index) } else { kept }
+    }
+
     pub fn record(&mut self, source: Source, value: i64) -> i64 {
         if self.track(source).is_none() {
             self.tracks.push(Track {
@@ -452,5 +478,33 @@ mod tests {
                 std::iter::from_fn(|| tape.draws.repeat(Source::Random)).collect();
             assert_eq!(repeated, [&values[..kept], &[8]].concat());
         }
+    }
+
+    /// More than the tape has room for, and no three at equal distances.
+    fn squares() -> impl Iterator<Item = i64> {
+        (0..2 * SERIES_MAX as i64 + 1000).map(|it| it * it)
+    }
+
+    #[test]
+    fn random_numbers_beyond_the_tape_are_distinct_and_repeated() {
+        let mut tape = Tape::default();
+        let drawn = Vec::from_iter(squares().map(|it| tape.draws.random(|| it)));
+        assert!(drawn.iter().rev().take(2000).collect::<BTreeSet<_>>().len() == 2000);
+        tape.rewind();
+        assert!(drawn.iter().all(|&it| tape.draws.random(|| -1) == it));
+        assert!(!drawn.contains(&tape.draws.random(|| -1)));
+    }
+
+    /// No seed can stand for them, and the tape is bounded.
+    #[test]
+    #[should_panic(expected = "a replay differs")]
+    fn known_issue_any_number_of_readings_of_the_clock_can_be_repeated() {
+        let mut tape = Tape::default();
+        squares().for_each(|it| _ = tape.record_anew(Source::Clock, 0, it));
+        tape.rewind();
+        assert!(
+            squares().all(|it| tape.draws.repeat(Source::Clock) == Some(it)),
+            "a replay differs"
+        );
     }
 }

@@ -64,6 +64,9 @@ impl Executor<'_> {
     async fn check_for_deadlock(&mut self, wait: &mut Waiting) -> Flow<()> {
         let (engine, suspected) = (self.engine, wait.suspected.take());
         let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else { return Ok(()) };
+        if self.break_hold_on_sequence(wait.table).await? {
+            return Ok(());
+        }
         self.work.transaction.yield_places(wait.table);
         let now = engine.runtime().now();
         let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);

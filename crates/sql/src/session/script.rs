@@ -406,8 +406,7 @@ impl Script {
             };
             if is_long && !self.work.is_draft() {
                 origin.as_ref().ok_or(Stop::Declined)?;
-                engine.runtime().probe("sql: a transaction became a draft");
-                self.work.start_drafting(engine, self.tables_in_use());
+                Box::pin(self.become_draft(engine)).await?;
             }
             self.phase = Phase::Running;
             self.work.tape.spending.lose_run()?;
@@ -430,14 +429,28 @@ impl Script {
         }
     }
 
+    async fn become_draft(&mut self, engine: &Engine) -> Flow<()> {
+        engine.runtime().probe("sql: a transaction became a draft");
+        self.work.start_drafting(engine, self.tables_in_use());
+        if self.work.tape.contests.is_open() {
+            // Large work may hold fewer of them.
+            self.phase = Phase::Running;
+            self.work.transaction.let_go();
+            self.work.release_sequences(engine).await?;
+        }
+        Ok(())
+    }
+
     /// After a conflict, takes the measures that this layer has against the next. A role's run `began` then.
     async fn needs_draft(
         &mut self,
         engine: &Engine,
-        origin: Option<&mut Origin<'_>>,
+        mut origin: Option<&mut Origin<'_>>,
         began: Option<Instant>,
     ) -> Flow<bool> {
-        if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
+        if self.hold_sequences(engine, origin.as_deref_mut()).await? {
+            return Ok(false);
+        } else if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
             return Ok(true);
         } else if self.is_starving(origin.as_deref()) {
             return Ok(!self.relieve(engine, origin).await?);
@@ -453,6 +466,22 @@ impl Script {
             executor.rest_before_turn(run_time).await?;
         }
         Ok(false)
+    }
+
+    /// Returns whether it has kept out those whose draws end its runs.
+    async fn hold_sequences(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+    ) -> Flow<bool> {
+        let is_starving = self.is_starving(origin.as_deref());
+        let Some(origin) = origin.filter(|_| self.work.tape.contests.is_open()) else {
+            return Ok(false);
+        };
+        self.phase = Phase::Running;
+        Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call)
+            .hold_contested_sequences(is_starving)
+            .await
     }
 
     /// A short request that loses for long is blocked by a failure, and must not stop all others.
@@ -618,6 +647,9 @@ impl Script {
             (true, _) => self.work.transaction.commit().await?,
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
+        }
+        if ending == Ending::Stays && self.work.tape.contests.is_open() {
+            Box::pin(self.work.end_contests(engine)).await?;
         }
         if ending == Ending::Stays && self.work.tape.has_holds() {
             Box::pin(self.work.give_up_tables(engine)).await?;

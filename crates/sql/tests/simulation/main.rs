@@ -6,6 +6,7 @@
 mod activity;
 mod check;
 mod connection;
+mod contests;
 mod identities;
 mod interruptions;
 mod large_work;

@@ -39,10 +39,8 @@ fn a_whole_transaction_reserves_no_values_that_another_has_drawn() {
     });
 }
 
-/// Nothing keeps others from drawing between its `nextval` and its commit, so every run is lost.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_block_can_be_reserved_beside_a_client_that_keeps_drawing() {
+fn a_block_can_be_reserved_beside_a_client_that_keeps_drawing() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE SEQUENCE s").await;

@@ -305,15 +305,168 @@ fn looks_at_last_value_beside_draws_miss_no_value_and_have_none_given_twice() {
     });
 }
 
-/// It takes nothing back, since a dump must not wait.
 #[test]
-#[should_panic(expected = "it is ahead")]
-fn known_issue_a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence() {
+fn a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run(BUSY).await;
         a.run(&draws(50)).await;
         a.run("BEGIN READ ONLY").await;
         assert_eq!(a.run(LEAD).await, "0", "it is ahead");
+    });
+}
+
+/// Each look that takes a run back makes the next runs short.
+#[test]
+fn a_role_that_may_not_draw_sees_the_last_draw_but_takes_few_runs_back() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(&format!("{BUSY}; CREATE ROLE guest LOGIN; GRANT SELECT ON s, t TO guest")).await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        let began = world.elapsed();
+        for _ in 0..11 {
+            a.run(&draws(50)).await;
+            assert_eq!(guest.run(LEAD).await, "0", "it is ahead");
+        }
+        assert!(world.elapsed() - began >= Duration::from_secs(1));
+    });
+}
+
+/// The first instance has taken the last run ahead of need, and the other has most of the one before it.
+#[test]
+fn last_value_goes_back_over_the_runs_of_several_instances() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(BUSY).await;
+        for (first, second) in [(33, 5), (70, 2), (130, 40)] {
+            a.run(&draws(first)).await;
+            b.run(&draws(second)).await;
+            a.run(&draws(first / 3)).await;
+            world.sleep(Duration::from_secs(1)).await;
+            assert_eq!(b.run(LEAD).await, "0", "it is ahead");
+        }
+    });
+}
+
+/// The row has come round to the end of a run that the first instance still has.
+#[test]
+fn last_value_is_the_last_draw_of_a_sequence_that_cycles() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const LAST: &str = "SELECT last_value FROM s";
+        a.run("CREATE SEQUENCE s MAXVALUE 400 CYCLE; CREATE TABLE t (id int DEFAULT nextval('s'))")
+            .await;
+        a.run(&draws(4)).await;
+        assert_eq!(b.run(LAST).await, "4", "it is ahead");
+        a.run(&draws(2)).await;
+        b.run(&draws(393)).await;
+        for next in 1..=8 {
+            world.sleep(Duration::from_millis(100)).await;
+            assert_eq!(b.run("SELECT nextval('s')").await, next.to_string());
+            assert_eq!(a.run(LAST).await, next.to_string());
+        }
+    });
+}
+
+#[test]
+fn last_value_is_a_value_that_was_drawn_while_others_draw() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{BUSY}; {}", draws(1))).await;
+        for _ in 0..10 {
+            let has_looked = std::cell::Cell::new(false);
+            let draw = async |node| {
+                let mut own = connect(&cluster, node).await;
+                while !has_looked.get() {
+                    own.run(&draws(world.random_in(1..20))).await;
+                }
+            };
+            let look = async {
+                world.sleep(Duration::from_millis(world.random_in(20..40))).await;
+                let seen = b.run("SELECT last_value FROM s").await;
+                has_looked.set(true);
+                seen
+            };
+            let seen = futures::future::join(look, join_all([1, 2].map(draw))).await.0;
+            let text = format!("SELECT count(*) FROM t WHERE id = {seen}");
+            assert_eq!(a.run(&text).await, "1", "it is ahead");
+        }
+    });
+}
+
+/// Runs are taken back while blocks are reserved, the sequence is altered, and instances pause and die.
+#[test]
+fn no_value_is_given_twice_whoever_fails_while_runs_are_taken_back() {
+    simulate(0..4, |world| async move {
+        let cluster = crate::start(&world, 3).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextval('s'))").await;
+        let given = std::cell::RefCell::new(std::collections::BTreeSet::new());
+        let note = |value: i64| assert!(given.borrow_mut().insert(value), "{value} came twice");
+        let numbers = async |own: &mut Connection, text: &str| {
+            let rows = own.query(text).await.unwrap_or_default();
+            Vec::from_iter(rows.iter().flat_map(|it| it.parse::<i64>()))
+        };
+        let client = async |node| {
+            let mut own = connect(&cluster, node).await;
+            for turn in 0..40 {
+                let most = given.borrow().last().copied();
+                match world.random_in(0..12) {
+                    0..3 => {
+                        let look = "BEGIN READ ONLY; SELECT last_value FROM s; COMMIT";
+                        let look = world.choose(&[look, "SELECT last_value FROM s"]).to_owned();
+                        let seen = numbers(&mut own, look).await;
+                        assert!(seen.iter().all(|&it| Some(it) >= most), "{seen:?} is behind");
+                        _ = own.query("ROLLBACK").await;
+                    }
+                    3 => {
+                        let ends = numbers(&mut own, "SELECT setval('s', nextval('s') + 9)").await;
+                        ends.iter().flat_map(|&end| end - 9..=end).for_each(note);
+                    }
+                    4 if turn % 3 == 0 => {
+                        let change = ["MAXVALUE 99999999", "NO MAXVALUE", "CYCLE", "CACHE 1"];
+                        _ = own.query(&format!("ALTER SEQUENCE s {}", world.choose(&change))).await;
+                    }
+                    _ => {
+                        let text = format!("{} RETURNING id", draws(world.random_in(1..60)));
+                        numbers(&mut own, &text).await.into_iter().for_each(note);
+                    }
+                }
+            }
+        };
+        let failing = async {
+            let fail = async {
+                for _ in 0..3 {
+                    world.sleep(Duration::from_millis(world.random_in(1..60))).await;
+                    cluster.node(3).pause();
+                    world.sleep(Duration::from_millis(world.random_in(1..900))).await;
+                    cluster.node(3).resume();
+                }
+                world.sleep(Duration::from_millis(world.random_in(1..60))).await;
+                cluster.node(3).kill();
+            };
+            tokio::select! {
+                biased;
+                () = fail => {}
+                _ = join_all([3, 3].map(client)) => {}
+            }
+        };
+        futures::future::join(join_all([1, 1, 2].map(client)), failing).await;
+        assert_sound(&cluster, 1).await;
+    });
+}
+
+/// Only its memory knew how far it had come. After a crash PostgreSQL too is ahead.
+#[test]
+#[should_panic(expected = "it is ahead")]
+fn known_issue_the_last_draw_of_an_instance_is_seen_after_it_has_left() {
+    simulate(0..1, |world| async move {
+        let cluster = crate::start(&world, 3).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run(BUSY).await;
+        a.run(&draws(50)).await;
+        cluster.node(1).kill();
+        world.sleep(Duration::from_secs(8)).await;
+        assert_eq!(b.run(LEAD).await, "0", "it is ahead");
     });
 }

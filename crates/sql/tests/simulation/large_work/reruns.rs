@@ -210,10 +210,8 @@ fn a_lone_client_may_lock_after_it_was_shown_sessions_locks_or_timings() {
     }
 }
 
-/// The tape is bounded.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_lone_client_may_lock_after_a_million_random_numbers() {
+fn a_lone_client_may_lock_after_a_million_random_numbers() {
     const SUM: &str = "SELECT sum(random()) FROM generate_series(1, 1000000)";
     simulate(0..1, |world| answers_and_then_commits(world, SUM, "LOCK log"));
 }
