@@ -16,8 +16,8 @@
 //!    and nobody joined or left. So between the two, all logs had just those ends. A commit appends
 //!    its record while it holds all that it read and wrote, so those records are a prefix of the
 //!    serial order, and hold every commit acknowledged by then. Only large work can have its place before
-//!    its record. An instant with such a gap is passed over, for half of the backup's patience; after
-//!    that it is taken, and is what a crash would have left. (`service`, `take`)
+//!    its record. An instant with such a gap is never taken. The backup waits, then has roles' work run
+//!    again, and in the end fails if an administrator's is still in its way. (`service`, `take`)
 //! 3. **The database never waits for a backup.** No redo is kept for it: one that falls a whole ring
 //!    behind has to start over. To find the instant, commits are held for a round trip or two, but
 //!    each member ends that hold by itself, and 2 does not rest on it.
@@ -68,7 +68,7 @@ pub use manifest::Manifest;
 pub use rebuild::{Rebuild, verify};
 pub use restore::{Bookmark, restore};
 pub use series::Series;
-pub use service::{GapFinder, Refusal, Request, Service};
+pub use service::{LargeWork, Refusal, Request, Service};
 pub use store::{MemoryStore, Store};
 pub use take::{Source, take};
 
@@ -110,6 +110,12 @@ pub enum Error {
     Refounded,
     #[error("the cluster cannot be read: {0}; run the command again to go on from here")]
     Unavailable(String),
+    #[error(
+        "an administrator's large transactions have left no instant to back up for {} minutes; \
+         let them end, or end them (see pg_stat_activity), and run the command again",
+        .0.as_secs() / 60
+    )]
+    NoInstant(Duration),
     #[error("page {0} of the database has no sound copy; see `conclave check`")]
     CorruptPage(PageId),
     #[error("run {0} of the database is lost or has no sound copy; see `conclave check`")]
@@ -169,6 +175,10 @@ pub struct Settings {
     pub request_patience: Duration,
     /// How long a backup waits for a cluster that gives no answer.
     pub patience: Duration,
+    /// How long it waits for a role's large work, before that has to run again.
+    pub patience_with_roles: Duration,
+    /// How long it waits for an administrator's, before it fails.
+    pub patience_with_administrators: Duration,
     /// How often one run starts over because its redo is gone.
     pub restarts: u32,
 }
@@ -188,6 +198,8 @@ impl Default for Settings {
             hold_limit: Duration::from_millis(20),
             request_patience: Duration::from_secs(3),
             patience: Duration::from_secs(120),
+            patience_with_roles: Duration::from_secs(60),
+            patience_with_administrators: Duration::from_secs(3600),
             restarts: 2,
         }
     }

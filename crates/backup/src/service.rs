@@ -38,6 +38,8 @@ const PEER_PATIENCE: Duration = Duration::from_secs(1);
 pub enum Request {
     /// Where the logs are. With a time for which commits may be held: where they were at one instant.
     Survey { hold_limit: Option<Duration> },
+    /// The same at one instant, for which roles' large work gives up its place in history.
+    UrgentSurvey { hold_limit: Duration },
     /// Images of these pages.
     Pages(Range<u64>),
     /// The changes in this part of a log.
@@ -107,12 +109,18 @@ pub(crate) struct Survey {
     pub latest_lives: BTreeMap<NodeId, Incarnation>,
     /// Those of the instant, if it is one.
     pub runs: Vec<Run>,
-    /// At the instant, large work that may come before some of its commits had yet to commit.
+    /// It is no instant, because large work that may come before some commits had yet to commit.
     pub has_gap: bool,
 }
 
-/// Says whether large work may have its place in history without having committed, or `None` if that is not known.
-pub type GapFinder = Arc<dyn Fn() -> BoxFuture<'static, Option<bool>> + Send + Sync>;
+/// Transactions that take their place in history before their commit. The time between the two is a *gap*.
+pub trait LargeWork: Send + Sync {
+    /// Whether there was one at some instant during the call, or `None` if that is not known.
+    fn has_gap(&self) -> BoxFuture<'_, Option<bool>>;
+
+    /// Tries to have there be none until the result is dropped. An administrator's work is left alone.
+    fn close_gaps(&self) -> BoxFuture<'_, Box<dyn Send>>;
+}
 
 /// What was so at one instant.
 struct Still {
@@ -141,19 +149,19 @@ enum Call {
 pub struct Service {
     pages: Pages,
     database: Database,
-    find_gap: GapFinder,
+    large_work: Arc<dyn LargeWork>,
     /// Keeps a hold until its time is up.
     holding: Arc<Mutex<Option<Task<()>>>>,
 }
 
 impl Service {
     /// Every member must start one, since each is asked about its log.
-    pub fn start(database: &Database, find_gap: GapFinder) -> Self {
+    pub fn start(database: &Database, large_work: Arc<dyn LargeWork>) -> Self {
         let pages = database.forest().pages();
         let service = Self {
             pages: pages.clone(),
             database: database.clone(),
-            find_gap,
+            large_work,
             holding: Arc::default(),
         };
         let served = service.clone();
@@ -169,6 +177,10 @@ impl Service {
         let answer = match request {
             Request::Survey { hold_limit: None } => codec::encode(&self.survey().await?),
             Request::Survey { hold_limit: Some(it) } => codec::encode(&self.instant(it).await?),
+            Request::UrgentSurvey { hold_limit } => {
+                let _closed = self.large_work.close_gaps().await;
+                codec::encode(&self.instant(hold_limit).await?)
+            }
             Request::Pages(pages) => {
                 require_batch(&pages)?;
                 self.pages.export(pages).await?
@@ -249,7 +261,11 @@ impl Service {
     async fn instant(&self, hold_limit: Duration) -> Result<Survey, Refusal> {
         let view = self.pages.membership().view();
         // This brings the pages here, so that reading them again holds nobody up.
-        join(self.listed_runs(), (self.find_gap)()).await.0?;
+        let (runs, has_gap) = join(self.listed_runs(), self.large_work.has_gap()).await;
+        runs?;
+        if has_gap == Some(true) {
+            return Ok(Survey { has_gap: true, ..self.survey().await? });
+        }
         let still = self.still_logs(&view, hold_limit).await;
         let taken = self.pages.runtime().wall_clock();
         let durable = self.call_all(&view, Call::Release).await;
@@ -297,7 +313,7 @@ impl Service {
             if before.len() < view.members.len() {
                 break;
             }
-            let reads = join(self.listed_runs(), (self.find_gap)());
+            let reads = join(self.listed_runs(), self.large_work.has_gap());
             let (runs, has_gap) = runtime.timeout(PEER_PATIENCE, reads).await.ok()?;
             let (runs, has_gap) = (runs.ok()?, has_gap?);
             let after = self.call_all(view, Call::Look).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use conclave_backup::GapFinder;
+use conclave_backup::LargeWork;
 use conclave_cluster::Membership;
 use conclave_compaction::{Compactor, Gate, Prefixers};
 use conclave_pages::{EmptyCache, Pages};
@@ -14,6 +14,7 @@ use conclave_sql::Engine;
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
 use conclave_tree::Forest;
+use futures::future::BoxFuture;
 
 use crate::Settings;
 use crate::scrub::Scrubber;
@@ -58,7 +59,7 @@ impl Stack {
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
-        let backups = conclave_backup::Service::start(&database, gap_finder_of(&engine));
+        let backups = conclave_backup::Service::start(&database, Arc::new(Drafts(engine.clone())));
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
@@ -87,12 +88,16 @@ fn gate_of(engine: &Engine) -> Gate {
     })
 }
 
-fn gap_finder_of(engine: &Engine) -> GapFinder {
-    let engine = engine.clone();
-    Arc::new(move || {
-        let engine = engine.clone();
-        Box::pin(async move { engine.has_draft_ahead().await })
-    })
+struct Drafts(Engine);
+
+impl LargeWork for Drafts {
+    fn has_gap(&self) -> BoxFuture<'_, Option<bool>> {
+        Box::pin(self.0.has_gap())
+    }
+
+    fn close_gaps(&self) -> BoxFuture<'_, Box<dyn Send>> {
+        Box::pin(async { Box::new(self.0.close_gaps().await) as _ })
+    }
 }
 
 fn prefixers_of(engine: &Engine) -> Prefixers {

@@ -251,14 +251,6 @@ impl Engine {
         Ok(table.is_some_and(|table| catalog.hold_on(table.tree).is_none()))
     }
 
-    /// Whether, at some instant during the call, the commits so far may have been no prefix of the serial order,
-    /// because a draft that comes before some of them had yet to commit.
-    pub async fn has_draft_ahead(&self) -> Option<bool> {
-        let catalog = self.current_catalog().await.ok()?;
-        let mut holds = catalog.holds().filter(|hold| hold.may_precede_commits());
-        Some(holds.any(|hold| !self.database().has_evicted(hold.member)))
-    }
-
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
     pub async fn prefixer(&self, tree: TreeId) -> Option<Prefixer> {
         let catalog = self.current_catalog().await.ok()?;

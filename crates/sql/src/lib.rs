@@ -25,6 +25,7 @@
 //!    transaction, or with its instance's membership. **A draft takes its place in history at a
 //!    snapshot** at which its reads are true, and from which until its commit nobody can use what it
 //!    writes (`execute::draft`, `change::commit`), or be told of the schema that it replaces (`execute::newcomers`).
+//!    No backup is of that time (`execute::gaps`).
 //! 5. **A row and its index entries change together,** in one function (`write_row`) or one bulk
 //!    load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
 //! 6. **A statement does not see its own changes.** They are worked out before any is made, or else

@@ -32,9 +32,6 @@ const LOST_INSTANTS_MAX: usize = 8;
 /// How many cold starts one run of the command rides out.
 const COLD_STARTS_MAX: usize = 8;
 
-/// Each try for an instant pauses commits, so they are this far apart while large work is waited for.
-const GAP_POLL_PERIOD: Duration = Duration::from_secs(1);
-
 /// The way to a cluster.
 pub trait Source: Send + Sync {
     /// Puts a request to some member's [`Service`](crate::Service), and gives up after `patience`.
@@ -382,7 +379,7 @@ impl Attempt {
         let Job { runtime, settings, progress, .. } = &self.job;
         let (mut cursors, mut pending) =
             (self.draft.lock().cursors.clone(), Pending::new(&self.job));
-        let mut search = Search { hold_limit: settings.hold_limit, since: None, last_gap: None };
+        let mut search = Search::new(settings);
         loop {
             let next_poll = runtime.now() + settings.poll_period;
             let (survey, is_last) = match self.try_for_instant(&mut search).await? {
@@ -426,22 +423,19 @@ impl Attempt {
     async fn try_for_instant(&self, search: &mut Search) -> Result<Option<Survey>> {
         let Job { runtime, source, settings, .. } = &self.job;
         let has_all_pages = |draft: &Draft| draft.next_page == draft.page_count;
-        let is_resting = search.last_gap.is_some_and(|it| runtime.now() - it < GAP_POLL_PERIOD);
-        if !has_all_pages(&self.draft.lock()) || is_resting {
+        if !has_all_pages(&self.draft.lock()) {
             return Ok(None);
         }
         let since = *search.since.get_or_insert(runtime.now());
-        let request = Request::Survey { hold_limit: Some(search.hold_limit) };
-        search.hold_limit = HOLD_MAX.min(2 * search.hold_limit);
+        let request = search.next_request();
         match source.ask(request, settings.request_patience + (runtime.now() - since) / 4).await {
             Ok(instant) => {
                 let instant: Survey = decode(&instant)?;
-                if !instant.has_gap || runtime.now() - since > settings.patience / 2 {
+                if !instant.has_gap {
                     return Ok(Some(instant));
                 }
                 runtime.probe("backup: it waited for large work that had its place");
-                (search.hold_limit, search.last_gap) = (settings.hold_limit, Some(runtime.now()));
-                Ok(None)
+                search.note_gap(runtime.now(), settings).map(|()| None)
             }
             Err(Refusal::ForNow(why)) if runtime.now() - since > settings.patience => {
                 Err(Error::Unavailable(why))
@@ -483,7 +477,36 @@ impl Attempt {
 /// The tries for an instant so far.
 struct Search {
     hold_limit: Duration,
+    /// When the tries began that have had no answer.
     since: Option<Instant>,
-    /// When an instant was last passed over for large work.
-    last_gap: Option<Instant>,
+    /// When large work was first found in the way.
+    first_gap: Option<Instant>,
+    is_urgent: bool,
+}
+
+impl Search {
+    fn new(settings: &Settings) -> Self {
+        Self { hold_limit: settings.hold_limit, since: None, first_gap: None, is_urgent: false }
+    }
+
+    fn next_request(&mut self) -> Request {
+        let hold_limit = self.hold_limit;
+        self.hold_limit = HOLD_MAX.min(2 * hold_limit);
+        match self.is_urgent {
+            true => Request::UrgentSurvey { hold_limit },
+            false => Request::Survey { hold_limit: Some(hold_limit) },
+        }
+    }
+
+    fn note_gap(&mut self, now: Instant, settings: &Settings) -> Result<()> {
+        let waited = now - *self.first_gap.get_or_insert(now);
+        if waited > settings.patience_with_administrators {
+            return Err(Error::NoInstant(waited));
+        } else if waited > settings.patience_with_roles && !mem::replace(&mut self.is_urgent, true)
+        {
+            tracing::warn!("large transactions delay the backup; those of roles will run again");
+        }
+        (self.hold_limit, self.since) = (settings.hold_limit, None);
+        Ok(())
+    }
 }

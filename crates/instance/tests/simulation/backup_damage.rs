@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_backup::{Error, Manifest, MemoryStore, Progress, Rebuild, Series, Settings, Store};
 use conclave_instance::backup;
+use conclave_instance::backup::Cluster;
 use conclave_instance::config::{ByteSize, Layout};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_pages::PageId;
@@ -18,6 +19,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::backups::{start_with_runs, take_into};
+use crate::connection::Connection;
 use crate::drains::{ask, connect, start_with};
 use crate::run::{PATIENCE, SECOND};
 
@@ -108,18 +110,26 @@ fn a_run_that_has_rotted_is_copied_again_and_no_backup_goes_before_that() {
 }
 
 /// The copy has the row that is deleted, so it comes before the delete. A backup with the delete must have it.
-async fn back_up_beside_a_copy_that_commits_after(world: World, delay: Duration) {
-    let cluster = start_with(&world, 1, |_| ()).await;
+async fn begin_a_copy(world: &World, role: &str) -> (SimulatedCluster, Connection) {
+    let cluster = start_with(world, 1, |_| ()).await;
     world.heal();
     let [mut copier, mut other] =
         [connect(&cluster, 1).await.unwrap(), connect(&cluster, 1).await.unwrap()];
-    let source =
-        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 200)";
-    assert_eq!(ask(&mut other, source).await.error, None);
-    let copy =
-        "BEGIN; CREATE TABLE u AS SELECT id, repeat('x', 200) FROM t, generate_series(1, 10)";
-    assert_eq!(ask(&mut copier, copy).await.error, None);
+    let copy = "CREATE TABLE u AS SELECT id, repeat('x', 200) FROM t, generate_series(1, 10)";
+    let source = format!(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 200); CREATE ROLE guest;
+        CREATE PROCEDURE copy() LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN {copy}; END $$"
+    );
+    assert_eq!(ask(&mut other, &source).await.error, None);
+    assert_eq!(ask(&mut copier, &format!("SET ROLE {role}")).await.error, None);
+    let copy = if role == "guest" { "CALL copy()" } else { copy };
+    assert_eq!(ask(&mut copier, &format!("BEGIN; {copy}")).await.error, None);
     assert_eq!(ask(&mut other, "DELETE FROM t WHERE id = 1").await.error, None);
+    (cluster, copier)
+}
+
+async fn back_up_beside_a_copy_that_commits_after(world: World, delay: Duration) {
+    let (cluster, mut copier) = begin_a_copy(&world, "NONE").await;
     let (files, progress) = (Arc::<MemoryStore>::default(), Watched::<Progress>::default());
     let commit = async {
         progress.wait_until(|it| it.total_pages > 0 && it.done_pages == it.total_pages).await;
@@ -140,9 +150,42 @@ fn a_backup_waits_for_large_work_that_comes_before_its_commits() {
 }
 
 #[test]
-#[should_panic(expected = "the backup has the delete, but not the copy")]
-fn known_issue_a_backup_has_long_work_that_comes_before_its_commits() {
+fn a_backup_has_long_work_that_comes_before_its_commits() {
     simulate(0..1, |world| back_up_beside_a_copy_that_commits_after(world, 75 * SECOND));
+}
+
+async fn take_impatiently(
+    cluster: &SimulatedCluster,
+    files: &Arc<MemoryStore>,
+) -> Result<Manifest, Error> {
+    let runtime = cluster.world.runtime();
+    let source = Arc::new(Cluster::reach(&runtime, &cluster.deployment, None).await.unwrap());
+    let settings = Settings {
+        patience_with_roles: 2 * SECOND,
+        patience_with_administrators: 10 * SECOND,
+        ..Settings::default()
+    };
+    conclave_backup::take(&runtime, source, files.clone(), &settings, &Watched::default()).await
+}
+
+#[test]
+fn a_backup_fails_in_the_end_if_an_administrators_work_stays_in_its_way() {
+    simulate(0..1, |world| async move {
+        let ((cluster, mut copier), files) = (begin_a_copy(&world, "NONE").await, Arc::default());
+        assert!(matches!(take_impatiently(&cluster, &files).await, Err(Error::NoInstant(_))));
+        assert!(Manifest::open(&*files).await.is_err());
+        assert_eq!(ask(&mut copier, "COMMIT").await.error, None);
+        take_impatiently(&cluster, &files).await.unwrap();
+    });
+}
+
+#[test]
+fn a_role_cannot_hold_a_backup_up_for_good() {
+    simulate(0..1, |world| async move {
+        let ((cluster, _copier), files) = (begin_a_copy(&world, "guest").await, Arc::default());
+        take_impatiently(&cluster, &files).await.unwrap();
+    })
+    .assert_reached(&["backup: it waited for large work that had its place"]);
 }
 
 /// Some files cannot be read until they are written anew.

@@ -547,7 +547,7 @@ pub(crate) struct Hold {
     /// The tree of the table's rows.
     pub tree: TreeId,
     pub member: Member,
-    /// Drawn at random by the transaction.
+    /// Drawn at random by the transaction. It is odd if that has less than an administrator's rights.
     pub token: u64,
     pub excludes: Exclusion,
 }
@@ -563,6 +563,10 @@ pub(crate) enum Exclusion {
 }
 
 impl Hold {
+    pub fn is_of_role(&self) -> bool {
+        self.token % 2 == 1
+    }
+
     pub fn stops_writers(&self) -> bool {
         self.excludes >= Exclusion::Writers
     }

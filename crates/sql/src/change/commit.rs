@@ -29,6 +29,8 @@ pub(crate) struct Settled {
     base: Arc<Catalog>,
     changes: Vec<Change>,
     held: Vec<TreeId>,
+    /// Whom those holds must still keep out at the commit.
+    excludes: Exclusion,
     /// The altered names that it has not barred, and that nobody may miss.
     unbarred: Vec<Absence>,
     renewals: Renewals,
@@ -84,7 +86,7 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held, unbarred, renewals })
+        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred, renewals })
     }
 
     /// Those of the names that it had not barred at its snapshot.
@@ -248,8 +250,9 @@ impl Settled {
         if !has_oids {
             *floor = catalog.oid_floor_after(&self.base);
         }
+        let is_held = |&tree| own.iter().any(|it| it.tree == tree && it.excludes >= self.excludes);
         if !has_oids
-            || !self.held.iter().all(|&tree| own.iter().any(|hold| hold.tree == tree))
+            || !self.held.iter().all(is_held)
             || !executor.catalog().lookups_stand(&self.base, &catalog)
         {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");

@@ -17,6 +17,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 use conclave_value::Value;
 
+use super::gaps::stay_in;
 use super::oversight::{Oversight, Terms};
 use super::{Executor, LockRequest, Title, Work};
 use crate::Engine;
@@ -34,11 +35,14 @@ pub(crate) struct Holds {
     engine: Engine,
     pub(super) token: u64,
     oversight: Option<Oversight>,
+    /// Those against readers that a backup may weaken (`gaps`).
+    pub(super) revocable: Vec<TreeId>,
 }
 
 impl Holds {
-    pub fn new(engine: &Engine) -> Self {
-        Self { engine: engine.clone(), token: engine.runtime().random(), oversight: None }
+    pub fn new(engine: &Engine, restricted_role: Option<Oid>) -> Self {
+        let token = engine.runtime().random() & !1 | u64::from(restricted_role.is_some());
+        Self { engine: engine.clone(), token, oversight: None, revocable: Vec::new() }
     }
 
     pub fn includes(&self, hold: &Hold) -> bool {
@@ -421,12 +425,14 @@ impl Executor<'_> {
         if let Some((role, _)) = overseen {
             Box::pin(self.rest(role)).await?;
         }
-        let token = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine)).token;
+        let role = self.work.restricted_role();
+        let token = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).token;
         self.identity()?.activity.note_hold(Some(token));
         trees.iter().for_each(|tree| _ = self.work.tape.table_locks.noted.remove(tree));
         let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
         let obstacle = |catalog: &Catalog| {
-            trees.iter().filter_map(|&tree| catalog.hold_on(tree)).find(|hold| !is_mine(hold))
+            let stay = stay_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
+            trees.iter().filter_map(|&it| catalog.hold_on(it)).find(|it| !is_mine(it)).or(stay)
         };
         let all_or_none = |catalog: &Catalog| {
             let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.tree);
@@ -440,7 +446,13 @@ impl Executor<'_> {
                 .filter(lacks);
             wanted.map(|tree| (tree, Some(Hold { tree, member, token, excludes }))).collect()
         };
-        let obstacle = obstacle(&*change_holds(engine, all_or_none).await?);
+        let catalog = change_holds(engine, all_or_none).await?;
+        let obstacle = obstacle(&catalog);
+        if obstacle.is_none() && excludes == Exclusion::Readers {
+            let own = catalog.holds().filter(|hold| is_mine(hold) && hold.is_of_role());
+            let holds = self.work.tape.holds.as_mut().expect("it has just held");
+            holds.revocable = own.map(|hold| hold.tree).collect();
+        }
         if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
             let oversight = Oversight::start(engine, role, token, self.identity()?);
             self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);

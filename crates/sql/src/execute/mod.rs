@@ -14,6 +14,7 @@ mod contest;
 mod deferred;
 mod draft;
 mod effects;
+mod gaps;
 mod hold;
 mod in_use;
 mod interrupts;

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::codec;
 
+use super::gaps::stay_in;
 use super::hold::{Holds, change_holds, removal};
 use super::{Executor, Work};
 use crate::Engine;
@@ -149,11 +150,16 @@ impl Executor<'_> {
         }
         if let Newcomers { is_expected: true, announcement: None, .. } = self.work.draft().newcomers
         {
-            let own = Holds::new(self.engine);
+            let own = Holds::new(self.engine, self.work.restricted_role());
             let (member, token) = (self.engine.database().me(), own.token);
             let (tree, excludes) = (announcement(token), Exclusion::Drafts);
             let hold = Hold { tree, member, token, excludes };
-            change_holds(self.engine, |_| vec![(tree, Some(hold))]).await?;
+            // Unannounced, it fares as if its names had been missed.
+            let announce = |catalog: &Catalog| match stay_in(self.engine, catalog) {
+                Some(_) => Vec::new(),
+                None => vec![(tree, Some(hold))],
+            };
+            change_holds(self.engine, announce).await?;
             self.work.draft().newcomers.announcement = Some(own);
         }
         Ok(())

@@ -713,6 +713,7 @@ impl Script {
 
 async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
     executor.keep_other_drafts_out().await?;
+    executor.bar_readers_again().await?;
     executor.prepare_for_newcomers().await
 }
 

@@ -1,6 +1,7 @@
 //! Drafts, patches, batches and rewrites obey the rules that ordinary transactions do.
 
 mod barred_names;
+mod gaps;
 mod holds;
 mod late_rows;
 mod memory;
