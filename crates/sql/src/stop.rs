@@ -28,6 +28,8 @@ pub(crate) enum Stop {
     Long,
     /// It would read a table that this hold bars. It must wait, and then run again.
     Barred(Box<Hold>),
+    /// That hold has ended without a commit, so a report may run again on the snapshot that it has.
+    Unbarred,
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
     Declined,
     /// Forwarded work has waited for a row as long as its origin allowed. It keeps its place.
@@ -89,7 +91,7 @@ impl Stop {
     pub fn into_error(self) -> SqlError {
         match self {
             Self::Error(error) | Self::Interrupted(error) | Self::Lost(error) => error,
-            Self::Conflict | Self::Again | Self::Barred(_) | Self::Diverged => {
+            Self::Conflict | Self::Again | Self::Barred(_) | Self::Unbarred | Self::Diverged => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }
             Self::Long | Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)

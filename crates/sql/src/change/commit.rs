@@ -239,6 +239,8 @@ impl Settled {
         transaction.expect_writes();
         let mut catalog = executor.engine.read_catalog(transaction).await?;
         let mut own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
+        let barred = own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.tree);
+        let barred = Vec::from_iter(barred.filter(|tree| self.held.contains(tree)));
         let newcomers = &executor.work.draft().newcomers;
         own.extend(catalog.holds().filter(|hold| newcomers.owns(hold)));
         if !self.unbarred.is_empty() && !newcomers.are_unmissed(&catalog, &self.unbarred) {
@@ -282,7 +284,7 @@ impl Settled {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         catalog = self.renewals.write(transaction, catalog).await?;
-        note_names(transaction, &self.held, &self.unbarred, catalog.version).await?;
+        note_names(transaction, &barred, &self.unbarred, catalog.version).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)

@@ -1,18 +1,19 @@
 //! Has a report begin outside the moments in which a large commit keeps readers out of a table.
 //!
-//! A snapshot from such a moment can never read that table, so its transaction would have to begin again on a
-//! later one, when its client may have seen answers. Most of these holds are short, and are waited out. One that
-//! has proved long delays no further report.
+//! A snapshot from such a moment can never read that table if the commit comes, so its transaction would have to begin
+//! again on a later one, when its client may have seen answers. Most of these holds are short, and are waited out. One that
+//! has proved long delays no further report. If that ends without a commit, the snapshot is good after all.
 
 use std::time::Duration;
 
 use conclave_runtime::Instant;
 use parking_lot::Mutex;
 
-use super::Work;
+use super::newcomers::note_key_of_table;
+use super::{Executor, Work};
 use crate::Engine;
-use crate::catalog::{Catalog, Exclusion};
-use crate::stop::Flow;
+use crate::catalog::{Catalog, Exclusion, Hold, SchemaVersion};
+use crate::stop::{Flow, Stop};
 
 const PATIENCE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -21,16 +22,27 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(crate) struct LastingBars(Mutex<Vec<u64>>);
 
+/// Holds of the snapshots with a version of the schema, which have since ended without a commit.
+#[derive(Default)]
+pub(super) struct VoidBars(Vec<(SchemaVersion, Hold)>);
+
 fn bars(catalog: &Catalog) -> impl Iterator<Item = u64> {
     catalog.holds().filter(|hold| hold.excludes == Exclusion::Readers).map(|hold| hold.token)
 }
 
 impl Work {
+    pub(super) fn void_bars(&self) -> impl Iterator<Item = Hold> {
+        let version = self.effects.order.version;
+        self.tape.void_bars.0.iter().filter(move |it| it.0 == version).map(|it| it.1)
+    }
+
     /// Whether the catalog that has just been read has a hold that is worth waiting for.
     pub(super) fn begins_barred(&self, engine: &Engine) -> bool {
         let is_report =
             self.is_interactive && self.transaction.is_on_snapshot() && !self.is_draft();
-        is_report && bars(&self.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
+        is_report
+            && self.void_bars().next().is_none()
+            && bars(&self.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
     }
 
     /// Returns whether the holds of the run's catalog have ended in time.
@@ -46,5 +58,15 @@ impl Work {
         }
         *lasting.lock() = bars(&self.catalog).collect();
         Ok(false)
+    }
+}
+
+impl Executor<'_> {
+    /// Waits for a hold that has kept a statement from reading its table. The run cannot go on from there.
+    pub async fn outlast_hold(&mut self, hold: Hold) -> Flow<()> {
+        self.outlast_bar(hold, &note_key_of_table(hold.tree)).await?;
+        self.work.tape.void_bars.0.push((self.work.effects.order.version, hold));
+        // Only answers that have left tie it to its snapshot.
+        Err(if self.work.answers.given().is_some() { Stop::Unbarred } else { Stop::Conflict })
     }
 }

@@ -244,6 +244,7 @@ impl Executor<'_> {
     pub fn bars(&self, hold: Hold) -> bool {
         hold.excludes == Exclusion::Readers
             && !self.is_mine(hold)
+            && self.work.void_bars().all(|void| void != hold)
             && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
     }
 

@@ -61,6 +61,11 @@ fn note_key(absence: Absence) -> Vec<u8> {
     [&[NOTE_PREFIX][..], &((absence.0 % NOTES) as u16).to_be_bytes()].concat()
 }
 
+pub(super) fn note_key_of_table(tree: TreeId) -> Vec<u8> {
+    let add = |sum, &byte| (sum * 257 + u64::from(byte)) % NOTES;
+    note_key(Absence(codec::encode(&tree).iter().fold(0, add)))
+}
+
 /// The names whose meanings the changes alter, with that of the listing which would show them.
 pub(crate) fn altered_names(changes: &[Change]) -> Vec<Absence> {
     let is_seen = |change: &&Change| match (&change.old, &change.new) {
@@ -75,15 +80,16 @@ pub(crate) fn altered_names(changes: &[Change]) -> Vec<Absence> {
     names.into_iter().chain(listing).collect()
 }
 
-/// For the commit, as of `version`, of a draft with these `held` trees and `unbarred` names.
+/// For the commit, as of `version`, of a draft with these `barred` trees and `unbarred` names.
 pub(crate) async fn note_names(
     transaction: &mut Transaction,
-    held: &[TreeId],
+    barred: &[TreeId],
     unbarred: &[Absence],
     version: SchemaVersion,
 ) -> Flow<()> {
-    let of_bars = held.iter().any(|it| it.is_imaginary()).then(|| NOTE_OF_BARS.to_vec());
-    for key in unbarred.iter().copied().map(note_key).chain(of_bars) {
+    let of_bars = barred.iter().any(|it| it.is_imaginary()).then(|| NOTE_OF_BARS.to_vec());
+    let of_tables = barred.iter().copied().filter(|it| !it.is_imaginary()).map(note_key_of_table);
+    for key in unbarred.iter().copied().map(note_key).chain(of_bars).chain(of_tables) {
         transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
         transaction.put(TreeId::ROOT, &key, &codec::encode(&version))?;
     }
@@ -190,7 +196,7 @@ impl Executor<'_> {
         let absences = seen.unsettled_absences();
         for &absence in &absences {
             if let Some(bar) = self.bar_in(&seen, &[absence]) {
-                self.outlast_bar(bar).await?;
+                self.outlast_bar(bar, NOTE_OF_BARS).await?;
             }
         }
         let due = self.remarks_due_in(&seen, &absences);
@@ -202,8 +208,8 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// A report goes on from its snapshot if the bar has ended without a commit.
-    async fn outlast_bar(&mut self, bar: Hold) -> Flow<()> {
+    /// A report goes on from its snapshot if the bar has ended without a commit, which would have left this `note`.
+    pub(super) async fn outlast_bar(&mut self, bar: Hold, note: &[u8]) -> Flow<()> {
         let outcome = self.wait_out(bar).await;
         let is_report = self.work.transaction.is_on_snapshot() && !self.work.is_draft();
         if !is_report || !matches!(outcome, Err(Stop::Conflict)) {
@@ -211,7 +217,7 @@ impl Executor<'_> {
         }
         // The wait may have met a conflict of its own. And the note must be read after the bar's end.
         let has_ended = self.engine.current_catalog().await?.hold_on(bar.tree) != Some(bar);
-        if has_ended && !self.is_noted_since(NOTE_OF_BARS).await? { Ok(()) } else { outcome }
+        if has_ended && !self.is_noted_since(note).await? { Ok(()) } else { outcome }
     }
 
     pub fn bar_in(&self, catalog: &Catalog, absences: &[Absence]) -> Option<Hold> {

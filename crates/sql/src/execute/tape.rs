@@ -37,6 +37,7 @@ pub(crate) struct Tape {
     /// The session's held cursors as the last answers have left them, if the transaction has touched them.
     pub cursors: Option<super::HeldCursors>,
     pub(super) table_locks: TableLocks,
+    pub(super) void_bars: super::bars::VoidBars,
     pub(crate) failures: Failures,
     pub naps: super::Naps,
     pub(crate) spending: Spending,

@@ -206,6 +206,12 @@ impl Work {
         self.fresh.clear();
     }
 
+    /// Goes back to the start, after [`Stop::Unbarred`].
+    pub fn begin_again_on_snapshot(&mut self, engine: &Engine) {
+        self.forget_run(engine);
+        self.transaction.rewind_on_snapshot();
+    }
+
     /// Goes back to the start, for some other reason.
     pub fn rewind(&mut self, engine: &Engine) {
         self.forget_run(engine);

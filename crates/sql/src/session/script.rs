@@ -376,9 +376,9 @@ impl Script {
                     start = self.begin_again(engine);
                     continue;
                 }
-                Err(Stop::Again) if self.work.is_replayable => {
+                Err(stop @ (Stop::Again | Stop::Unbarred)) if self.work.is_replayable => {
                     self.work.tape.spending.lose_run()?;
-                    start = self.begin_again(engine);
+                    start = self.begin_again_after(&stop, engine);
                     continue;
                 }
                 Err(Stop::Conflict) if self.work.is_replayable => {
@@ -526,6 +526,13 @@ impl Script {
         0
     }
 
+    fn begin_again_after(&mut self, stop: &Stop, engine: &Engine) -> usize {
+        let Stop::Unbarred = stop else { return self.begin_again(engine) };
+        self.work.begin_again_on_snapshot(engine);
+        self.block = Block::default();
+        0
+    }
+
     /// Has the first new step fail with what has interrupted a replay, if a savepoint is to outlive that.
     /// The replay must still be finished, so only once.
     fn blame_new_step(&mut self, error: &SqlError) -> bool {
@@ -591,7 +598,7 @@ impl Script {
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
             if let Stop::Barred(hold) = &stop {
-                Box::pin(executor.wait_out(**hold)).await?;
+                Box::pin(executor.outlast_hold(**hold)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
             // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
@@ -773,7 +780,7 @@ async fn wait_out_bar(step: &Step, hold: Hold, executor: &mut Executor<'_>) -> F
         && matches!(step, Step::Run(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
     let identity = executor.identity().ok().filter(|_| is_query);
     let _noted = identity.map(|it| it.activity.note_barred_query());
-    executor.wait_out(hold).await
+    executor.outlast_hold(hold).await
 }
 
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {

@@ -76,6 +76,14 @@ impl Transaction {
         self.let_go();
     }
 
+    /// The same for one that only reads a snapshot, which it keeps.
+    pub fn rewind_on_snapshot(&mut self) {
+        assert!(self.is_on_snapshot() && !self.is_draft(), "only a report may keep its snapshot");
+        let snapshot = self.attempt.snapshot.take();
+        self.rewind();
+        (self.attempt.snapshot, self.attempt.unconfirmed) = (snapshot, true);
+    }
+
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
     /// again. The transaction keeps its age, and its places in queues.
     pub async fn restart(&mut self) -> Result<()> {

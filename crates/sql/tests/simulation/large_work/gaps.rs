@@ -69,7 +69,8 @@ fn a_roles_work_comes_after_the_instant_at_which_its_gap_was_closed() {
                 assert_eq!(engine.has_gap().await, Some(false));
                 count
             };
-            let (_, count) = beside_a_writer(&world, &cluster, join(guest.run(&text), back_up)).await;
+            let (_, count) =
+                beside_a_writer(&world, &cluster, join(guest.run(&text), back_up)).await;
             assert_eq!(a.run(&format!("SELECT max(n) >= {count} FROM {table}")).await, "t");
             assert_sound(&cluster, 2).await;
         });
@@ -106,4 +107,35 @@ fn no_stream_of_a_roles_drafts_gets_past_closed_gaps() {
             _ = attack => unreachable!("it never ends"),
         }
     });
+}
+
+/// The report comes after a writer that the summary has missed, and so after the summary.
+#[test]
+fn a_report_that_has_waited_for_a_table_goes_on_only_if_its_holder_has_not_committed() {
+    let elsewhere = format!("ROLLBACK; {}", SUMMARY.replace("INTO s", "INTO other"));
+    for (end, outcome) in
+        [("ROLLBACK", Ok("100")), (&elsewhere, Ok("100")), ("COMMIT", Err("40001"))]
+    {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, engine) = start(&world).await;
+            let mut report = connect(&cluster, 2).await;
+            let work = async {
+                a.run(&format!("BEGIN; {SUMMARY}; SELECT pg_sleep(0.2); {SUMMARY}")).await;
+                assert_eq!(engine.has_gap().await, Some(true));
+                let count = report.run("BEGIN READ ONLY; SELECT count(*) FROM t").await;
+                let finish = async {
+                    world.sleep(SECOND).await;
+                    a.run(end).await
+                };
+                let look = report.query("SELECT count(*) FROM s");
+                let answer = join(look, finish).await.0.map(|rows| rows.concat());
+                assert_eq!(answer, outcome.map(String::from).map_err(String::from), "{end}");
+                if outcome.is_ok() {
+                    assert_eq!(report.run("SELECT count(*) FROM t").await, count);
+                    report.run("COMMIT").await;
+                }
+            };
+            beside_a_writer(&world, &cluster, work).await;
+        });
+    }
 }
