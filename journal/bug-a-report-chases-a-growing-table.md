@@ -37,5 +37,16 @@ the time ran out while it was still among leaves that were older than the check.
 
 **Cost.** One more read of a leaf for each long scan of a changing tree. The messages of protocol 35 changed again.
 
-**Left.** A scan still reads all that is added in the midst of its range, as in an index by bank and number, and passes such a place only if it is faster than that place grows. So
-does `check`, if the node after that place is one that its copy of the parent does not list. No run has shown either.
+## Growth in the middle of a scan
+
+**How it showed.** With one old row beyond the keys that were being added, the slow report had no horizon, and never ended.
+
+**Fix.** The read from the far end goes on: by one batch for each in which the scan has found only new rows. Keys that run away from the scan come towards that scout, so it passes the place.
+It notes the stretches at the ends of its batches that have no row of the snapshot, and the scan leaps over one when it gets there.
+
+**Tests.** `reports::a_slow_report_passes_rows_that_are_added_in_its_middle`, the known issue, fails without it. `a_leap_misses_no_row_of_the_snapshot` guards the answers.
+
+**Cost.** A scan reads at most one more batch for each that gave it nothing.
+
+**Left.** Rising keys at one place and falling keys at a later one could hold up the scan and its scout, if both outrun them. `check` passes a growing place only if it is faster, when the node
+after that place is one that its copy of the parent does not list. No run has shown either, and neither was tried.

@@ -244,8 +244,8 @@ impl Cursor {
         }
     }
 
-    /// Has the keys from `edge` on looked at again.
-    pub(crate) fn go_back_to(&mut self, edge: &[u8]) {
+    /// Has the keys from `edge` on looked at next, whether that is behind or ahead.
+    pub(crate) fn go_on_from(&mut self, edge: &[u8]) {
         match self.direction {
             Direction::Forward => self.rest.low = edge.into(),
             Direction::Backward => self.rest.high = edge.into(),

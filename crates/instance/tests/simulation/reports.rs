@@ -151,24 +151,61 @@ fn a_report_that_is_slower_than_the_writer_ends() {
     .assert_reached(&["snapshot: a scan ended at its horizon"]);
 }
 
-/// A row of the snapshot lies beyond the keys that are added, so the scan has no horizon.
+/// Rows of the snapshot lie beyond the keys that are added: one in the first seed, and many leaves in the second.
 #[test]
-#[should_panic(expected = "it is still chasing the writer")]
-fn known_issue_a_slow_report_passes_rows_that_are_added_in_its_middle() {
-    simulate(0..1, |world| async move {
+fn a_slow_report_passes_rows_that_are_added_in_its_middle() {
+    simulate(0..2, |world| async move {
         let (cluster, mut connection) = start(&world, 20).await;
-        let last = "INSERT INTO notes VALUES (2000000000, 0, '')";
-        assert_eq!(ask(&mut connection, last).await.error, None);
+        let beyond = [1, 1000][world.seed() as usize % 2];
+        let last = format!(
+            "INSERT INTO notes SELECT 2000000000 + i, 0, repeat('x', 20) FROM generate_series(1, {beyond}) i"
+        );
+        assert_eq!(ask(&mut connection, &last).await.error, None);
         cluster.node(1).overload(10 * MILLISECOND);
-        let report = async {
-            tokio::select! {
-                biased;
-                _ = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20") => {}
-                () = world.sleep(2 * BOUND - MILLISECOND * 10) => panic!("it is still chasing the writer"),
+        let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+        let reply = beside_batches_of(200, (&world, &cluster), report).await;
+        assert_eq!(reply.results, [[[ROWS + beyond]]]);
+    })
+    .assert_reached(&["snapshot: a scan leapt over new rows"]);
+}
+
+/// Long rows of new keys lie between the few of the snapshot, of which some are gone by then.
+#[test]
+fn a_leap_misses_no_row_of_the_snapshot() {
+    const KEYS: std::ops::Range<i64> = 10_000..16_000;
+    simulate(0..2, |world| async move {
+        let (cluster, mut writer) = start(&world, 20).await;
+        let places = Vec::from_iter(KEYS.step_by(2));
+        let mut old = Vec::from_iter((0..5).map(|_| *world.choose(&places)));
+        old.extend([KEYS.start, old[0] + 2, KEYS.end]);
+        old.sort_unstable();
+        old.dedup();
+        let add = format!("INSERT INTO notes SELECT unnest(ARRAY{old:?}), 0, ''");
+        assert_eq!(ask(&mut writer, &add).await.error, None);
+        let mut reader = connect(&cluster, 2).await.unwrap();
+        assert_eq!(ask(&mut reader, "BEGIN READ ONLY; SELECT FROM notes LIMIT 1").await.error, None);
+        for first in KEYS.step_by(200) {
+            let new = format!(
+                "INSERT INTO notes SELECT i, 0, repeat('x', 1500) \
+                 FROM generate_series({first} + 1, {first} + 199, 2) i"
+            );
+            assert_eq!(ask(&mut writer, &new).await.error, None);
+        }
+        let delete = format!("DELETE FROM notes WHERE id IN ({}, {})", old[1], old[3]);
+        assert_eq!(ask(&mut writer, &delete).await.error, None);
+        for (index, low) in old.iter().enumerate().take(3) {
+            for (high, order) in [(old.len() - 1, "id"), (old.len() - 1 - index, "id DESC")] {
+                let read = format!(
+                    "SELECT id FROM notes WHERE id BETWEEN {low} AND {} ORDER BY {order} LIMIT 1000000",
+                    old[high]
+                );
+                let mut found = ask(&mut reader, &read).await.results.concat().concat();
+                found.sort_unstable();
+                assert_eq!(found, old[index..=high], "{read}");
             }
-        };
-        beside_batches_of(200, (&world, &cluster), report).await;
-    });
+        }
+    })
+    .assert_reached(&["snapshot: a scan leapt over new rows"]);
 }
 
 /// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.

@@ -74,7 +74,7 @@ impl Transaction {
             if !reader.rest().is_empty() {
                 range = range.before(reader.rest(), direction);
                 rows = rows.iter().take_while(|(key, _)| range.contains(key)).collect();
-                cursor.go_back_to(range.end(direction));
+                cursor.go_on_from(range.end(direction));
             }
             let changes = entries.iter().map(|(key, stored)| (key, unless_tombstone(stored)));
             rows = rows.overlaid(direction, changes);
