@@ -36,3 +36,12 @@ Another independent review compared these with their old forms.
 | `a_copy_that_somebody_has_missed_lacks_no_earlier_commit` | Stricter than the expected failure that it replaces: the same history, with ten more ways to look, none of which may wait. |
 
 The fix for a lone client's replay only added tests.
+
+## With the horizon of a scan, and a draft's identifiers
+
+An independent review compared these with their old forms.
+
+| test | verdict |
+|---|---|
+| `large_work_may_make_a_sequence_while_others_make_tables` | Stricter. The same work must now commit, beside a rival that makes lasting tables and sequences, and its result is checked. |
+| `a_role_does_not_take_the_whole_budget_for_parsing` | New. The other tests of `limits.rs` keep their settings. |
