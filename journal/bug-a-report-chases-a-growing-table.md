@@ -50,3 +50,11 @@ It notes the stretches at the ends of its batches that have no row of the snapsh
 
 **Left.** Rising keys at one place and falling keys at a later one could hold up the scan and its scout, if both outrun them. `check` passes a growing place only if it is faster, when the node
 after that place is one that its copy of the parent does not list. No run has shown either, and neither was tried.
+
+## A check behind unlisted leaves
+
+An independent review ran `known_issue_a_check_catches_up…` again, with 50 s in place of its 5. Five seeds ended within 2.5 s, and three not at all. So the bounds have not mended that case,
+and it is a known issue again. Whether those checks would have ended is not known. No further fix was tried.
+
+Of 30 seeds of `a_pursuit_misses_no_row…`, 27 passed. Seeds 3, 18 and 25 were stopped for their length. In 18 eleven reports had ended by then, all with the right answer, but the
+table grows between them, and the last took 26 s.

@@ -45,3 +45,4 @@ An independent review compared these with their old forms.
 |---|---|
 | `large_work_may_make_a_sequence_while_others_make_tables` | Stricter. The same work must now commit, beside a rival that makes lasting tables and sequences, and its result is checked. |
 | `a_role_does_not_take_the_whole_budget_for_parsing` | New. The other tests of `limits.rs` keep their settings. |
+| `known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches` | **Looser, and restored.** The tests that replaced it are sound, but do not hold the parents back. With ten times its limit, [three of its seeds still fail](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves). |

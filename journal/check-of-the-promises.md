@@ -169,7 +169,7 @@ It had every trade, and every fault but `thousands-of-epochs`: 31 rounds, 272 ep
 
 | promise | what happened |
 |---|---|
-| P35 | Once [a backup lacked a summary that came before its payments](bug-a-backup-between-a-drafts-place-and-its-commit.md). It now waits for such work, but only for a minute: the rest is a known issue. |
+| P35 | Once [a backup lacked a summary that came before its payments](bug-a-backup-between-a-drafts-place-and-its-commit.md). It now never takes such an instant. |
 | P56 | A new key with a function never committed in two rounds, which broke Exercised. [That is mended](bug-large-work-loses-its-identifiers.md). The rounds of `make test` have no trades, so they could not meet it. |
 | P41, P56, P70 | In each of the four rounds with trades, reservations lost their runs for 9 s, and got 57P03 or 08007 with no fault: 16 in all. It is a known issue; the load makes the runs slow, but does not make them lose. |
 | P30, P31 | Drains stalled payments for 0.33 to 0.68 s, and up to 4.3 s beside the trades. There a kill took 3.3 s, and an old disk 3.8 s. Between the faults the slowest payments took about as long, so this is the load. |

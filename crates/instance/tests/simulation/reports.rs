@@ -20,11 +20,20 @@ const BOUND: Duration = Duration::from_secs(5);
 
 /// Three instances, and a table whose rows have `width` bytes and lie in no order of `bank`.
 async fn start(world: &World, width: usize) -> (SimulatedCluster, Connection) {
+    start_with(world, (width, 8192), |_| {}).await
+}
+
+async fn start_with(
+    world: &World,
+    (width, cache_pages): (usize, u64),
+    change: impl FnOnce(&mut Settings),
+) -> (SimulatedCluster, Connection) {
     world.configure(|settings| settings.link.delay = DELAY..DELAY + MILLISECOND);
-    let mut settings = Settings::varied(world, 8192);
+    let mut settings = Settings::varied(world, cache_pages);
     settings.tree = conclave_tree::Settings::default();
     settings.pages.redo.capacity_bytes = 64 << 20;
     settings.transaction.long_read_leaves = 1;
+    change(&mut settings);
     let cluster = SimulatedCluster::start(world, 3, 4, settings).await;
     let mut connection = connect(&cluster, 1).await.unwrap();
     let create = "CREATE TABLE notes (id int PRIMARY KEY, bank int, body text); \
@@ -137,6 +146,27 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
             Session::attach(&world.runtime(), &cluster.deployment, None).await.unwrap();
         let report = beside_a_growing_table((&world, &cluster), session.check(false)).await;
         assert!(report.unwrap().sound);
+    });
+}
+
+/// No member can tell where the links lead from a leaf that has left all caches. The parents fall behind
+/// by themselves in one seed of fifteen, and here they are kept so. Three of the eight seeds then show it.
+#[test]
+#[should_panic(expected = "it is still chasing")]
+fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
+    simulate(0..8, |world| async move {
+        let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
+        let (cluster, _) = start_with(&world, (20, 600), behind).await;
+        let check = async |id| {
+            let (runtime, node) = (world.runtime(), Some(conclave_types::NodeId(id)));
+            let mut session = Session::attach(&runtime, &cluster.deployment, node).await.unwrap();
+            world.sleep(4 * SECOND).await;
+            runtime.timeout(5 * SECOND, session.check(false)).await
+        };
+        let checks = futures::future::join_all([1, 2].map(check));
+        for report in beside_a_growing_table((&world, &cluster), checks).await {
+            assert!(report.expect("it is still chasing").unwrap().sound);
+        }
     });
 }
 
