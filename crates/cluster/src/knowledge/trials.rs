@@ -156,7 +156,11 @@ impl Knowledge {
             || self.any_peer_says(|report| report.doubts_data_lanes);
         let disks = record.view.disks.iter().filter(|(id, disk)| {
             let watch = &self.disks[id];
-            !watch.link.is_closed() && (tries_all && disk.in_group() || !self.lag(watch).is_zero())
+            if watch.link.is_closed() {
+                // Late heartbeats take longer to vouch for its mirrors than the trial that is under way.
+                return disk.in_group() && watch.trial.is_some() && self.blocks_pass_the_queue();
+            }
+            tries_all && disk.in_group() || !self.lag(watch).is_zero()
         });
         disks.map(|(&id, _)| FarEnd::Disk(id)).collect()
     }

@@ -78,7 +78,7 @@ fn review_with<'a>(
     let all_heard = !view.group().any(|(id, _)| evidence.is_awaited(id, settings));
     for (&id, disk) in &view.disks {
         let outcome = match evidence.condition(id, disk) {
-            None => review.absent(id, disk),
+            None => review.absent(id, disk).or_else(|| review.died_on_trial(id, disk)),
             Some(_) if !disk.in_group() && has_parted(base, evidence, id) => None,
             Some(condition) if !disk.in_group() => review.returned(id, disk, condition),
             Some(Condition::Unchanged) => review
@@ -217,6 +217,12 @@ impl Review<'_> {
         let event = if contact.closed { DiskEvent::Died } else { DiskEvent::Silent };
         (disk.in_group() && may_go && self.is_lost_to_most(id))
             .then_some((DiskState::Offline, event))
+    }
+
+    /// Behind late heartbeats, a disk that has died goes as soon as one that has paused would.
+    fn died_on_trial(&self, id: DiskId, disk: &Disk) -> Outcome {
+        let has_died = disk.in_group() && self.evidence.sighting(id).contact.closed;
+        self.takes_no_blocks(id).filter(|_| has_died).map(|(state, _)| (state, DiskEvent::Died))
     }
 
     /// Members that are cut from the vote disks have no say: they are about to go themselves.

@@ -183,6 +183,20 @@ fn payments_go_on_while_a_disk_is_silent_behind_late_heartbeats() {
     });
 }
 
+/// At some lateness, the heartbeats learn of the death just before the trial of the data lane would have ended.
+#[test]
+fn payments_go_on_when_a_disk_dies_however_late_the_heartbeats_are() {
+    simulate(10..12, |world| async move {
+        let stage = Stage::set(&world).await;
+        stage
+            .delay_all_heartbeats(world.random_duration(800 * MILLISECOND..4700 * MILLISECOND))
+            .await;
+        world.sleep(world.random_duration(MILLISECOND..SECOND)).await;
+        stage.cluster.disk([1, 4][world.seed() as usize % 2]).kill();
+        stage.demand_payments(&[1, 2, 3], 3 * SECOND).await;
+    });
+}
+
 /// A pause that a disk survives beside prompt heartbeats must not put it out beside late ones.
 #[test]
 fn a_disk_stays_through_a_hiccup_behind_late_heartbeats() {
