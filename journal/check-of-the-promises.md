@@ -206,3 +206,6 @@ docs/guarantees.md allows a sick instance 12 s in some cases, where P30 has 4 s.
 
 **The changed test above** was rightly changed, since no request to a stopped process can be answered. But it no longer failed if the reuse of the runs took 45 to 90 s. Now it does again:
 always in a strict run, and otherwise once 30,000 payments have been settled, which with the usual load takes an idle machine 30 s. In seven episodes the reuse took 1,700 to 11,800 payments, and 3 to 35 s.
+
+**At 8c78c262,** which lets a starving reservation hold its sequence, three short rounds with all trades shared the ten cores: eight faults, two storms and 192,000 commits. Every promise held.
+They had no drain with a bound, and are too short to show that the stall of 4.5 s is gone.
