@@ -20,7 +20,7 @@ It stays silent if that server has forgotten, as by a restart. That looks just l
   with no write dropped: `a_mirror_that_returns_blank_is_no_error…` and `nor_is_a_receipt_that_was_handed_on_from_it` stayed down. That breaks promise 1.
 - *Tried:* to note a log's end on every disk before each acknowledgement, and not only while it has one copy. The loss became an error. But a note waits for every disk, so one paused disk
   stalled all commits: `a_paused_disk_does_not_hold_up_commits` and four more tests of hedged writes failed. It also adds a round of writes to each commit, and fails if the first disk drops the note too.
-- *Not tried:* notes that need only some of the disks, or a server that writes its receipts to its device. Each needs a new format, and only raises the number of writes that must be dropped.
+- *Tried:* notes that need only some of the disks, and a server that writes down its receipts. [Both work as prototypes](attempts-on-forgotten-writes.md), and neither was finished.
 
 **With two groups, one of them away, one disk is enough for a page.** The witness then has two copies, which may lie on the disks of the page.
 The disk's server now [remembers what it took](bug-a-lone-disk-drops-a-page-and-its-mark.md), so it must also have restarted, or made room, before the loss is found. For that case:
@@ -29,8 +29,9 @@ The disk's server now [remembers what it took](bug-a-lone-disk-drops-a-page-and-
   the mirror has missed both writes, so after its resync two copies agree on the old page and the old mark.
 - *Tried:* to write no page while its sheet has one copy online. With one of two disks down no checkpoint ended, in any of the scenes of `set_aside` that make one, so the logs would stop the cluster instead.
   To keep the redo until the mirror returns comes to the same.
-- Where the group that is left has a single disk, no fix is possible. Where it has more, the marks could go to a second one. That needs extents with four copies on two pairs, which neither the allocator
-  nor the balancer has, or a tree of editions whose root is noted on all disks, at three more rounds for each write of pages. Neither was built.
+- *Tried:* a server that writes down its labels. [It works as a prototype](attempts-on-forgotten-writes.md), also for a single disk, and was not finished.
+- Where the group that is left has a single disk, no other disk can help. Where it has more, the marks could go to a second one. [That was tried](attempts-on-forgotten-writes.md#marks-on-a-second-disk-of-the-group),
+  and a disk could no longer be removed. *Not tried:* a tree of editions whose root is noted on all disks, at three more rounds for each write of pages.
 - With three groups the same holds while both other holders of the sheet are away. To refuse then would stop a cluster that has its votes and a copy of everything.
 - A sheet that has turned to *zeros* [no longer passes](bug-rot-in-a-page-and-its-witness.md). Only a disk that keeps a whole earlier edition is believed.
 
