@@ -21,6 +21,7 @@ use super::gate::{Access, Admission, Gate, Stopped};
 use super::labels::Shelves;
 use super::pulse::Pulse;
 use super::superblock::Label;
+use super::turns::Turns;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
@@ -45,6 +46,7 @@ pub(super) struct DataLane {
     written: Written,
     receipts: Mutex<Notes>,
     labels: Shelves,
+    turns: Turns,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -59,8 +61,20 @@ impl DataLane {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        let (written, receipts, labels) = Default::default();
-        Self { runtime, settings, label, device, gate, pulse, written, receipts, labels, places }
+        let (written, receipts, labels, turns) = Default::default();
+        Self {
+            runtime,
+            settings,
+            label,
+            device,
+            gate,
+            pulse,
+            written,
+            receipts,
+            labels,
+            turns,
+            places,
+        }
     }
 
     pub async fn serve(
@@ -261,6 +275,7 @@ impl Session {
         {
             self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
         }
+        let _turn = self.lane.turns.take(offset..offset + length).await;
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         match (shelf.filter(|_| !self.lane.runtime.planted(Bug::NoLabels)), &result) {
@@ -284,6 +299,7 @@ impl Session {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             self.lane.written.note(start..start + length, in_flight.epoch);
+            let _turn = self.lane.turns.take(start..start + length).await;
             self.lane.labels.forget(start..start + length);
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);

@@ -6,6 +6,7 @@ mod gate;
 mod labels;
 mod pulse;
 mod superblock;
+mod turns;
 mod written;
 
 use std::path::PathBuf;
