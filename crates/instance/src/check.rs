@@ -88,8 +88,11 @@ pub(crate) async fn run(stack: &Stack, repair: bool) -> Result<CheckReport, Erro
         problems.into_iter().for_each(|problem| report.note("tables", problem, false));
         done("tables");
     }
+    stack.runtime.probe("check: the logs are next");
     check_redo(stack, repair, &mut report).await?;
-    report.unchecked_disks = stack.group.disks_left_out_since(&outset).await?;
+    report.unchecked_disks.extend(stack.group.disks_left_out_since(&outset).await?);
+    report.unchecked_disks.sort_unstable();
+    report.unchecked_disks.dedup();
     Ok(report)
 }
 
@@ -117,6 +120,7 @@ async fn check_redo(stack: &Stack, repair: bool, report: &mut CheckReport) -> Re
     let nodes: Vec<_> = files.iter().filter_map(|file| ring_of_file(&file.name)).collect();
     let checks = nodes.iter().map(|&node| stack.pages.check_ring(node, 0..u64::MAX, repair));
     let found = try_join_all(checks).await.map_err(unfinished("redo", repair))?;
+    report.unchecked_disks.extend(found.iter().flat_map(|flaws| &flaws.unchecked_disks));
     for (node, flaws) in nodes.iter().zip(found).filter(|(_, flaws)| flaws.damaged > 0) {
         let description =
             format!("{} blocks of instance {node}'s log have a damaged copy", flaws.damaged);

@@ -8,9 +8,9 @@ use conclave_instance::admin::Session;
 use conclave_instance::scrub::{Order, Pass, Scrub};
 use conclave_instance::testing::{PATIENCE, SimulatedCluster};
 use conclave_pages::{DATA_FILE, PageId};
-use conclave_simulator::{Drive, Process, World, simulate};
+use conclave_simulator::{Drive, Probe, Process, World, simulate};
 use conclave_tree::TreeId;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, DiskId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FAST: Order = Order::Run { bytes_per_second: 1 << 30 };
@@ -240,11 +240,19 @@ fn a_pass_knows_of_a_disk_that_left_and_returned_within_one_step() {
 
 /// The disk cannot read its copy of a block, nor any of the places by which it is told from a failing device.
 async fn spoil_a_copy_and_the_probes(cluster: &SimulatedCluster, name: &str, block: u64) {
+    let spoil = spoiler(cluster, name, block).await;
+    spoil();
+}
+
+/// Does that when it is called.
+async fn spoiler(cluster: &SimulatedCluster, name: &str, block: u64) -> impl Fn() + use<> {
     let (drive, offset) = copies_of(cluster, name, block).await.remove(0);
     let view = cluster.stack(1).unwrap().pages.membership().view();
     let stride = view.disks.values().next().unwrap().capacity / BLOCK_SIZE as u64 / 3;
-    (0..3).for_each(|it| drive.spoil_sector(RESERVED_BYTES + it * stride * BLOCK_SIZE as u64));
-    drive.spoil_sector(offset);
+    move || {
+        (0..3).for_each(|it| drive.spoil_sector(RESERVED_BYTES + it * stride * BLOCK_SIZE as u64));
+        drive.spoil_sector(offset);
+    }
 }
 
 /// The pass is over before the cluster has heard of that.
@@ -261,5 +269,51 @@ fn a_pass_knows_of_a_copy_that_a_failing_device_did_not_give() {
         spoil_a_copy_and_the_probes(&cluster, "the-last", 0).await;
         let pass = scrub(&cluster).await;
         assert!(pass.missed_copies, "{pass:?}");
+    });
+}
+
+/// A [`spoiler`] for the last block of instance 2's log, which only that instance checks, and its disk.
+async fn spoiler_of_a_log(cluster: &SimulatedCluster) -> (impl Fn() + use<>, DiskId) {
+    let stack = cluster.stack(2).unwrap();
+    let block = 2 + (stack.pages.durable_position().0 - 1) / BLOCK_SIZE as u64 % 126;
+    let files = attach(cluster).await.list().await.unwrap();
+    let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+    let extent = block * BLOCK_SIZE as u64 / stack.group.extent_size();
+    let disk = ring.extents().nth(extent as usize).unwrap()[0].disk;
+    (spoiler(cluster, &ring.name, block).await, disk)
+}
+
+#[test]
+fn the_check_of_a_log_tells_another_instance_of_such_a_copy() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        let stack = cluster.stack(1).unwrap();
+        let check = || {
+            let pages = stack.pages.clone();
+            let check = async move { pages.check_ring(NodeId(2), 0..u64::MAX, false).await };
+            stack.runtime.spawn_owned(check)
+        };
+        assert!(!check().await.unwrap().unwrap().missed_copies);
+        spoiler_of_a_log(&cluster).await.0();
+        assert!(check().await.unwrap().unwrap().missed_copies);
+    });
+}
+
+/// The logs come last, so the check is over before the cluster has heard of that.
+#[test]
+fn a_check_names_the_disk_of_such_a_copy_whichever_instance_passed_it_over() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        let instance = Some(NodeId(1 + world.seed() as u16 % 2));
+        let mut session =
+            Session::attach(&world.runtime(), &cluster.deployment, instance).await.unwrap();
+        assert_eq!(session.check(false).await.unwrap().unchecked_disks, []);
+        let (spoil, disk) = spoiler_of_a_log(&cluster).await;
+        world.observe(move |_, Probe(name)| {
+            if *name == "check: the logs are next" {
+                spoil();
+            }
+        });
+        assert_eq!(session.check(false).await.unwrap().unchecked_disks, [disk]);
     });
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_mesh::Channel;
-use conclave_types::{BLOCK_SIZE, NodeId, codec};
+use conclave_storage::DiskGroup;
+use conclave_types::{BLOCK_SIZE, DiskId, NodeId, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ use crate::{Error, Redo, registrar};
 const PIECE_BLOCKS: u64 = 256;
 
 /// Counts blocks of one ring.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flaws {
     pub checked: u64,
     /// Those that had a bad copy.
@@ -30,6 +31,8 @@ pub struct Flaws {
     pub beyond_repair: u64,
     /// Whether the ring's writer, which may be another member, could not read some copy.
     pub missed_copies: bool,
+    /// If so, the disks that it has left out. The cluster may have yet to hear of them.
+    pub unchecked_disks: Vec<DiskId>,
 }
 
 impl Redo {
@@ -74,12 +77,13 @@ impl Redo {
 
     pub(crate) fn serve_checks(&self) {
         let (log, turns) = (self.0.log.clone(), Arc::new(tokio::sync::Mutex::new(())));
+        let group = self.0.group.clone();
         self.0.membership.mesh().serve_calls(Channel::RedoCheck, move |_, request| {
-            let (log, turns) = (log.clone(), turns.clone());
+            let (log, group, turns) = (log.clone(), group.clone(), turns.clone());
             let (bytes, repair) = codec::decode(&request).expect("members speak one protocol");
             async move {
                 let _turn = turns.lock().await;
-                codec::encode(&log.check(bytes, repair).await)
+                codec::encode(&log.check(&group, bytes, repair).await)
             }
         });
     }
@@ -103,8 +107,13 @@ struct Verdict {
 }
 
 impl Log {
-    async fn check(&self, bytes: Range<u64>, repair: bool) -> Result<Flaws, Error> {
-        let mut flaws = Flaws::default();
+    async fn check(
+        &self,
+        group: &DiskGroup,
+        bytes: Range<u64>,
+        repair: bool,
+    ) -> Result<Flaws, Error> {
+        let (outset, mut flaws) = (group.outset().await?, Flaws::default());
         if bytes.start == 0 {
             flaws.damaged += u64::from(self.check_cut_mark(repair).await?);
         }
@@ -112,6 +121,9 @@ impl Log {
         for first in places.clone().step_by(PIECE_BLOCKS as usize) {
             self.check_piece(first..places.end.min(first + PIECE_BLOCKS), repair, &mut flaws)
                 .await?;
+        }
+        if flaws.missed_copies {
+            flaws.unchecked_disks = group.disks_left_out_since(&outset).await?;
         }
         Ok(flaws)
     }
