@@ -13,7 +13,11 @@ It makes that once the log has two copies again and it has written the fillers a
 
 **Still open.** A writer may die before its first binding note, at such a place. And if the lone disk drops both the filler and a block that is then cut, the zeros stay until a scrub or the next lap, which may end just there.
 Both look like a last block that two disks have destroyed, so they stay errors. The first has `known_issue_a_dropped_filler_stops_no_log_whose_writer_dies_before_its_first_note`,
-and the second `known_issue_nor_one_that_has_come_round_its_ring_to_that_place`. No fix for them was tried. `liar` does not excuse the first, and meets it in about 1 of 1,000 histories (seeds 1407 and 2133).
+and the second `known_issue_nor_one_that_has_come_round_its_ring_to_that_place`. No fix for them was tried. `liar` does not excuse the first, and meets it in about 1 of 1,000 histories (seed 1407).
+
+Seed 2133 is a third way, which an independent review traced. The filler reaches two of three copies, one disk drops it, and the other leaves as the writer dies. The third copy returns first, and keeps its zeros, as its
+source has the same. When the sound one returns and is compared in full, its filler is set aside, since it may have missed a write. That too looks like a last block that two disks took and destroyed while the third was away.
+It has `known_issue_nor_one_whose_third_copy_catches_up_from_the_disk_that_dropped_it`. To believe a filler that is set aside would lose such a block in silence; that was not tried.
 
 **Cost.** When a log regains its second copy, one more note, and on the first lap commits wait for one write of at most 64 fillers. The last number of a log's note is now twice the epoch, plus one unless it binds.
 Only disks of the epoch record's format 7 have such notes.

@@ -58,3 +58,10 @@ and it runs two. Each of twelve seeds shows the issue, against the same bound.
 | `known_issue_saturated_machines_give_space_back_in_ten_seconds` | 800 ms of lag and two seeds, for 500 ms and six. | Sound. The bound is the same and the fault worse, so a fix must do more. It has fewer seeds, but each shows the issue. |
 | `a_pursuit_misses_no_row_while_leaves_merge_and_are_used_again` | Its `check` ran only after the writer had stopped. | **Looser, and mended.** It also runs beside the writer again, and must find nothing if it ends within 5 s. That it may not end has a known issue of its own. |
 | `an_object_of_the_older_format_is_read` | Removed with the catalog's format 8. | Rightly: such an object is now refused with its catalog. `a_catalog_of_the_last_format_is_refused` demands that, of a version that is otherwise well formed. |
+
+## The reuse of a sleeper's runs, and a `serving` that may be unknown
+
+| test | change | verdict of an independent review |
+|---|---|---|
+| the audit's `pause-reading-runs` | It objects if the reuse takes over 45 s, in a strict run or once 30,000 payments were settled meanwhile. | Stricter than before: it only adds an objection. A strict run has the bound again that the clients' patience once gave it. A lenient run with less work has only the 90 s of any wait. |
+| `simulation/status.rs`, and the audit's storm in a move | They compare `serving` with `Some(true)` or `Some(false)`. | As strict: `null` passes neither. |

@@ -106,7 +106,11 @@ One more independent review compared the changes of 41525c8 and 2bebd49.
 | `a_crash_in_the_first_write_of_a_sheet…` has six more seeds | Stricter. The first three are as they were, but for a wait until all disks are online. |
 | `liar` no longer excuses "is damaged on every copy" | Stricter, with the same draws. It is stricter than the system, and [fails on some seeds](bug-a-dropped-filler-stopped-recovery.md) beyond those of `make test`. |
 
-**Changed by that review, and yet to be checked by another.** `liar` excuses the loss of a write that only the liar took, but knew of one only if the view already showed a single copy.
+**Changed by that review.** `liar` excuses the loss of a write that only the liar took, but knew of one only if the view already showed a single copy.
 In seed 5000539 the mirror lost power as the write went out, and was given up two seconds later. The writer then noted and acknowledged it, and the liar dropped it. The error is right, and nothing is left to mend it from.
 The oracle now also counts a block that no other disk took, if its writer itself lived to see the liar alone. Seeds, workload and the check for silent loss are the same.
 `lone_copies::so_is_one_that_was_under_way_as_the_mirror_died` has that history, and demands the error.
+
+A further review, which did not write that, found that **the oracle was wrong, and is as strict where it can be right.** In that seed the liar's server has restarted, so the error rests on the writer's own note, and no other disk ever had the block.
+The new excuse is of the old one's kind: it needs a lie, a block that only the liar took, and a view with the liar alone in its writer's life. Like the old one it does not ask whether the note was then made.
+It excuses no silent loss and nothing among honest disks, and draws no random number.

@@ -492,6 +492,39 @@ fn known_issue_nor_one_that_has_come_round_its_ring_to_that_place() {
     });
 }
 
+/// The filler had two copies. The third catches up first, so the sound one meets zeros on two disks, and is set aside.
+#[test]
+#[should_panic(expected = "one disk stops recovery")]
+fn known_issue_nor_one_whose_third_copy_catches_up_from_the_disk_that_dropped_it() {
+    simulate([1], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        let Layers { group, redo } = scene.cluster.next_life(2).await.layers;
+        let files = group.list().await.unwrap();
+        let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
+        scene.others = ring.extents().nth(2).unwrap().iter().map(|it| it.disk).collect();
+        scene.others.sort_unstable();
+        scene.lone = scene.others.remove(0);
+        let third = scene.stop_third().await;
+        for _ in 0..80 {
+            commit(&redo, b"more").await.unwrap();
+        }
+        let offset = scene.commit().await;
+        world.sleep(SECOND).await;
+        scene.cluster.drive(scene.lone.0).poke(offset + BLOCK_SIZE as u64, &[0; BLOCK_SIZE]);
+        scene.cluster.nodes().iter().for_each(Process::kill);
+        scene.cluster.disk(scene.others[0].0).kill();
+        third.restart();
+        scene.cluster.node(1).restart();
+        world.sleep(20 * SECOND).await;
+        // Nobody then remembers what the mirror has missed.
+        scene.cluster.node(1).restart();
+        scene.cluster.disk(scene.others[0].0).restart();
+        world.sleep(20 * SECOND).await;
+        let error = scene.recover().await.err().map(|it| it.to_string()).unwrap_or_default();
+        assert!(!error.contains("is damaged on every copy"), "one disk stops recovery");
+    });
+}
+
 /// The writer has stopped noting by then, so its last note must not pass for the end.
 #[test]
 fn a_later_commit_that_turns_to_zeros_on_every_copy_is_still_an_error() {
