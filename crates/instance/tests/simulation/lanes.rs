@@ -246,7 +246,7 @@ fn payments_go_on_while_one_link_between_two_is_slow() {
     });
 }
 
-/// Has an instance other than the hub run `change` while it is late to the vote disks alone, and another
+/// Has the victim run `change` while it is late to the vote disks alone, and another
 /// read the same table. Late heartbeats must cost nobody a seat, and its blocks wait in the same queue.
 async fn read_behind_a_late_instance(world: &World, change: &str) {
     let stage = Stage::set(world).await;
@@ -271,6 +271,24 @@ async fn read_behind_a_late_instance(world: &World, change: &str) {
 #[test]
 fn an_instance_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
     simulate(1..2, |world| async move {
+        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
+    });
+}
+
+/// A page may not leave while it is being written, or that write could overtake its next holder's.
+/// In about one seed of three, the page is on its way to a late disk when the hub asks for it.
+#[test]
+#[should_panic(expected = "the reader still waits")]
+fn known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing() {
+    simulate((7001..7024).step_by(2), |world| async move {
+        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the reader still waits")]
+fn known_issue_a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
+    simulate(0..1, |world| async move {
         read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
     });
 }
