@@ -39,9 +39,11 @@ A change of type under a view is now refused.
 ## What still differs
 
 Beside what docs/sql.md lists. `written::known_issue_every_mistake_gets_postgresqls_error` has one of each. The [other mistakes that were accepted](bug-mistakes-were-accepted.md) are mended.
-Mending these was not tried. None gives a wrong value.
+Mending the last four was not tried. None gives a wrong value.
 
-- A table under an open cursor may be emptied or altered, where PostgreSQL gives 55006. The cursor keeps its rows, or gets 0A000.
+- A table may be emptied or altered under a cursor `WITH HOLD` that has all its rows, or under a portal of the protocol, where PostgreSQL gives 55006. They keep their rows, or get 0A000.
+  Any other cursor now gives 55006 (`written::under_cursors`). A transaction is not told when a portal is closed, so the same rule would refuse honest work there.
+  Nor is a table barred for a pending check that PostgreSQL queues in vain, as of a null key, or from `OWNER TO`.
 - A join that finds a row again after its trigger has changed it instead gets 0A000, not 27000.
 - Messages name a table outside `public` with its schema.
 - If a deferred check fails an implicit commit, the notices of its last statement are dropped.

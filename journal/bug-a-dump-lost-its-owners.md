@@ -18,3 +18,6 @@ and a cascade needs the owner's privilege. The catalog shows all that.
 **Cost.** A role that owns a sequence or a schema, or a superuser that owns a table, cannot be dropped until that is given away. As in PostgreSQL, `pg_dump --no-owner` now leaves out the owner's privileges too.
 The format is the same. Sequences and schemas that were given away before have only the grants, which dumps keep; repeat their `OWNER TO` before moving to PostgreSQL.
 Types, domains and the schema `public` stay the administrator's, since no right rests on their owner.
+
+**Review.** Random grants and changes of owner gave PostgreSQL's privileges, also after a restore on either side, and a catalog from before the fix gave the same rights after it.
+If such a catalog has a role's table with a serial column, PostgreSQL refuses the dump's `OWNED BY` until that `ALTER SEQUENCE … OWNER TO` has been run here.

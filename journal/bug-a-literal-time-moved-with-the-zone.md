@@ -35,3 +35,11 @@ What a statement takes to the hub has the time too, within protocol 35.
 
 **Still open.** PostgreSQL also reads again after `ANALYZE`, which it runs by itself whenever it likes, and keeps the literals of a function in SQL only if it has inlined that into a plan which it keeps.
 No rule can follow that. Refusing every such literal would break the many statements whose value never changes. It is a known issue.
+
+## `DISCARD PLANS`
+
+**How it showed.** A prepared statement kept its literal's first value after it. PostgreSQL reads it again at the next run.
+
+**Fix.** Each prepared statement is replaced by one that is unread. The steps before keep the old one, so a transaction that runs again stores the same.
+
+**Test.** `written::discarded_plans`.

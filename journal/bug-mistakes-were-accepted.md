@@ -10,6 +10,7 @@ These were [known to differ](attack-on-migrations.md#what-still-differs) from Po
 | A second `Execute` of a change answered `SELECT 0` | 55000, or the change's own tag with no rows if it has `RETURNING` |
 | A cursor that had failed was gone | It keeps its name, and gives 55000 |
 | `has_table_privilege` and its relatives said no to a misspelt privilege, and to an owner's `WITH GRANT OPTION` | 22023, and yes |
+| `pg_has_role`, `has_database_privilege` and others answered although their second argument was null | Each function of the catalog now gives null for any null, but for the modifier of `format_type` |
 | A function in SQL read a setting for all its rows at once, although its caller changed that between them | It pauses, as one that draws from a sequence does |
 
 **Test.** `written::mistakes`, `written::owners`, `written::a_portal_that_has_ended_changes_nothing_more` and the last group of `written::sets_on_demand`. All differed before.

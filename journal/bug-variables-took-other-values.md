@@ -15,5 +15,7 @@
 
 **Test.** `written::variables`. Its script differed before.
 
-**Cost.** A routine that PostgreSQL refuses for these reasons now fails here too. `FOREACH` that takes apart rows without a named type gets 0A000, which is a known issue: a routine is compiled with the types of its
-fields, and such an array has none. Taking the rows apart as they come was not tried.
+**Cost.** A routine that PostgreSQL refuses for these reasons now fails here too.
+
+**Rows without a named type.** `FOREACH` took none apart, since a routine is compiled with the types of its fields and such an array has none. It now takes them from what is written in `ARRAY[…]` or
+`ARRAY(SELECT …)` (`written::unnamed_rows`). Any other such array, or one whose rows differ in their types, still gets 0A000, which is a known issue: a value does not carry its type. Giving it one was not tried.

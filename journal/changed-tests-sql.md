@@ -76,3 +76,17 @@ Another independent review read these.
 | `cases/small_answers.sql` | The refusal is demanded of `COLLATE "POSIX"`, not of `"C"`. | Sound. The line kept `"C"` from being ignored; `collations.sql` now compares its effect with PostgreSQL's, which is stricter. |
 | `the_last_value_of_a_busy_sequence_is_its_last_draw` | It lost `should_panic`. | The body is the same. |
 | `collations.sql`, `clients.rs`, `shown_values.rs` | They only gained cases. | Stricter. |
+
+## The changes of c808f6fc and b5fdc89c
+
+Another independent review read these.
+
+| test | change | verdict |
+|---|---|---|
+| `schema::the_functions_of_the_catalog_take_any_identifier` | Real privileges for numbers. | Sound. PostgreSQL gives 22023 for a number too, so the old demand was wrong. The identifiers are the same, a null is still among the privileges, and bad texts must not crash. |
+| `known_issue_every_mistake_gets_postgresqls_error` | Six cases left it. | Sound. They are compared with PostgreSQL in `written::mistakes` and beside it. |
+| `the_catalog_shows_the_owner_of_a_table`, `two_roles_do_not_take_the_whole_budget_for_parsing` | They lost `should_panic`. | The bodies are the same. |
+
+That review then changed one line each of `cursors.sql` and `small_answers.sql`. They demanded 0A000 from a cursor whose table had been changed, and now demand PostgreSQL's 55006 from the change.
+`late_lookups.sql` still demands that 0A000. A `FOREACH` in `variables.sql` that had to be refused is now compared too.
+Two known issues got cases that still differ, and their old ones are in `written::under_cursors` and `written::unnamed_rows`.

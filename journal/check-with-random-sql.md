@@ -28,3 +28,6 @@ So they come before the other client, which is a serial order but not the one th
 
 Of the values, 683 were refused here and 858 accepted only here. They are at the edges: overflows of intervals, times in the year 294276, bad paths into empty JSON,
 odd names of zones, an `avg` whose squares overflow in PostgreSQL, a series whose next step would, `regclass('1')`, and `_pg_expandarray` without its schema.
+
+An independent review ran 133,000 more calls, and 1,300 written ones at the limits of intervals, times, zones and JSON paths. All that were accepted only here were of the last four kinds, and none was wrapped:
+the average and the series are the true ones, and a number that is too large for an identifier is refused. Six written ones differ from PostgreSQL's answer, which there is wrapped or rounded, as for `time + '2562047788 hours'`.

@@ -141,6 +141,38 @@ fn sets_on_demand() {
 }
 
 #[test]
+fn ends_of_sets() {
+    compare(include_str!("cases/ends_of_sets.sql"));
+}
+
+#[test]
+fn under_cursors() {
+    compare(include_str!("cases/under_cursors.sql"));
+}
+
+#[test]
+fn unnamed_rows() {
+    compare(include_str!("cases/unnamed_rows.sql"));
+}
+
+#[test]
+fn discarded_plans() {
+    let mut comparison = Comparison::start();
+    for sql in [
+        "SET timezone = 'UTC'; PREPARE p AS SELECT '2020-01-01'::timestamptz",
+        "SET timezone = 'Asia/Tokyo'; EXECUTE p; DISCARD PLANS; EXECUTE p",
+        "SET timezone = 'UTC'; EXECUTE p; DISCARD PLANS; DISCARD PLANS",
+        "SET timezone = 'America/Lima'; EXECUTE p",
+        "SET timezone = 'UTC'; SELECT 1 / 0; DISCARD PLANS",
+        "SET timezone = 'UTC'; EXECUTE p",
+        "PREPARE q AS SELECT '2020-01-01'::timestamptz; DISCARD PLANS; SET timezone = 5; EXECUTE q",
+        "DISCARD PLANS; EXECUTE p; SET timezone = 'UTC'; DISCARD PLANS; EXECUTE p; EXECUTE q",
+    ] {
+        comparison.statement(sql);
+    }
+}
+
+#[test]
 fn pending() {
     compare(include_str!("cases/pending.sql"));
 }
@@ -295,12 +327,35 @@ fn known_issue_a_literal_time_is_read_only_when_postgresql_reads_it() {
 #[should_panic(expected = "all of them differ")]
 fn known_issue_foreach_takes_apart_rows_without_a_named_type() {
     let mut comparison = Comparison::start();
-    let statements = ["r IN ARRAY ARRAY[(1, 2)]", "a, b IN ARRAY ARRAY(SELECT (1, 2))"].map(|it| {
-        format!("DO $$ DECLARE r record; a int; b int; BEGIN FOREACH {it} LOOP END LOOP; END $$")
-    });
+    let statements =
+        ["r IN ARRAY (SELECT array_agg((1, 2)))", "a, b IN ARRAY ARRAY[(1, 2), (1.5, 2)]"].map(
+            |it| {
+                format!(
+                    "DO $$ DECLARE r record; a int; b int; BEGIN FOREACH {it} LOOP END LOOP; END $$"
+                )
+            },
+        );
     for sql in &statements {
         comparison.exactly(sql, |peer| peer.exchange(&[query(sql)]));
     }
+    let count = std::mem::take(&mut comparison.differences).len();
+    assert_ne!(count, statements.len(), "all of them differ");
+}
+
+#[test]
+#[should_panic(expected = "all of them differ")]
+fn known_issue_every_select_list_is_worked_out_once_more_when_its_set_ends() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE SEQUENCE alone; CREATE SEQUENCE sorted;
+        CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''sorted''); END'",
+    );
+    assert!(comparison.differences.is_empty());
+    let statements = [
+        "SELECT generate_series(1, 2), nextval('alone'); SELECT currval('alone')",
+        "SELECT generate_series(1, g), draw() FROM generate_series(1, 2) g ORDER BY g",
+    ];
+    statements.iter().for_each(|sql| drop(comparison.statement(sql)));
     let count = std::mem::take(&mut comparison.differences).len();
     assert_ne!(count, statements.len(), "all of them differ");
 }
@@ -321,7 +376,7 @@ fn known_issue_every_mistake_gets_postgresqls_error() {
     assert!(comparison.differences.is_empty());
     let statements = [
         "DELETE FROM p USING generate_series(1, 2)",
-        "BEGIN; DECLARE k CURSOR FOR TABLE c; TRUNCATE c",
+        "BEGIN; DECLARE k CURSOR WITH HOLD FOR TABLE c; TRUNCATE c",
         "DO $$ BEGIN INSERT INTO c VALUES (2); RAISE NOTICE 'lost'; END $$",
         "DO $$ BEGIN INSERT INTO other.t VALUES (NULL);
             EXCEPTION WHEN OTHERS THEN RAISE '%', SQLERRM; END $$",

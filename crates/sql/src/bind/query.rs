@@ -21,6 +21,12 @@ pub(super) fn limit_list(length: usize) -> Result<()> {
     Ok(())
 }
 
+const LATERAL: JoinShape = JoinShape { is_lateral: true, is_outer: false };
+
+fn calls_volatile_routine(output: &Expression) -> bool {
+    output.any(&|part| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Routine { is_volatile: true, .. })))
+}
+
 /// A query in the making: its rows, and what is computed from each.
 struct Selection {
     node: Node,
@@ -122,11 +128,44 @@ impl Binder<'_> {
                     "a set-returning function beside aggregates, window functions or DISTINCT ON"
                 );
             }
-            node = node.joined(rows, Vec::new(), JoinShape { is_lateral: true, is_outer: false });
+            let is_plain = !scope.has_nested_set && query.order_by.is_empty() && locking.is_none();
+            node = match is_plain && selection.outputs.iter().any(calls_volatile_routine) {
+                true => self.beside_set_and_its_end(node, rows, &mut selection.outputs),
+                false => node.joined(rows, Vec::new(), LATERAL),
+            };
         }
         selection.node = BoundWindow::all_over(scope.windows, node);
         selection.input = scope.names;
         Ok(selection)
+    }
+
+    /// PostgreSQL works out the rest of a select list before it sees that its set has ended, and so calls
+    /// its routines once more than there are rows.
+    fn beside_set_and_its_end(
+        &mut self,
+        node: Node,
+        set: Node,
+        outputs: &mut [Expression],
+    ) -> Node {
+        let [is_end, is_kept] = [(); 2].map(|()| self.allocate(1).start);
+        let marked = |rows: Node, mark| {
+            rows.projected(
+                vec![(is_end, Expression::constant(Value::Bool(mark), Type::Bool))],
+                false,
+            )
+        };
+        // No filter is moved before what is worked out with the rest, so the set's columns pass for that.
+        let (own, mut assignments) =
+            (set.slots(), self.take_outputs(outputs, Expression::has_task));
+        let is_own = |it: &Expression| it.as_slot().is_some_and(|slot| own.contains(&slot));
+        for (slot, column) in self.take_outputs(outputs, is_own) {
+            let declared = column.declared;
+            assignments.push((slot, Expression::new(Operation::Coalesce, vec![column], declared)));
+        }
+        let rows = Node::Append(vec![marked(set, false), marked(Node::Once, true)]);
+        assignments.push((is_kept, Expression::slot(is_end, Type::Bool).negated()));
+        let node = node.joined(rows, Vec::new(), LATERAL).projected(assignments, false);
+        node.filtered(vec![Expression::slot(is_kept, Type::Bool)])
     }
 
     /// Adds the row of each table that `node` locks to `outputs`, with nulls for all but its key.
@@ -169,6 +208,7 @@ impl Binder<'_> {
     ) -> Result<(Vec<Expression>, Vec<String>)> {
         let mut columns = Vec::new();
         for item in items {
+            let sets = self.scope().set_count;
             match item {
                 SelectItem::Expr { expr, alias: None }
                     if let ExprKind::Subquery(query) = &expr.kind =>
@@ -184,6 +224,12 @@ impl Binder<'_> {
                 }
             }
             limit_list(columns.len())?;
+            let is_bare = matches!(item, SelectItem::Expr { expr, .. } if matches!(expr.kind, ExprKind::Function(_)))
+                && columns.last().is_some_and(|(it, _)| {
+                    matches!(it.operation, Operation::Slot(_) | Operation::Row(_))
+                });
+            let scope = self.scope();
+            scope.has_nested_set |= scope.set_count - sets > usize::from(is_bare);
         }
         Ok(columns.into_iter().unzip())
     }

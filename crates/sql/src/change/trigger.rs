@@ -328,8 +328,16 @@ impl Changer<'_, '_> {
         self.refuse_if_deferred(table, |part| table.triggers.iter().any(|it| it.oid == part))
     }
 
-    /// Fails if a change of the table's own rows has left a trigger, or the check of a key, to the commit.
+    /// Fails if a cursor is open on the table, or a change of its own rows has left a trigger, or the check
+    /// of a key, to the commit.
     pub(crate) fn refuse_if_unsettled(&self, table: &Table) -> Flow<()> {
+        if self.executor.work.portals.iter().any(|it| it.is_cursor_on(table)) {
+            fail!(
+                OBJECT_IN_USE,
+                "table \"{}\" is being used by a cursor of this session",
+                table.name
+            );
+        }
         let is_its = |duty: &Duty| match duty.is_of_parent {
             true => {
                 self.executor.catalog().referrers(table).iter().any(|it| it.key().oid == duty.oid)

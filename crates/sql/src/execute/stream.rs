@@ -8,7 +8,7 @@ use conclave_value::{Context, SqlError};
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Cursor, Executor, Frame, Outcome, RowStore, Work, interruptible};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Table};
 use crate::memory::{GRAIN, Reservation};
 use crate::plan::{Plan, Uses};
 use crate::stop::{Flow, Stop, error, fail, unsupported};
@@ -53,6 +53,13 @@ impl Portal {
             bound_to: None,
             ..self
         }
+    }
+
+    /// Whether `DECLARE` has opened it on this table, and it has not failed.
+    pub fn is_cursor_on(&self, table: &Table) -> bool {
+        self.name.is_some()
+            && self.failure.is_none()
+            && self.plan.uses.tables.iter().any(|it| it.oid == table.oid)
     }
 
     /// Must precede reading on.

@@ -1,7 +1,7 @@
 //! Compiles PL/pgSQL's control structures into jumps.
 
 use conclave_syntax::ast::{self, Expr, LoopKind, RaiseLevel, Statement, Step};
-use conclave_value::{Coercion, Result, SqlState, Type, Value, fuel};
+use conclave_value::{Coercion, Result, SqlError, SqlState, Type, Value, fuel};
 
 use super::compile::{Compiler, as_next_row, checked, or_fail};
 use super::variables::{Kind, Scalar};
@@ -9,7 +9,7 @@ use super::{DynamicMode, Instruction, Protection, Raise, Targets};
 use crate::Field;
 use crate::plan::effort::BINDING_FUEL;
 use crate::plan::{Expression, Operation, Slot};
-use crate::stop::{error, fail, unsupported};
+use crate::stop::{error, fail};
 
 /// The target of a jump that has yet to be set.
 const LATER: usize = usize::MAX;
@@ -269,6 +269,7 @@ impl Compiler<'_> {
             }
             LoopKind::Elements { targets, array } => {
                 let value = self.bind(|binder| binder.value(array, None));
+                let written = array;
                 let array = Expr {
                     kind: ast::ExprKind::Column { table: None, name: ELEMENTS.to_owned() },
                     position: 0,
@@ -280,11 +281,12 @@ impl Compiler<'_> {
                     _ => true,
                 };
                 let element = value.base().element();
+                let is_unnamed = is_spread && element == Some(Type::Record);
                 self.variables.declare(ELEMENTS, None, Kind::Scalar(scalar));
                 self.push(Instruction::Assign(scalar.slot, or_fail(value, error)));
                 let into = |this: &mut Self, fields: Option<&[Field]>| {
-                    if is_spread && element == Some(Type::Record) {
-                        unsupported!("FOREACH over rows that have no named type");
+                    if is_unnamed {
+                        return this.targets_of_unnamed(targets, written);
                     } else if is_spread && element.is_some_and(|it| !it.is_row()) {
                         fail!(
                             DATATYPE_MISMATCH,
@@ -295,7 +297,7 @@ impl Compiler<'_> {
                 };
                 self.each_row(
                     label,
-                    &elements_of(array, is_spread),
+                    &elements_of(array, is_spread && !is_unnamed),
                     RowLoop::Foreach,
                     into,
                     run_body,
@@ -308,6 +310,24 @@ impl Compiler<'_> {
                 self.each_row(label, statement, RowLoop::For, into, run_body);
             }
         }
+    }
+
+    /// For `FOREACH` over rows without a named type. Their fields' types are those written in the `array`.
+    fn targets_of_unnamed(&mut self, targets: &[ast::Variable], array: &Expr) -> Result<Targets> {
+        let refusal =
+            || SqlError::unsupported("FOREACH over these rows, which have no named type,");
+        let types_of = |query: ast::Query| {
+            let plan = self.plan(&Statement::Query(Box::new(query))).ok()?;
+            Some(Vec::from_iter(plan.fields.iter().flatten().map(|it| it.declared)))
+        };
+        let rows = queries_of_rows(array).into_iter().map(|it| it.and_then(types_of));
+        let types = match rows.collect::<Option<Vec<_>>>().as_deref() {
+            Some([first, rest @ ..]) if rest.iter().all(|it| it == first) => first.clone(),
+            _ => return Err(refusal()),
+        };
+        let field = |(number, declared)| Field { name: format!("f{number}"), declared };
+        let targets = self.targets(targets, &Vec::from_iter((1..).zip(types).map(field)))?;
+        targets.into_iter().map(|it| it.within_column().ok_or_else(refusal)).collect()
     }
 
     /// A loop that `test` leaves, and whose every turn ends with `step`.
@@ -597,6 +617,28 @@ impl Compiler<'_> {
         let row = self.result_row();
         let execute = self.dynamic(command, row, DynamicMode::Return);
         self.push(execute);
+    }
+}
+
+/// For each element that is written in an array, a query with its fields as columns, if it is a row.
+fn queries_of_rows(array: &Expr) -> Vec<Option<ast::Query>> {
+    let spread = |row: &Expr, select: &ast::Select| {
+        let ast::ExprKind::Row(fields) = &row.kind else { return None };
+        let column = |it: &Expr| ast::SelectItem::Expr { expr: it.clone(), alias: None };
+        let items = fields.iter().map(column).collect();
+        Some(ast::QueryBody::Select(Box::new(ast::Select { items, ..select.clone() })))
+    };
+    match &array.kind {
+        ast::ExprKind::Array(rows) => {
+            rows.iter().map(|row| spread(row, &ast::Select::default()).map(Into::into)).collect()
+        }
+        ast::ExprKind::ArrayOf(query)
+            if let ast::QueryBody::Select(select) = &query.body
+                && let [ast::SelectItem::Expr { expr, .. }] = &select.items[..] =>
+        {
+            vec![spread(expr, select).map(|body| ast::Query { body, ..(**query).clone() })]
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -33,7 +33,7 @@ use crate::catalog::{
     Basis, Catalog, Grants, Routine, RoutineId, SearchPath, Table, parse_search_path,
 };
 use crate::execute::Executor;
-use crate::plan::{Expression, Plan, Slot, Uses};
+use crate::plan::{Expression, Operation, Plan, Slot, Uses};
 use crate::stop::{Flow, unsupported};
 
 /// A routine with its body parsed.
@@ -103,6 +103,15 @@ pub(crate) struct Target {
 impl Target {
     fn whole(slot: Slot, value: Expression) -> Self {
         Self { slot, field: None, value }
+    }
+
+    /// The same, for a row whose only column has as its fields what this takes for columns.
+    fn within_column(self) -> Option<Self> {
+        let value = self.value.substitute(&|position, read| {
+            let column = Expression::slot(0, Type::Record);
+            Some(Expression::new(Operation::Field(position), vec![column], read.declared))
+        })?;
+        Some(Self { value, ..self })
     }
 }
 

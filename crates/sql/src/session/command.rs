@@ -87,6 +87,8 @@ impl Block {
         }
         let tables = executor.work.tables_ending_with_commit();
         if outcome.is_ok() && !tables.is_empty() {
+            // Cursors end first, and so keep no table from being dropped.
+            executor.work.portals.retain(|it| it.name.is_none());
             outcome = Definer::new(executor).end_with_commit(tables).await;
         }
         if let Err(Stop::Error(_)) = outcome {

@@ -415,6 +415,14 @@ impl Names {
                 let named = self.statements.extract_if(|name, _| !name.is_empty());
                 self.undo.extend(named.map(|(name, before)| (position, name, Some(before))));
             }
+            Some(ast::Statement::DiscardPlans) => {
+                for (name, prepared) in &mut self.statements {
+                    if let Some(unread) = prepared.with_literals_unread() {
+                        let before = std::mem::replace(prepared, unread);
+                        self.undo.push((position, name.clone(), Some(before)));
+                    }
+                }
+            }
             _ => {}
         }
         Ok(run)

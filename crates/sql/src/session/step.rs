@@ -1,5 +1,7 @@
 //! What a client asked for, in a form that can be run again.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -45,12 +47,14 @@ pub(super) enum Step {
 pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     /// The plan whose parameters and columns the client has been told, and goes by.
-    announced: OnceLock<Arc<Plan>>,
+    announced: Arc<OnceLock<Arc<Plan>>>,
     /// The same statement with the parameters that were announced, once it would infer others.
     pinned: OnceLock<Arc<Self>>,
     /// A named statement keeps the columns that it had when it was prepared.
     is_named: bool,
     reading: Mutex<Option<Box<Reading>>>,
+    /// After `DISCARD PLANS`, its next run reads its literals.
+    is_unread: AtomicBool,
     /// That whose [`Reading::fixed`] this is.
     original: Weak<Self>,
 }
@@ -327,8 +331,8 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 
 impl Prepared {
     fn of(statement: Arc<Statement>, is_named: bool) -> Self {
-        let (announced, pinned, reading, original) = Default::default();
-        Self { statement, announced, pinned, is_named, reading, original }
+        let (announced, pinned, reading, is_unread, original) = Default::default();
+        Self { statement, announced, pinned, is_named, reading, is_unread, original }
     }
 
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
@@ -337,6 +341,15 @@ impl Prepared {
 
     pub fn named(statement: Arc<Statement>) -> Arc<Self> {
         Arc::new(Self::of(statement, true))
+    }
+
+    /// What takes its place after `DISCARD PLANS`, unless it has had no use since the last. Earlier steps
+    /// keep this one, so that they mean the same if they are run again.
+    pub fn with_literals_unread(self: &Arc<Self>) -> Option<Arc<Self>> {
+        (Arc::strong_count(self) > 1 || !self.is_unread.load(Relaxed)).then(|| {
+            let fresh = Self::of(self.statement.clone(), self.is_named);
+            Arc::new(Self { announced: self.announced.clone(), is_unread: true.into(), ..fresh })
+        })
     }
 
     /// Whether the statement can be prepared and described by this catalog, with no more to pay.
@@ -382,12 +395,12 @@ impl Prepared {
             return Some(original.as_read(catalog, context).unwrap_or(original));
         }
         let mut guard = self.reading.lock();
-        let reading = guard.as_deref_mut()?;
-        if !reading.holds_in(catalog) {
+        if self.is_unread.load(Relaxed) || !guard.as_ref()?.holds_in(catalog) {
             *guard = Reading::of(&self.statement.plan(catalog).ok()?, catalog, context);
+            self.is_unread.store(false, Relaxed);
             return None;
         }
-        let Reading { plan, moment, fixed, .. } = reading;
+        let Reading { plan, moment, fixed, .. } = guard.as_deref_mut()?;
         let new = || {
             let fixed = self.with_statement(self.statement.read_at(moment.clone()));
             Arc::new(Self { original: Arc::downgrade(self), ..fixed })
@@ -397,7 +410,8 @@ impl Prepared {
     }
 
     fn with_statement(&self, statement: Arc<Statement>) -> Self {
-        Self { announced: self.announced.clone(), ..Self::of(statement, self.is_named) }
+        let announced = Arc::new(OnceLock::clone(&self.announced));
+        Self { announced, ..Self::of(statement, self.is_named) }
     }
 
     fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {

@@ -19,7 +19,7 @@ const PRIVILEGES_BYTES_MAX: usize = 4096;
 /// To find an object by its name or its identifier may take a look at all.
 const LOOKUP_FUEL: usize = 4096;
 
-/// Its result is null if its first argument is. It has no effect, and may be stopped or run twice.
+/// Its result is null if an argument is, but for the modifier of `format_type`. It has no effect, and may be stopped or run twice.
 pub(crate) struct SystemFunction {
     names: &'static [&'static str],
     pub parameters: &'static [Type],
@@ -223,9 +223,6 @@ fn privilege_named(text: &str) -> Result<(Option<Privilege>, bool)> {
 }
 
 fn is_allowed(executor: &Executor, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
-    if arguments.iter().any(Value::is_null) {
-        return Ok(None);
-    }
     let (named, arguments) = arguments.split_at(arguments.len() - 2);
     let role = match named {
         [] => match executor.rights() {
@@ -361,10 +358,11 @@ fn options(arguments: &[Value]) -> Vec<Vec<Option<&str>>> {
 
 impl SystemFunction {
     pub fn call(&self, executor: &Executor, arguments: &[Value]) -> Flow<Value> {
-        match arguments.first() {
-            Some(Value::Null) => Ok(Value::Null),
-            _ => (self.body)(executor, arguments),
+        let needed = if self.names == ["format_type"] { &arguments[..1] } else { arguments };
+        if needed.iter().any(Value::is_null) {
+            return Ok(Value::Null);
         }
+        (self.body)(executor, arguments)
     }
 }
 

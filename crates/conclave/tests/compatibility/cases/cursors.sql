@@ -27,7 +27,7 @@ FETCH c; ROLLBACK
 BEGIN; DECLARE c CURSOR FOR SELECT id, total(), random() < 2 FROM t; FETCH c
 CREATE TEMP TABLE other (n int); UPDATE t SET n = 9
 FETCH 2 c
-refused: CREATE INDEX ON t (n); FETCH c
+CREATE INDEX ON t (n); FETCH c
 ROLLBACK
 -- A held cursor calls a function that writes only for the rows that are fetched, or at the commit.
 BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT drop_next(id) FROM t; FETCH c

@@ -14,6 +14,7 @@ select relname, pg_get_userbyid(relowner), relacl::text from pg_class where reln
 select who, has_table_privilege(who, 't', 'select with grant option'), has_table_privilege(who, 't', 'rule, DELETE') from unnest('{north,south}'::text[]) who
 select has_table_privilege('t', 'select with grant option'), has_table_privilege('t', null)
 select has_table_privilege('t', 'selct')
+select pg_has_role('north', null), has_database_privilege(current_database(), null), pg_get_viewdef('v', null::bool), format_type(23, null)
 drop role north
 drop role south
 alter table t owner to nobody

@@ -93,4 +93,4 @@ reset search_path; reset role
 select count(*), (select count(*) from clerk.keyed) from keyed
 
 -- This leaves a transaction open, and so comes last.
-refused: begin; declare c cursor for select settle(id) from entries; fetch 1 from c; truncate entries; fetch 1 from c
+begin; declare c cursor for select settle(id) from entries; fetch 1 from c; truncate entries; fetch 1 from c

@@ -44,4 +44,4 @@ select rounded(1)
 select rounded(2)
 select rounded(3)
 create function assigned() returns setof whole language sql as 'select 1.6, null::date'; select assigned()
-refused: do $$declare r record; begin foreach r in array array[(1, 2)] loop end loop; end$$
+do $$declare r record; begin foreach r in array array[(1, 2)] loop end loop; end$$
