@@ -13,3 +13,6 @@ An open transaction gives it up before its client is answered. A waiting draw th
 
 **Left.** The writers of the tables that draw from the sequence wait too. So it is not held for a role that could not lock those, nor for large work that only reads one (P59).
 They can starve as before: `known_issue_any_role_can_reserve_a_block_beside_steady_draws`.
+
+**Attacked.** An independent review ran reservations, inserts, looks at `last_value` and `pg_dump` on three real instances, with cancels, closed connections, a pause and a kill. No value came twice, and no look or
+dump was behind. No hold outlived a cancel (also under a savepoint), a timeout, a termination or a `DROP SEQUENCE`. It found [one stall](bug-a-draw-waited-for-its-own-turn.md), which is older.

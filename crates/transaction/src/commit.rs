@@ -256,6 +256,15 @@ impl Transaction {
         self.turn = None;
     }
 
+    /// Must precede a wait for another transaction that may write `tree`. That one is younger, so it would sit out
+    /// this one's turn, and so would every instance that needs one of its leaves.
+    pub fn make_way_in(&mut self, tree: TreeId) {
+        if let Some(turn) = self.turn.take_if(|turn| turn.covers(tree)) {
+            self.claim.release();
+            self.turn = Some(self.database.0.turns.narrow(turn, tree));
+        }
+    }
+
     async fn validate_and_apply(&mut self, goal: Goal<'_>) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
         let is_batch = !self.attempt.assumptions.is_empty();
@@ -311,7 +320,9 @@ impl Transaction {
             obstacle,
             Obstacle::Held | Obstacle::Turn(_) | Obstacle::Spill | Obstacle::Crowded
         ) {
+            // These waits are long. Nobody else must wait with it, least of all for the catalog's leaf.
             supplies.give_back_log_room();
+            self.claim.release();
         }
         match obstacle {
             Obstacle::Changed(_) => return Err(Error::Conflict),
@@ -350,14 +361,12 @@ impl Transaction {
             }
             Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),
             Obstacle::Spill => {
-                self.claim.release();
                 let limit = shared.runtime.now() + shared.settings.commit_wait_limit;
                 let until = *self.attempt.awaits_room_until.get_or_insert(limit);
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);
                 shared.snapshots.await_room(until).await;
             }
             Obstacle::Crowded => {
-                self.claim.release();
                 let limit = shared.runtime.now() + shared.settings.blocked_limit / 2;
                 let until = *self.attempt.makes_way_until.get_or_insert(limit);
                 let _waiting = self.stopwatch.wait(Wait::Snapshot);

@@ -176,8 +176,9 @@ impl ReadSet {
         self.points.iter().map(|point| (point.tree, point.agrees_with > Generation::NONE))
     }
 
-    pub fn pages_outside(&self, trees: &[TreeId]) -> impl Iterator<Item = PageId> {
-        self.wants().filter(|want| !trees.contains(&want.tree)).filter_map(|want| want.near)
+    pub fn leaves_outside(&self, trees: &[TreeId]) -> impl Iterator<Item = (TreeId, PageId)> {
+        let wants = self.wants().filter(|want| !trees.contains(&want.tree));
+        wants.filter_map(|want| Some((want.tree, want.near?)))
     }
 
     /// One leaf for each read, in the order that `check` expects.

@@ -341,6 +341,7 @@ impl Executor<'_> {
         if let Some(own) = self.work.own_place(sequence.tree) {
             return Ok(own);
         }
+        self.work.transaction.make_way_in(sequence.tree);
         // A range that the run's own draws have called for must not pass for another's later on.
         await_ranges_ahead(self.engine, sequence).await;
         loop {

@@ -240,6 +240,7 @@ impl Executor<'_> {
 
     async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.begin_draw().await?;
+        self.work.transaction.make_way_in(sequence.tree);
         let source = Source::Sequence(self.work.tape.draws.tree_of(sequence));
         let track = (source, self.work.tape.draws.position(source));
         let may_repeat = self.work.is_pinned()

@@ -215,3 +215,37 @@ fn large_work_holds_no_sequence_of_a_table_that_it_only_reads() {
         assert!(longest < SECOND / 4, "{longest:?}");
     });
 }
+
+/// Each reads so much that it soon takes a turn, which has the leaves of the sequence and of the catalog.
+#[test]
+fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
+    let coverage = simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        let text = format!(
+            "DO $$ BEGIN FOR i IN 1..150 LOOP PERFORM FROM account WHERE id = i; END LOOP; END $$;
+            UPDATE account SET n = n + 1 WHERE id = 1; {RESERVE}"
+        );
+        let (given, is_done) = (Given::default(), Cell::new(false));
+        let reserve = async |_| {
+            let mut client = connect(&cluster, 1).await;
+            given.take(&mut client, &[&*text; 4], 100).await;
+        };
+        let work = async {
+            join_all((0..2).map(reserve)).await;
+            is_done.set(true);
+        };
+        let pay = async |node| {
+            let mut client = connect(&cluster, node).await;
+            while !is_done.get() {
+                let began = world.elapsed();
+                client.run("UPDATE account SET n = n + 1 WHERE id = 1").await;
+                assert!(world.elapsed() - began < SECOND / 2, "a payment has waited");
+                world.sleep(SECOND / 500).await;
+            }
+        };
+        join(work, join_all([1, 2].map(pay))).await;
+    });
+    coverage.assert_reached(&["transaction: narrowed a turn that was in its own way"]);
+}

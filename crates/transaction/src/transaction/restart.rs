@@ -121,8 +121,8 @@ impl Transaction {
                 true => (SPARED_HOLD_MAX, &[][..]),
                 false => (self.database.0.settings.turn_limit, &failed.spared[..]),
             };
-            let pages = || failed.reads.pages_outside(left_alone);
-            let read = pages().map(|page| (page, Mode::Shared));
+            let leaves = || failed.reads.leaves_outside(left_alone);
+            let read = leaves().map(|(_, page)| (page, Mode::Shared));
             let written = failed.writes.iter().filter_map(|write| write.near);
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
@@ -136,7 +136,7 @@ impl Transaction {
                 outcome => outcome?,
             }
             if self.reads_lost >= READS_LOST_BEFORE_TURN {
-                self.turn = Some(self.database.0.turns.take(self.age, pages(), limit));
+                self.turn = Some(self.database.0.turns.take(self.age, leaves().collect(), limit));
             }
         }
         Ok(())
