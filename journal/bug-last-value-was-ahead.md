@@ -34,4 +34,11 @@ of these cases, which the known issue had not listed. Each test was seen to fail
 
 **Left: ahead, never behind.** How far an instance has come in its run is only in its memory. Once it is dead, or while it is silent, nobody can know; only a commit for each draw would
 keep that. PostgreSQL is ahead after a crash for the same reason. A reader that has lost to new runs four times, or has waited 1 s, is shown the row as it is: to go on it would have to stop the draws,
-which a look must not do. An instance that is drained could hand its runs back before it leaves; that was not tried.
+which a look must not do.
+
+## After an instance was stopped
+
+It took its runs with it, so `last_value` stayed ahead and the next draw left a gap. Once its clients are gone, it now does for each sequence in its stock just what a reader does, with the same checks.
+`an_instance_that_leaves_hands_back_its_runs_of_sequences` was seen to fail without that, for a drain and for a stop at once. `no_value_of_a_sequence_is_given_twice_while_all_restart_in_turn` guards it.
+
+**Cost.** Stopping takes up to 1 s longer. What has not been handed back by then is skipped, as before.

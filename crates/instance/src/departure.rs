@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Bequest;
+use futures::future::BoxFuture;
 
 use crate::Stack;
 
 /// Kept for ending the last connections, leaving the cluster and exiting.
 const EXIT_ALLOWANCE: Duration = Duration::from_secs(10);
+/// For handing back the unused values of sequences. Those that are left over are skipped, as after a crash.
+const SEQUENCES_LIMIT: Duration = Duration::from_secs(1);
 
 /// How an instance is to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +75,7 @@ impl Departure<'_> {
         if !is_drained {
             self.runtime.probe("instance: left without draining");
             self.sql.drain(Duration::ZERO).await;
+            self.hand_back_sequences(stack).await;
             self.take_last_checkpoint(stack).await;
         }
         let before_images = if is_drained {
@@ -110,6 +114,7 @@ impl Departure<'_> {
         };
         let (clients_left, _) =
             tokio::join!(biased; self.sql.drain(self.settings.grace), go_off_duty);
+        self.hand_back_sequences(stack).await;
         let pages = stack.pages.statistics().cached_pages;
         tracing::info!(clients_left, pages, "handing over");
         self.runtime.probe("instance: step off duty");
@@ -123,6 +128,13 @@ impl Departure<'_> {
             tracing::info!(elapsed = ?(self.runtime.now() - started), "drained");
         }
         is_drained
+    }
+
+    async fn hand_back_sequences(&self, stack: &Stack) {
+        if stack.membership.in_contact() {
+            let handing: BoxFuture<()> = Box::pin(stack.engine.hand_back_sequences());
+            let _ = self.runtime.timeout(SEQUENCES_LIMIT, handing).await;
+        }
     }
 
     /// Also returns on eviction.

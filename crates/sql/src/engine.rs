@@ -231,6 +231,12 @@ impl Engine {
         Ok(self.serving(self.current_catalog()).await?.role(role).map(|role| role.oid))
     }
 
+    /// For an instance that is about to leave, so that the values which it has taken and not given leave no gap.
+    /// It may be dropped at any point.
+    pub async fn hand_back_sequences(&self) {
+        crate::execute::hand_back_surplus(self).await;
+    }
+
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
     pub async fn check(&self) -> Result<Vec<String>, SqlError> {
         self.serving(crate::check::check(self)).await

@@ -1,5 +1,7 @@
 //! Instances that come and go on purpose, while clients count on them.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use conclave_instance::admin::Session;
@@ -534,5 +536,56 @@ fn instances_that_join_together_have_no_log_read() {
         cluster.node(4).restart();
         world.within(PATIENCE, cluster.whole()).await;
         assert_eq!(([1, 2].map(scanned), [3, 4].map(scanned)), (before, [0, 0]));
+    });
+}
+
+#[test]
+fn an_instance_that_leaves_hands_back_its_runs_of_sequences() {
+    for stop in [Stop::Drain, Stop::Now] {
+        simulate(0..3, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let mut leaver = connect(&cluster, 1).await.unwrap();
+            ask(&mut leaver, "CREATE SEQUENCE s").await;
+            let draw = "SELECT max(nextval('s')) FROM generate_series(1, 1000)";
+            let last = ask(&mut leaver, draw).await.results[0][0][0];
+            world.within(PATIENCE, cluster.stop(1, stop)).await;
+            world.sleep(5 * SECOND).await;
+            let mut stayer = connect(&cluster, 2).await.unwrap();
+            let seen = ask(&mut stayer, "SELECT last_value, nextval('s') FROM s").await;
+            assert_eq!(seen.results, [[[last, last + 1]]], "it is ahead");
+        });
+    }
+}
+
+#[test]
+fn no_value_of_a_sequence_is_given_twice_while_all_restart_in_turn() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        ask(&mut connect(&cluster, 1).await.unwrap(), "CREATE SEQUENCE s").await;
+        let (given, is_over) = (RefCell::new(BTreeSet::new()), Watched::new(false));
+        let draw = async |instance| {
+            while !is_over.get() {
+                world.sleep(100 * MILLISECOND).await;
+                let Ok(mut connection) = connect(&cluster, instance).await else { continue };
+                let text = ["SELECT nextval('s') FROM generate_series(1, 20)".to_owned().into()];
+                while let Ok(Reply { error: None, results, .. }) = connection.query(&text).await
+                    && !is_over.get()
+                {
+                    for row in &results[0] {
+                        assert!(given.borrow_mut().insert(row[0]), "{row:?} came twice");
+                    }
+                    world.sleep(world.random_duration(Duration::ZERO..60 * MILLISECOND)).await;
+                }
+            }
+        };
+        let restart_all = async {
+            for id in 1..=3 {
+                world.sleep(SECOND / 2).await;
+                restart(&cluster, id).await;
+            }
+            is_over.set(true);
+        };
+        tokio::join!(biased; restart_all, join_all([1, 2, 3].map(draw)));
+        assert!(given.borrow().len() > 100);
     });
 }

@@ -70,7 +70,7 @@ pub(crate) use self::sequence::{Drawn, Stocks};
 pub(crate) use self::store::RowStore;
 pub(crate) use self::stream::Portal;
 pub(crate) use self::stream::{HeldCursor, HeldCursors};
-pub(crate) use self::surplus::RunEnd;
+pub(crate) use self::surplus::{RunEnd, hand_back_surplus};
 pub(crate) use self::tape::{Built, Draws, Load, Positions};
 pub(crate) use self::temporary::{Tenancies, Tenancy};
 pub(crate) use self::work::{Mark, Work};

@@ -192,6 +192,11 @@ impl Stocks {
         self.with(sequence, |stock| stock.spared_until = until);
     }
 
+    pub(super) fn has_values_of(&self, sequence: &Sequence) -> bool {
+        let has_values = |it: &Stock| !it.ranges.is_empty() || it.refilled.is_some();
+        self.0.lock().get(&(sequence.tree, steps_of(sequence))).is_some_and(has_values)
+    }
+
     /// See [`Stock::give_up`].
     pub fn give_up(&self, end: &RunEnd) -> Option<i64> {
         self.0.lock().get_mut(&(end.tree, end.steps))?.give_up(end.steps[0], end.last, end.turns)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Executor;
 use super::place::Place;
-use super::sequence::{ROW_KEY, commit_row, decode_last, steps_of};
+use super::sequence::{ROW_KEY, await_ranges_ahead, commit_row, decode_last, steps_of};
 use crate::Engine;
 use crate::activity::surplus_of;
 use crate::catalog::Sequence;
@@ -93,6 +93,17 @@ impl Executor<'_> {
         });
         _ = self.engine.runtime().timeout(PATIENCE, outcome.wait_until(Option::is_some)).await;
         outcome.get().flatten()
+    }
+}
+
+/// Does for each sequence of which this instance has values what a later reader could not, once it has left.
+pub(crate) async fn hand_back_surplus(engine: &Engine) {
+    let catalog = engine.latest_catalog();
+    let stocked =
+        catalog.sequences().filter(|it| it.cache == 1 && engine.stocks().has_values_of(it));
+    for sequence in Vec::from_iter(stocked) {
+        await_ranges_ahead(engine, sequence).await;
+        drop(settle(engine, sequence).await);
     }
 }
 

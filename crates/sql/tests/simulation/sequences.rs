@@ -459,7 +459,7 @@ fn no_value_is_given_twice_whoever_fails_while_runs_are_taken_back() {
 /// Only its memory knew how far it had come. After a crash PostgreSQL too is ahead.
 #[test]
 #[should_panic(expected = "it is ahead")]
-fn known_issue_the_last_draw_of_an_instance_is_seen_after_it_has_left() {
+fn known_issue_the_last_draw_of_an_instance_is_seen_after_it_has_died() {
     simulate(0..1, |world| async move {
         let cluster = crate::start(&world, 3).await;
         let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
