@@ -19,5 +19,9 @@ on the tape, up to 4 MiB (`execute::sights`).
 
 The tape keeps about so many values of each source, so a lone client that was shown what rests on more got 40001 at a replay. Further random numbers are now a hash of a secret seed
 of 128 bits and a count, which is all that the tape keeps of them. Each costs one SHA-256. `a_lone_client_may_lock_after_a_million_random_numbers` was a known issue.
+An independent review drew 100,000 UUIDs across that limit, after a rollback to a savepoint: all were distinct, and the same after a replay.
 
-**Left.** Readings of the clock follow from no seed, so they must be kept, and memory is bounded. Spilling them to the disks was not tried.
+**Left.** Readings of the clock follow from no seed, so they must be kept, and memory is bounded.
+
+**Tried, and not kept.** With the tape's limit lifted for the clock, a real instance took a `LOCK` and committed after ten million readings. But its peak memory rose from 66 to 177 MB, some 11 bytes for each.
+Only a role's tape is charged to a budget, so one statement of an administrator could exhaust an instance's memory. Any higher limit would only move the refusal. Spilling the readings to the disks was not tried.

@@ -90,3 +90,8 @@ Another independent review read these.
 That review then changed one line each of `cursors.sql` and `small_answers.sql`. They demanded 0A000 from a cursor whose table had been changed, and now demand PostgreSQL's 55006 from the change.
 `late_lookups.sql` still demands that 0A000. A `FOREACH` in `variables.sql` that had to be refused is now compared too.
 Two known issues got cases that still differ, and their old ones are in `written::under_cursors` and `written::unnamed_rows`.
+
+## The changes of 8c78c26
+
+An independent review read these. `a_block_can_be_reserved_beside_a_client_that_keeps_drawing`, `a_lone_client_may_lock_after_a_million_random_numbers` and
+`a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence` lost `should_panic`, and have the same bodies. Sound, and stricter.
