@@ -7,7 +7,7 @@ recovery could stop with no bad disk. That last step was reasoned, not run.
 **Cause.** Labels changed in the order in which the device answered, and a device may answer first the write that it has made last. The simulator's devices never do, so no sweep could show it.
 And zeroing erased labels only before it began, so a write that it overtook left its own.
 
-**Fix.** Writes and zeroings of one place take turns in the server, in the order in which they came (invariant 12 of `disk`).
+**Fix.** Writes and zeroings of one place take turns in the server if either leaves a label, in the order in which they came (invariant 12 of `disk`).
 To keep no label after a race would have been simpler, but a drop of that write would then be silent.
 
 **Tests.** In `disk`: `no_label_outlives_its_block_when_two_writes_race`, on a real file, and `no_label_outlives_a_block_that_was_zeroed_as_it_was_written`. Both failed without the fix, in each run.

@@ -35,7 +35,7 @@
 //!     that it has answered, whatever its device has done with them.
 //! 11. Likewise it knows the [`BlockLabel`] of each block whose last write asked for that, for the 8 GiB or more
 //!     in which it has last had such writes for that [`Shelf`].
-//! 12. The device is given no two writes of one place at once, so the last to be answered is the last that was made.
+//! 12. A write that leaves labels is never on the device beside another of the same place, so no label outlives its block.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.

@@ -275,7 +275,7 @@ impl Session {
         {
             self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
         }
-        let _turn = self.lane.turns.take(offset..offset + length).await;
+        let _turn = self.lane.turns.take(offset..offset + length, shelf.is_some()).await;
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         match (shelf.filter(|_| !self.lane.runtime.planted(Bug::NoLabels)), &result) {
@@ -299,7 +299,7 @@ impl Session {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             self.lane.written.note(start..start + length, in_flight.epoch);
-            let _turn = self.lane.turns.take(start..start + length).await;
+            let _turn = self.lane.turns.take(start..start + length, false).await;
             self.lane.labels.forget(start..start + length);
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
