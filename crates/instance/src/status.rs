@@ -135,7 +135,7 @@ pub enum InstanceState {
     /// Voted out, although its process does not seem to have ended: paused, or cut off.
     Evicted,
     Down,
-    /// It was silent, and so were the vote disks that could tell of it. In JSON this is `null`.
+    /// It was silent, and so were the vote disks or the instances that could tell of it. In JSON this is `null`.
     #[serde(untagged)]
     Unknown,
 }
@@ -203,7 +203,7 @@ impl Status {
         let storage = reports.values().flatten().find_map(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
         let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
-        let instance = |it: &InstanceConfig| instance_status(it, &seen, reports.get(&it.id));
+        let instance = |it: &InstanceConfig| instance_status(it, &seen, &reports);
         let instances = Vec::from_iter(config.instances.iter().map(instance));
         let (epoch, formatted) = epoch_and_format(&seen, &reports).unzip();
         let lost_mirror_sets = lost_mirror_sets(&seen);
@@ -371,9 +371,9 @@ async fn ask_everyone(
 fn instance_status(
     instance: &InstanceConfig,
     seen: &Observation,
-    report: Option<&Option<Report>>,
+    reports: &Reports,
 ) -> InstanceStatus {
-    let node = seen.nodes[&instance.id];
+    let (node, report) = (seen.nodes[&instance.id], reports.get(&instance.id));
     let last = Member { node: instance.id, incarnation: node.incarnation };
     let member = seen.view.as_ref().is_some_and(|view| view.contains(last));
     let state = match (report, node.state) {
@@ -387,6 +387,10 @@ fn instance_status(
         (None, NodeState::Down) if are_votes_unheard(seen) => InstanceState::Unknown,
         (_, NodeState::Evicted) => InstanceState::Evicted,
         (Some(Some(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
+        // If all are silent, none may be left to evict it.
+        (None, NodeState::Member) if reports.values().all(Option::is_none) => {
+            InstanceState::Unknown
+        }
         // Perhaps only this command is cut off from it. If not, it will soon be evicted.
         (None, NodeState::Member) => InstanceState::Serving,
         (None, NodeState::Down) if !member && node.incarnation > Incarnation(0) => {

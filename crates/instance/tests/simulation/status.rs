@@ -120,3 +120,16 @@ fn what_the_observer_does_not_hear_is_not_known() {
         }
     });
 }
+
+/// They stay members, as none is left to evict another.
+#[test]
+fn instances_that_are_all_silent_are_not_said_to_serve() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        cluster.nodes().iter().for_each(Process::pause);
+        world.sleep(5 * SECOND).await;
+        let status = cluster.status().await;
+        assert_eq!(status.serving, None);
+        assert!(status.instances.iter().all(|it| it.state == InstanceState::Unknown));
+    });
+}
