@@ -13,3 +13,8 @@ To keep no label after a race would have been simpler, but a drop of that write 
 **Tests.** In `disk`: `no_label_outlives_its_block_when_two_writes_race`, on a real file, and `no_label_outlives_a_block_that_was_zeroed_as_it_was_written`. Both failed without the fix, in each run.
 
 **Cost.** Each write looks through those under way. One that races with a copy waits for that copy's write. Neither was measured.
+
+**An open question.** At first all writes of one place took turns (on 8c78c262). That changed the histories of `cluster`'s tests, whose members all write one block, and seed 14 of
+`three_or_five_votes_move_again_and_again…` then failed: a disk that was put back from an old copy, just as the votes moved, was taken for restarted and not for rolled back.
+The turns have no part in that judgement, so it is either an older bug or a fault of the test. Reading did not find the cause. Since only labelled writes take turns the test has its former histories,
+which does not mend it. A disk that passes so is not compared in full.
