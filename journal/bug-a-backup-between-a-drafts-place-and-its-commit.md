@@ -16,7 +16,7 @@ takes the logs as they are at one instant, and was not. What it then restores is
 
 **Tests.** In `backup_damage.rs`: `a_backup_waits_for_large_work_that_comes_before_its_commits`, `a_backup_has_long_work…` (the known issue) and `a_backup_fails_in_the_end…`, which all fail
 without the wait, and `a_role_cannot_hold_a_backup_up_for_good`. In `large_work/gaps.rs`: `a_roles_work_comes_after_the_instant_at_which_its_gap_was_closed`, which fails without the commit's check,
-and `no_stream_of_a_roles_drafts_gets_past_closed_gaps`.
+and `no_stream_of_a_roles_drafts_gets_past_closed_gaps`. An independent review added `a_backup_that_has_closed_gaps_holds_nobody_up_when_it_is_restored`, which found nothing.
 
 **Cost.** A backup can end an hour later, with that hour's redo, or fail: beside one long transaction of an administrator, or several that always overlap. A role's draft of over a minute
 loses a run to each backup, and gets 40001 if it has shown answers that then differ, or has lost eight. Protocol 36.

@@ -54,7 +54,18 @@ after that place is one that its copy of the parent does not list. No run has sh
 ## A check behind unlisted leaves
 
 An independent review ran `known_issue_a_check_catches_up…` again, with 50 s in place of its 5. Five seeds ended within 2.5 s, and three not at all. So the bounds have not mended that case,
-and it is a known issue again. Whether those checks would have ended is not known. No further fix was tried.
+and it is a known issue again. Whether those checks would have ended is not known.
+
+A later review traced it. In the worst seeds the simulator drops a quarter of all posts of splits, as a death or a full backlog would. The reader fetches each such leaf singly, so a batch takes over
+a second, and each stage of the check begins with a table that has grown during the one before. The test now runs two such seeds, and fails in both. Of 24 seeds,
+`a_slow_report_passes…` runs out of its 10 s in four, and `a_report_that_is_slower…` in two. Two of the former are now a known issue as well. None gave a wrong answer.
+
+**Failed attempts.** Both were written and run on the eight seeds, of which four failed before. Neither was kept, since they only race the writer.
+
+- A member that is asked in a pursuit posts its splits at once, and a reader whose pursuit finds nothing fetches the parent again. Three seeds still failed.
+- A batch with eight holes or more fetches all their first leaves together, for up to eight waves. Three seeds still failed, and two with both remedies. So did three of the report's four.
+
+A cure would have to bound the work of each stage by what existed when the check began. That was not tried.
 
 Of 30 seeds of `a_pursuit_misses_no_row…`, 27 passed. Seeds 3, 18 and 25 were stopped for their length. In 18 eleven reports had ended by then, all with the right answer, but the
 table grows between them, and the last took 26 s.

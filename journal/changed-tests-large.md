@@ -46,3 +46,14 @@ An independent review compared these with their old forms.
 | `large_work_may_make_a_sequence_while_others_make_tables` | Stricter. The same work must now commit, beside a rival that makes lasting tables and sequences, and its result is checked. |
 | `a_role_does_not_take_the_whole_budget_for_parsing` | New. The other tests of `limits.rs` keep their settings. |
 | `known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches` | **Looser, and restored.** The tests that replaced it are sound, but do not hold the parents back. With ten times its limit, [three of its seeds still fail](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves). |
+
+## With the leap of a scan, and a backup's gaps
+
+An independent review compared these with their old forms.
+
+| test | verdict |
+|---|---|
+| `a_backup_has_long_work_that_comes_before_its_commits` | Stricter. The same history must now pass. Its setup only gained a role and a procedure. |
+| `a_slow_report_passes_rows_that_are_added_in_its_middle` | Stricter. The same load and the same 10 s, and now the count is checked. It passes 20 of 24 seeds; [the rest is a known issue](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves). |
+
+That review changed one itself, which nobody else has checked: `known_issue_a_check_catches_up…` now runs two of its eight seeds, both of which fail. Its limits and load are the same.

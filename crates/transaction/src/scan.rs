@@ -1,5 +1,7 @@
 //! Scans: leaf by leaf with a record of what was read, or in large batches on a snapshot.
 
+use std::time::Duration;
+
 use conclave_pages::{Mode, PageId};
 use conclave_profile::Wait;
 use conclave_tree::{Forest, Generation, Leaf, Marks, TreeId};
@@ -20,6 +22,9 @@ pub(crate) const READ_AHEAD_MAX: usize = 256;
 /// The first few leaves that a scan misses are brought here with their locks, as the commit will
 /// need them. Beyond that, waiting for one after another would take too long.
 const LEAVES_FETCHED_SINGLY: usize = 4;
+
+/// A reader whose leaf keeps splitting before it arrives counts as long after this. A snapshot needs no lock.
+const CHASE_LIMIT: Duration = Duration::from_secs(1);
 
 /// Overflow values make a batch end early, at about this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -184,7 +189,14 @@ impl Transaction {
         }
         cursor.read_ahead += 1;
         let mut wants = [cursor.want(cursor.intent.mode())];
-        forest.acquire(&mut self.claim, &mut wants).await?;
+        if self.will_write {
+            forest.acquire(&mut self.claim, &mut wants).await?;
+        } else if !forest.acquire_within(CHASE_LIMIT, &mut self.claim, &mut wants).await? {
+            self.database.0.runtime.probe("transaction: a leaf outran a reader");
+            self.attempt.leaves_scanned =
+                self.database.0.settings.long_read_leaves.saturating_add(1);
+            return Err(Error::Conflict);
+        }
         Ok(wants[0].near)
     }
 }

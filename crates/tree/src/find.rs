@@ -195,6 +195,19 @@ impl Forest {
     /// Brings the wanted leaves here under `claim`, in one wave if the cached nodes are good, and notes in
     /// each want where its leaf is.
     pub async fn acquire(&self, claim: &mut Claim, wants: &mut [Want<'_>]) -> Result<()> {
+        match self.acquire_within(ACQUIRING_LIMIT, claim, wants).await? {
+            true => Ok(()),
+            false => Err(conclave_pages::Error::Unavailable.into()),
+        }
+    }
+
+    /// The same, but returns false if after `limit` and many waves the leaves are still getting away.
+    pub async fn acquire_within(
+        &self,
+        limit: Duration,
+        claim: &mut Claim,
+        wants: &mut [Want<'_>],
+    ) -> Result<bool> {
         let mut searches = SmallVec::<[_; 8]>::from_elem(Search::default(), wants.len());
         let mut lost = Vec::new();
         for (index, want) in wants.iter_mut().enumerate() {
@@ -206,8 +219,8 @@ impl Forest {
         }
         let (mut were_guesses_good, began) = (lost.is_empty(), self.0.runtime.now());
         for waves in 0.. {
-            if waves > WAVES_WITHOUT_LIMIT && self.0.runtime.now() - began > ACQUIRING_LIMIT {
-                return Err(conclave_pages::Error::Unavailable.into());
+            if waves > WAVES_WITHOUT_LIMIT && self.0.runtime.now() - began > limit {
+                return Ok(false);
             }
             if !lost.is_empty() {
                 self.descend_all(wants, &std::mem::take(&mut lost)).await?;
@@ -227,7 +240,7 @@ impl Forest {
             self.0.chores.hurry();
             self.0.runtime.sleep(POSTING_PAUSE).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Finds the way for the lost wants. A large commit may have tens of thousands, nearly all under

@@ -188,6 +188,32 @@ fn a_role_cannot_hold_a_backup_up_for_good() {
     .assert_reached(&["backup: it waited for large work that had its place"]);
 }
 
+/// The backup has the hold under which no gap may begin, and the role's holds. Their member is of another cluster.
+#[test]
+fn a_backup_that_has_closed_gaps_holds_nobody_up_when_it_is_restored() {
+    simulate(0..1, |world| async move {
+        let ((cluster, copier), files) = (begin_a_copy(&world, "guest").await, Arc::default());
+        let manifest = take_impatiently(&cluster, &files).await.unwrap();
+        [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+        drop(copier);
+        let (runtime, store) = (world.runtime(), files as Arc<dyn Store>);
+        let mut settings = conclave_instance::Settings::varied(&world, 2048);
+        (settings.pages.redo.capacity_bytes, settings.sql.load_threshold_bytes) =
+            (4 << 20, 256 << 10);
+        let cluster = blank_cluster(&world, 1 << 30, &settings).await;
+        let (backup, progress) = ((&store, &manifest), Watched::default());
+        backup::restore(&runtime, &cluster.deployment, &settings, backup, &progress).await.unwrap();
+        cluster.start_instances().await;
+        let (engine, mut copier) =
+            (cluster.stack(1).unwrap().engine, connect(&cluster, 1).await.unwrap());
+        assert_eq!(engine.has_gap().await, Some(false));
+        assert_eq!(ask(&mut copier, "BEGIN; CALL copy()").await.error, None);
+        assert_eq!(engine.has_gap().await, Some(true));
+        let count = world.within(PATIENCE, ask(&mut copier, "COMMIT; SELECT count(*) FROM u"));
+        assert_eq!(count.await.results.concat(), [[1990]]);
+    });
+}
+
 /// Some files cannot be read until they are written anew.
 struct BadSectors {
     files: Arc<MemoryStore>,

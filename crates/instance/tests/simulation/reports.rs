@@ -149,12 +149,11 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
-/// No member can tell where the links lead from a leaf that has left all caches. The parents fall behind
-/// by themselves in one seed of fifteen, and here they are kept so. Three of the eight seeds then show it.
+/// In these seeds a quarter of the splits are never posted, so the check fetches those leaves one at a time.
 #[test]
 #[should_panic(expected = "it is still chasing")]
 fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
-    simulate(0..8, |world| async move {
+    simulate(5..7, |world| async move {
         let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
         let (cluster, _) = start_with(&world, (20, 600), behind).await;
         let check = async |id| {
@@ -181,22 +180,31 @@ fn a_report_that_is_slower_than_the_writer_ends() {
     .assert_reached(&["snapshot: a scan ended at its horizon"]);
 }
 
-/// Rows of the snapshot lie beyond the keys that are added: one in the first seed, and many leaves in the second.
+/// Rows of the snapshot lie beyond the keys that are added: one in even seeds, and many leaves in odd ones.
+async fn rows_are_added_in_the_middle_of_a_slow_report(world: World) {
+    let (cluster, mut connection) = start(&world, 20).await;
+    let beyond = [1, 1000][world.seed() as usize % 2];
+    let last = format!(
+        "INSERT INTO notes SELECT 2000000000 + i, 0, repeat('x', 20) FROM generate_series(1, {beyond}) i"
+    );
+    assert_eq!(ask(&mut connection, &last).await.error, None);
+    cluster.node(1).overload(10 * MILLISECOND);
+    let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
+    let reply = beside_batches_of(200, (&world, &cluster), report).await;
+    assert_eq!(reply.results, [[[ROWS + beyond]]]);
+}
+
 #[test]
 fn a_slow_report_passes_rows_that_are_added_in_its_middle() {
-    simulate(0..2, |world| async move {
-        let (cluster, mut connection) = start(&world, 20).await;
-        let beyond = [1, 1000][world.seed() as usize % 2];
-        let last = format!(
-            "INSERT INTO notes SELECT 2000000000 + i, 0, repeat('x', 20) FROM generate_series(1, {beyond}) i"
-        );
-        assert_eq!(ask(&mut connection, &last).await.error, None);
-        cluster.node(1).overload(10 * MILLISECOND);
-        let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
-        let reply = beside_batches_of(200, (&world, &cluster), report).await;
-        assert_eq!(reply.results, [[[ROWS + beyond]]]);
-    })
-    .assert_reached(&["snapshot: a scan leapt over new rows"]);
+    simulate(0..2, rows_are_added_in_the_middle_of_a_slow_report)
+        .assert_reached(&["snapshot: a scan leapt over new rows"]);
+}
+
+/// In these seeds the parents lack many of the new leaves.
+#[test]
+#[should_panic(expected = "did not happen within 10s")]
+fn known_issue_a_slow_report_passes_leaves_that_their_parents_lack() {
+    simulate(18..20, rows_are_added_in_the_middle_of_a_slow_report);
 }
 
 /// Long rows of new keys lie between the few of the snapshot, of which some are gone by then.
@@ -233,6 +241,84 @@ fn a_leap_misses_no_row_of_the_snapshot() {
                 found.sort_unstable();
                 assert_eq!(found, old[index..=high], "{read}");
             }
+        }
+    })
+    .assert_reached(&["snapshot: a scan leapt over new rows"]);
+}
+
+fn fill(first: i64) -> String {
+    format!(
+        "INSERT INTO notes SELECT i, i, repeat('x', 1500) \
+         FROM generate_series({first} + 1, {first} + 99, 2) i ON CONFLICT DO NOTHING"
+    )
+}
+
+/// Clumps of the snapshot's rows lie among new ones, while rows come, go and change, and are flushed into runs.
+#[test]
+fn a_leap_misses_no_row_beside_deletes_and_flushes() {
+    simulate(0..1, |world| async move {
+        let flushes = |settings: &mut Settings| {
+            if world.chance(0.5) {
+                settings.compaction = conclave_compaction::Settings::small();
+                settings.transaction.runs = conclave_runs::Settings::small();
+            }
+        };
+        let (cluster, mut writer) = start_with(&world, (20, 8192), flushes).await;
+        let places = Vec::from_iter((10_000..18_000_i64).step_by(2));
+        let clump = |_| (*world.choose(&places)..).step_by(2).take(*world.choose(&[1, 1, 3, 40]));
+        let mut old = Vec::from_iter((0..2).flat_map(clump).chain([10_000, 18_000]));
+        old.sort_unstable();
+        old.dedup();
+        let add = format!("INSERT INTO notes SELECT i, i, '' FROM unnest(ARRAY{old:?}) i");
+        assert_eq!(ask(&mut writer, &add).await.error, None);
+        let mut reader = connect(&cluster, 2).await.unwrap();
+        assert_eq!(
+            ask(&mut reader, "BEGIN READ ONLY; SELECT FROM notes LIMIT 1").await.error,
+            None
+        );
+        for first in (10_000..18_000).step_by(100) {
+            assert_eq!(ask(&mut writer, &fill(first)).await.error, None);
+        }
+        let churn = async {
+            loop {
+                let (at, one) = (*world.choose(&places), *world.choose(&old));
+                let changes = [
+                    fill(at),
+                    format!("DELETE FROM notes WHERE id BETWEEN {at} AND {at} + 100"),
+                    format!("DELETE FROM notes WHERE id = {one}"),
+                    format!("UPDATE notes SET bank = -bank, body = 'y' WHERE id = {one}"),
+                ];
+                assert_eq!(ask(&mut writer, world.choose(&changes).as_str()).await.error, None);
+                if world.chance(0.05) {
+                    let stack = cluster.stack(1).unwrap();
+                    let trees = stack.forest.trees().await.unwrap();
+                    _ = stack.compactor.flush(world.choose(&trees).id).await;
+                }
+            }
+        };
+        let read = async {
+            for order in ["id", "id DESC", "bank", "bank DESC", "id + 0"] {
+                let (low, high) = (10_000, 18_000);
+                let key = order.split(' ').next().unwrap();
+                let read = format!(
+                    "SELECT id FROM notes WHERE {key} BETWEEN {low} AND {high} AND body = '' \
+                     ORDER BY {order} LIMIT 1000000"
+                );
+                let reply = ask(&mut reader, &read).await;
+                let mut due =
+                    Vec::from_iter(old.iter().copied().filter(|it| (low..=high).contains(it)));
+                if order.ends_with("DESC") {
+                    due.reverse();
+                }
+                assert_eq!((reply.error, reply.results.concat().concat()), (None, due), "{read}");
+                let count = ask(&mut reader, "SELECT count(*) FROM notes").await;
+                assert_eq!(count.results, [[[ROWS + old.len() as i64]]]);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = read => {}
+            () = churn => unreachable!("it writes for ever"),
         }
     })
     .assert_reached(&["snapshot: a scan leapt over new rows"]);
@@ -276,19 +362,29 @@ fn a_report_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
+async fn ask_for_the_last_row(world: World) {
+    let (cluster, mut connection) = start(&world, 20).await;
+    let begin = ["SELECT 1", "BEGIN READ ONLY; SELECT count(*) FROM notes"];
+    let ask_last = async {
+        assert_eq!(ask(&mut connection, begin[world.seed() as usize % 2]).await.error, None);
+        ask(&mut connection, "SELECT max(id) FROM notes").await
+    };
+    let reply = beside_a_growing_table((&world, &cluster), ask_last).await;
+    assert_eq!(reply.error, None);
+    assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
+}
+
 #[test]
 fn the_last_row_of_a_growing_table_is_found() {
-    simulate(0..4, |world| async move {
-        let (cluster, mut connection) = start(&world, 20).await;
-        let begin = ["SELECT 1", "BEGIN READ ONLY; SELECT count(*) FROM notes"];
-        let ask_last = async {
-            assert_eq!(ask(&mut connection, begin[world.seed() as usize % 2]).await.error, None);
-            ask(&mut connection, "SELECT max(id) FROM notes").await
-        };
-        let reply = beside_a_growing_table((&world, &cluster), ask_last).await;
-        assert_eq!(reply.error, None);
-        assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
-    });
+    simulate(0..4, ask_for_the_last_row);
+}
+
+/// In these seeds the last leaf has split again each time that its lock arrives.
+#[test]
+fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
+    for seed in [14, 20] {
+        simulate(seed..seed + 1, ask_for_the_last_row);
+    }
 }
 
 async fn is_sound(cluster: &SimulatedCluster) -> bool {
