@@ -254,74 +254,79 @@ fn fill(first: i64) -> String {
 }
 
 /// Clumps of the snapshot's rows lie among new ones, while rows come, go and change, and are flushed into runs.
+async fn report_beside_deletes_and_flushes(world: World) {
+    let flushes = |settings: &mut Settings| {
+        if world.chance(0.5) {
+            settings.compaction = conclave_compaction::Settings::small();
+            settings.transaction.runs = conclave_runs::Settings::small();
+        }
+    };
+    let (cluster, mut writer) = start_with(&world, (20, 8192), flushes).await;
+    let places = Vec::from_iter((10_000..18_000_i64).step_by(2));
+    let clump = |_| (*world.choose(&places)..).step_by(2).take(*world.choose(&[1, 1, 3, 40]));
+    let mut old = Vec::from_iter((0..2).flat_map(clump).chain([10_000, 18_000]));
+    old.sort_unstable();
+    old.dedup();
+    let add = format!("INSERT INTO notes SELECT i, i, '' FROM unnest(ARRAY{old:?}) i");
+    assert_eq!(ask(&mut writer, &add).await.error, None);
+    let mut reader = connect(&cluster, 2).await.unwrap();
+    assert_eq!(ask(&mut reader, "BEGIN READ ONLY; SELECT FROM notes LIMIT 1").await.error, None);
+    for first in (10_000..18_000).step_by(100) {
+        assert_eq!(ask(&mut writer, &fill(first)).await.error, None);
+    }
+    let churn = async {
+        loop {
+            let (at, one) = (*world.choose(&places), *world.choose(&old));
+            let changes = [
+                fill(at),
+                format!("DELETE FROM notes WHERE id BETWEEN {at} AND {at} + 100"),
+                format!("DELETE FROM notes WHERE id = {one}"),
+                format!("UPDATE notes SET bank = -bank, body = 'y' WHERE id = {one}"),
+            ];
+            assert_eq!(ask(&mut writer, world.choose(&changes).as_str()).await.error, None);
+            if world.chance(0.05) {
+                let stack = cluster.stack(1).unwrap();
+                let trees = stack.forest.trees().await.unwrap();
+                _ = stack.compactor.flush(world.choose(&trees).id).await;
+            }
+        }
+    };
+    let read = async {
+        for order in ["id", "id DESC", "bank", "bank DESC", "id + 0"] {
+            let (low, high) = (10_000, 18_000);
+            let key = order.split(' ').next().unwrap();
+            let read = format!(
+                "SELECT id FROM notes WHERE {key} BETWEEN {low} AND {high} AND body = '' \
+                     ORDER BY {order} LIMIT 1000000"
+            );
+            let reply = ask(&mut reader, &read).await;
+            let mut due =
+                Vec::from_iter(old.iter().copied().filter(|it| (low..=high).contains(it)));
+            if order.ends_with("DESC") {
+                due.reverse();
+            }
+            assert_eq!((reply.error, reply.results.concat().concat()), (None, due), "{read}");
+            let count = ask(&mut reader, "SELECT count(*) FROM notes").await;
+            assert_eq!(count.results, [[[ROWS + old.len() as i64]]]);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = read => {}
+        () = churn => unreachable!("it writes for ever"),
+    }
+}
+
 #[test]
 fn a_leap_misses_no_row_beside_deletes_and_flushes() {
-    simulate(0..1, |world| async move {
-        let flushes = |settings: &mut Settings| {
-            if world.chance(0.5) {
-                settings.compaction = conclave_compaction::Settings::small();
-                settings.transaction.runs = conclave_runs::Settings::small();
-            }
-        };
-        let (cluster, mut writer) = start_with(&world, (20, 8192), flushes).await;
-        let places = Vec::from_iter((10_000..18_000_i64).step_by(2));
-        let clump = |_| (*world.choose(&places)..).step_by(2).take(*world.choose(&[1, 1, 3, 40]));
-        let mut old = Vec::from_iter((0..2).flat_map(clump).chain([10_000, 18_000]));
-        old.sort_unstable();
-        old.dedup();
-        let add = format!("INSERT INTO notes SELECT i, i, '' FROM unnest(ARRAY{old:?}) i");
-        assert_eq!(ask(&mut writer, &add).await.error, None);
-        let mut reader = connect(&cluster, 2).await.unwrap();
-        assert_eq!(
-            ask(&mut reader, "BEGIN READ ONLY; SELECT FROM notes LIMIT 1").await.error,
-            None
-        );
-        for first in (10_000..18_000).step_by(100) {
-            assert_eq!(ask(&mut writer, &fill(first)).await.error, None);
-        }
-        let churn = async {
-            loop {
-                let (at, one) = (*world.choose(&places), *world.choose(&old));
-                let changes = [
-                    fill(at),
-                    format!("DELETE FROM notes WHERE id BETWEEN {at} AND {at} + 100"),
-                    format!("DELETE FROM notes WHERE id = {one}"),
-                    format!("UPDATE notes SET bank = -bank, body = 'y' WHERE id = {one}"),
-                ];
-                assert_eq!(ask(&mut writer, world.choose(&changes).as_str()).await.error, None);
-                if world.chance(0.05) {
-                    let stack = cluster.stack(1).unwrap();
-                    let trees = stack.forest.trees().await.unwrap();
-                    _ = stack.compactor.flush(world.choose(&trees).id).await;
-                }
-            }
-        };
-        let read = async {
-            for order in ["id", "id DESC", "bank", "bank DESC", "id + 0"] {
-                let (low, high) = (10_000, 18_000);
-                let key = order.split(' ').next().unwrap();
-                let read = format!(
-                    "SELECT id FROM notes WHERE {key} BETWEEN {low} AND {high} AND body = '' \
-                     ORDER BY {order} LIMIT 1000000"
-                );
-                let reply = ask(&mut reader, &read).await;
-                let mut due =
-                    Vec::from_iter(old.iter().copied().filter(|it| (low..=high).contains(it)));
-                if order.ends_with("DESC") {
-                    due.reverse();
-                }
-                assert_eq!((reply.error, reply.results.concat().concat()), (None, due), "{read}");
-                let count = ask(&mut reader, "SELECT count(*) FROM notes").await;
-                assert_eq!(count.results, [[[ROWS + old.len() as i64]]]);
-            }
-        };
-        tokio::select! {
-            biased;
-            () = read => {}
-            () = churn => unreachable!("it writes for ever"),
-        }
-    })
-    .assert_reached(&["snapshot: a scan leapt over new rows"]);
+    simulate(0..1, report_beside_deletes_and_flushes)
+        .assert_reached(&["snapshot: a scan leapt over new rows"]);
+}
+
+#[test]
+#[should_panic(expected = "57P03")]
+fn known_issue_a_report_is_not_refused_beside_a_writer_of_many_leaves() {
+    simulate(4..6, report_beside_deletes_and_flushes);
 }
 
 /// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.
