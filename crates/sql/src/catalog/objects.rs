@@ -358,6 +358,16 @@ impl Grants {
         }
     }
 
+    /// Those of a column's sequence, as the catalog shows them. In an older catalog it did not go to its
+    /// table's owner, and PostgreSQL restores no such pair. Each role still shows just the privileges that it has.
+    pub fn under(&self, owner_of_table: Option<&str>) -> Self {
+        let mut shown = self.clone();
+        if let (None, Some(role)) = (self.owner(), owner_of_table) {
+            *shown.0.entry(role.to_owned()).or_default() |= Self::OWNER;
+        }
+        shown
+    }
+
     pub fn mention(&self, role: &str) -> bool {
         self.0.contains_key(role)
     }
@@ -569,5 +579,20 @@ impl Hold {
 
     pub fn stops_writers(&self) -> bool {
         self.excludes >= Exclusion::Writers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sequence_of_an_older_catalog_shows_the_owner_of_its_table_and_no_more_privileges() {
+        let mut grants = Grants::default();
+        grants.set("north", Privilege::Usage, true);
+        let shown = grants.under(Some("north"));
+        assert_eq!((shown.owner(), grants.under(None).owner()), (Some("north"), None));
+        let held = shown.list(Sequence::PRIVILEGES).flat_map(|(_, has)| has);
+        assert_eq!(Vec::from_iter(held), [true, false, false]);
     }
 }

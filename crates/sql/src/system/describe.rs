@@ -507,9 +507,11 @@ impl Describer<'_> {
     }
 
     fn sequence(&mut self, object: &Object, it: &Sequence) -> Result<()> {
+        let table = it.owner.as_ref().map(|(table, _)| self.catalog.table(table)).transpose()?;
+        let grants = it.grants.under(table.and_then(|table| table.grants.owner()));
         put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relpersistence: persistence(&it.name),
-            relkind: "S", relnatts: 3, relowner: self.owner(&it.grants),
-            relnamespace: self.namespace(&it.name), relacl: self.access("s", &it.grants));
+            relkind: "S", relnatts: 3, relowner: self.owner(&grants),
+            relnamespace: self.namespace(&it.name), relacl: self.access("s", &grants));
         put!(self, pg_sequence, seqrelid: it.oid, seqtypid: it.base.oid(), seqstart: it.start, seqcycle: it.cycle,
             seqincrement: it.increment, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache);
         if let Some((table, column)) = &it.owner {
