@@ -20,3 +20,6 @@ The turns have no part in that. `raise_stamp` chooses its stamp from the disks' 
 the next epoch's stamp. So the raise did not outrank it, and it was put back before any later stamp. A disk that passes so is not compared in full, and can lack writes.
 Since only labelled writes take turns the test has its former histories, which hides the bug and does not mend it. It has no test of its own.
 *Not tried:* to ask for the first headers behind the writes that are under way, or to raise again if a later epoch shows at the end.
+
+**Review.** An independent review read this, and ran nothing. A write waits only for earlier ones, which have passed the gate and have their places at the device, so there is no cycle, and those places bound the list.
+A turn ends however its task does. Heartbeats take none. A fence waits for the same writes as before, but those of one place are now made one after another, and one may wait for 64 MiB of zeroing.

@@ -12,3 +12,6 @@
 
 **Still open.** With `ORDER BY`, PostgreSQL's count rests on whether its plan expands the set before or after the sort; ours always does it before. Following that was not tried, nor was `FOR UPDATE`.
 A list with `nextval` and no routine was left alone, since large loads have that form, and only the gaps differ.
+
+**Review.** An independent review compared about 90 more statements with PostgreSQL. None ran a routine more often here. It still runs once less in a correlated subquery of the list,
+or if the set is under a cast or a function that PostgreSQL's planner removes, as in `unnest(numbers)::int`. Following those was not tried.

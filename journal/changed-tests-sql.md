@@ -95,3 +95,14 @@ Two known issues got cases that still differ, and their old ones are in `written
 
 An independent review read these. `a_block_can_be_reserved_beside_a_client_that_keeps_drawing`, `a_lone_client_may_lock_after_a_million_random_numbers` and
 `a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence` lost `should_panic`, and have the same bodies. Sound, and stricter.
+
+## The changes of 0016a015 and 06f3a0e1
+
+Another independent review read these.
+
+| test | change | verdict |
+|---|---|---|
+| `cursors.sql`, `small_answers.sql` | PostgreSQL's 55006 from the change, for 0A000 from the next `FETCH`. | Sound, and stricter. The old refusal can no longer be reached that way, and `late_lookups.sql` demands it where it can. |
+| `variables.sql` | A `FOREACH` is compared, not refused. | Sound. `unnamed_rows.sql` demands the refusal of rows whose types differ. |
+| `known_issue_every_mistake…`, `known_issue_foreach…` | Cases that still differ took the places of mended ones. | Sound. The oracle is the same, and the mended forms are compared in ordinary tests. |
+| `known_issue_the_last_draw…_has_died` | It was renamed. | The body is the same. |
