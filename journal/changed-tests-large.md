@@ -56,4 +56,6 @@ An independent review compared these with their old forms.
 | `a_backup_has_long_work_that_comes_before_its_commits` | Stricter. The same history must now pass. Its setup only gained a role and a procedure. |
 | `a_slow_report_passes_rows_that_are_added_in_its_middle` | Stricter. The same load and the same 10 s, and now the count is checked. It passes 20 of 24 seeds; [the rest is a known issue](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves). |
 
-That review changed one itself, which nobody else has checked: `known_issue_a_check_catches_up…` now runs two of its eight seeds, both of which fail. Its limits and load are the same.
+That review changed one itself: `known_issue_a_check_catches_up…` now runs two of its eight seeds, both of which fail. Its limits and load are the same.
+Another review read that change, and found it sound for a test that must fail: it now has two chances to, not eight. Whoever mends the bug must run `0..8` again.
+The two bodies in `reports.rs` that moved into functions are the same, with the same seeds.
