@@ -14,12 +14,9 @@ To keep no label after a race would have been simpler, but a drop of that write 
 
 **Cost.** Each write looks through those under way. One that races with a copy waits for that copy's write. Neither was measured.
 
-**An older bug that it showed, which is open.** At first all writes of one place took turns (on 8c78c262). That changed the histories of `cluster`'s tests, whose members all write one block, and seed 14 of
+**An older bug that it showed.** At first all writes of one place took turns (on 8c78c262). That changed the histories of `cluster`'s tests, whose members all write one block, and seed 14 of
 `three_or_five_votes_move_again_and_again…` then failed: a disk that was put back from an old copy, just as the votes moved, was taken for restarted and not for rolled back.
-The turns have no part in that. `raise_stamp` chooses its stamp from the disks' headers, which lag behind the device while a fence is being written. The copy was made in that millisecond, and already had
-the next epoch's stamp. So the raise did not outrank it, and it was put back before any later stamp. A disk that passes so is not compared in full, and can lack writes.
-Since only labelled writes take turns the test has its former histories, which hides the bug and does not mend it. It has no test of its own.
-*Not tried:* to ask for the first headers behind the writes that are under way, or to raise again if a later epoch shows at the end.
+The turns have no part in that, and [it is mended](bug-a-copy-outranked-a-later-stamp.md).
 
 **Review.** An independent review read this, and ran nothing. A write waits only for earlier ones, which have passed the gate and have their places at the device, so there is no cycle, and those places bound the list.
 A turn ends however its task does. Heartbeats take none. A fence waits for the same writes as before, but those of one place are now made one after another, and one may wait for 64 MiB of zeroing.

@@ -20,6 +20,7 @@
 //! 5. A disk that restarts serves no data, and confirms no member, until a record names its new
 //!    boot. That record was decided after the restart, and has judged what the disk may have lost.
 //! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.
+//!    A stamp outranks all that any disk had begun to write when it was asked for.
 //! 7. The control node changes only when the last one is no longer a member.
 //! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
 //!    since the last stamp, which only a replay of every log puts right.

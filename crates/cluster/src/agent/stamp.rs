@@ -33,18 +33,21 @@ impl Agent {
         let group: Vec<Target> = record.fence_targets().filter(|target| target.open).collect();
         let is_whole_group = |done: &BTreeSet<DiskId>| done.len() == group.len();
 
-        // The new stamp must exceed what any copy made before the call can show.
-        self.insist(&group, |it| client(it.disk).header(), is_whole_group).await;
+        // The new stamp must exceed what any copy made before the call can show. A copy can hold a write
+        // that is not answered yet, and only a durable request waits behind that. This one changes nothing.
+        let none = Stamp::default();
+        let catch_up = |it: Target| client(it.disk).raise_stamps(it.boot, none, none);
+        self.insist(&group, catch_up, is_whole_group).await;
         let highest = self.know(|knowledge| knowledge.highest_stamp());
         if highest.epoch != view.epoch {
             return None;
         }
         let stamp = Stamp { count: highest.count + 1, ..highest };
-        let raise = |it: Target| client(it.disk).raise_stamps(it.boot, stamp, Stamp::default());
+        let raise = |it: Target| client(it.disk).raise_stamps(it.boot, stamp, none);
         self.insist(&group, raise, is_whole_group).await;
         // Any disk can then show that all the others have gone back. That is not waited for.
         let others = group.iter().filter(|it| !view.disks[&it.disk].vote);
-        let tell = |it: &Target| client(it.disk).raise_stamps(it.boot, Stamp::default(), stamp);
+        let tell = |it: &Target| client(it.disk).raise_stamps(it.boot, none, stamp);
         others.map(tell).for_each(drop);
         self.record_stamp(&record, stamp).await;
         // A disk that restarted before the stamp was recorded may have been judged without it. The

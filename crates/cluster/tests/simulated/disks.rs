@@ -2,7 +2,7 @@
 
 use conclave_cluster::testing::Shape;
 use conclave_cluster::{Change, DiskEvent, DiskState, ProposeError, Refusal, Stamp, observe};
-use conclave_simulator::{DeviceFailure, Process, World, simulate};
+use conclave_simulator::{DeviceFailure, DeviceSpeed, Process, World, simulate};
 use conclave_types::DiskId;
 
 use crate::harness::*;
@@ -160,6 +160,27 @@ fn a_disk_that_is_blank_or_old_is_recognised_even_across_a_whole_stop() {
         assert_eq!(events, [DiskEvent::RolledBack, DiskEvent::Resynced]);
         let held = membership(&cluster, 1).view().disks[&DiskId(disk)].held;
         assert_eq!(held == Stamp::default(), age == 0);
+    });
+}
+
+/// A copy of a disk can hold a stamp whose write has not been answered yet.
+#[test]
+fn a_stamp_outranks_one_that_was_being_written_when_it_was_asked_for() {
+    simulate(SEEDS, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start_small(&world).await;
+        settle_in(&cluster).await;
+        for disk in 1..=6 {
+            let speed = DeviceSpeed { latency: millis(60)..millis(70), ..DeviceSpeed::default() };
+            cluster.drive(disk).set_speed(speed);
+        }
+        let (one, other) = (membership(&cluster, 1), membership(&cluster, 2));
+        let later = async {
+            world.sleep(millis(30)).await;
+            other.raise_stamp().await
+        };
+        let (first, second) = futures::future::join(one.raise_stamp(), later).await;
+        assert!(second.unwrap() > first.unwrap());
     });
 }
 
