@@ -1,12 +1,13 @@
 //! Asking all members about their sessions, and to give up their stocks of a sequence.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use conclave_mesh::Channel;
 use conclave_transaction::{Error, TreeId};
-use conclave_types::{Epoch, codec};
+use conclave_types::{Epoch, Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -14,13 +15,15 @@ use serde::{Deserialize, Serialize};
 
 use super::deadlock::Waits;
 use super::{Pid, Report, Waiter};
+use crate::Engine;
 use crate::catalog::{Oid, Rights};
 use crate::execute::{Executor, RunEnd, interruptible};
-use crate::stop::{Flow, error, fail};
-use crate::{Engine, Severity};
+use crate::stop::{Flow, fail};
 
-/// A member that is paused or cut off must not keep an operator from seeing the others.
+/// For questions that can do without the answer of a member that is paused or cut off.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A client is never shown a part of the cluster as the whole, so it waits for such a member's eviction.
+const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
 /// A statement that asks about each session in turn makes do with one survey for this long.
 const FRESHNESS: Duration = Duration::from_millis(500);
 
@@ -127,36 +130,48 @@ async fn take_turn<'a>(executor: &mut Executor<'a>) -> Flow<tokio::sync::MutexGu
     }
 }
 
-/// The answers of the members that give one in time. The client is warned of the others.
-async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Answer>> {
+/// A member's answer, or none once it has left the cluster, and its sessions with it.
+async fn ask_member(engine: &Engine, member: Member, question: &Question) -> Option<Answer> {
+    let membership = engine.database().membership();
+    if member == membership.me() {
+        return Some(answer(engine, question));
+    }
+    let mesh = membership.mesh();
+    mesh.room(member, Channel::Sessions).await;
+    if let Ok(reply) = mesh.call(member, Channel::Sessions, &codec::encode(question)).await {
+        return Some(codec::decode(&reply).expect("members speak one protocol"));
+    }
+    // The links also end if it is this instance that goes, and the others' sessions then live on.
+    let mut view = membership.view();
+    while view.members.contains(&member) || !view.members.contains(&membership.me()) {
+        let Ok(next) = membership.view_after(view.epoch).await else { return pending().await };
+        view = next;
+    }
+    None
+}
+
+/// The answers of all members. An error stands for one that neither answers nor leaves in time.
+async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Flow<Answer>>> {
     let (engine, identity) = (executor.engine, executor.identity()?);
-    let (membership, encoded) = (engine.database().membership(), codec::encode(question));
-    let (view, mesh) = (membership.view(), membership.mesh());
-    let ask = async |&member| {
-        if member == membership.me() {
-            return Ok(answer(engine, question));
-        }
-        mesh.room(member, Channel::Sessions).now_or_never().ok_or(member)?;
-        let reply =
-            engine.runtime().timeout(PATIENCE, mesh.call(member, Channel::Sessions, &encoded));
-        let reply = reply.await.ok().and_then(Result::ok).ok_or(member)?;
-        Ok(codec::decode(&reply).expect("members speak one protocol"))
+    let ask = async |&member: &Member| {
+        let asking = ask_member(engine, member, question);
+        let Ok(answer) = engine.runtime().timeout(EVICTION_PATIENCE, asking).await else {
+            let node = member.node;
+            fail!(CANNOT_CONNECT_NOW, "instance {node} does not say what its sessions are doing");
+        };
+        Ok(answer)
     };
     // An administrator never waits behind the roles.
     let _turn = if engine.role().is_some() { Some(take_turn(executor).await?) } else { None };
-    let outcomes =
-        identity.deadline.suspended(engine.runtime(), join_all(view.members.iter().map(ask))).await;
-    let mut answers = Vec::new();
-    for outcome in outcomes {
-        match outcome {
-            Ok(answer) => answers.push(answer),
-            Err(conclave_types::Member { node, .. }) => executor.notice(
-                Severity::Warning,
-                error!(WARNING, "instance {node} did not answer, so its sessions are left out"),
-            )?,
+    let view = engine.database().membership().view();
+    let asking = join_all(view.members.iter().map(ask));
+    let mut asking = pin!(identity.deadline.suspended(engine.runtime(), asking));
+    loop {
+        match interruptible(engine, identity, Some(executor.next_look()), &mut asking).await {
+            Some(answers) => return Ok(answers.into_iter().filter_map(Flow::transpose).collect()),
+            None => executor.check_interrupts()?,
         }
     }
-    Ok(answers)
 }
 
 /// The most urgent of the cluster's sessions that wait for the holds with this token.
@@ -251,7 +266,7 @@ pub(crate) async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     }
     let (mut reports, mut row_waits) = (Vec::new(), Vec::new());
     for answer in ask_all(executor, &Question::Report).await? {
-        if let Answer::Report(own_reports, own_waits) = answer {
+        if let Answer::Report(own_reports, own_waits) = answer? {
             reports.extend(own_reports);
             row_waits.extend(own_waits);
         }
@@ -284,17 +299,19 @@ pub(crate) async fn send_signal(
         Rights::All => None,
     };
     let question = Question::Signal { pid, signal, sender };
+    let mut outcome = Ok(false);
     for answer in ask_all(executor, &question).await? {
         match answer {
-            Answer::Signalled => return Ok(true),
-            Answer::Denied => fail!(
+            Ok(Answer::Signalled) => return Ok(true),
+            Ok(Answer::Denied) => fail!(
                 INSUFFICIENT_PRIVILEGE,
                 "must be a superuser, or the role whose session is being signalled"
             ),
-            _ => {}
+            Ok(_) => {}
+            Err(silence) => outcome = Err(silence),
         }
     }
-    Ok(false)
+    outcome
 }
 
 #[cfg(test)]

@@ -81,6 +81,41 @@ fn an_instance_that_is_cut_off_does_not_hide_the_others() {
 }
 
 #[test]
+fn an_instance_that_is_cut_off_does_not_show_itself_as_the_whole_cluster() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        let (mut watcher, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        watcher.run("SELECT count(*) FROM pg_stat_activity").await;
+        let pid = other.run("SELECT pg_backend_pid()").await;
+        world.isolate(&cluster.node(1));
+        let look = format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {pid}");
+        assert_eq!(world.within(Duration::from_secs(10), watcher.refusal(&look)).await, "57P03");
+    });
+}
+
+#[test]
+fn the_sessions_of_a_member_that_answers_late_are_shown() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        for node in 1..=3 {
+            cluster.restart_with(node, |settings| settings.node_timeout *= 3);
+        }
+        cluster.whole().await;
+        let (mut watcher, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        watcher.run("SELECT count(*) FROM pg_stat_activity").await;
+        other.run("SELECT 1").await;
+        cluster.node(2).pause();
+        let resume = async {
+            world.sleep(Duration::from_millis(2500)).await;
+            cluster.node(2).resume();
+        };
+        let look = watcher.run("SELECT instance FROM pg_stat_activity ORDER BY 1");
+        let (shown, ()) = futures::future::join(look, resume).await;
+        assert_eq!(shown, "1 2");
+    });
+}
+
+#[test]
 fn an_advisory_lock_has_one_holder_in_the_cluster_until_it_is_gone() {
     simulate(0..4, |world| async move {
         let cluster = start(&world, 3).await;

@@ -1,0 +1,11 @@
+# `pg_stat_activity` left out the sessions of an instance that answered late
+
+**How it showed.** In the check of the promises, during a split: a session was alive and held its lock before and after a look, and the look counted none (P77).
+
+**Cause.** After 2 s the survey went on without the silent instance, with only a warning. `pg_terminate_backend` likewise answered that there was no such session.
+
+**Fix.** The survey waits until each member has answered or has left, which ends its sessions. After 5 s it fails with 57P03. A signal that has reached its session succeeds all the same. The wait now sees a cancel.
+
+**Tests.** `activity::the_sessions_of_a_member_that_answers_late_are_shown` failed before. `an_instance_that_is_cut_off_does_not_show_itself_as_the_whole_cluster` guards the other side.
+
+**Cost.** Beside a paused instance a look takes until its eviction, up to 4 s, where it took 2.
