@@ -207,6 +207,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [With two failure groups, a page that had been written was taken for blank](bug-a-blank-page-for-one-that-was-written.md)
 - [A block that was reserved in two transactions held values that had been given](bug-a-block-in-two-transactions.md)
 - [A block that was reserved under a lock held another's values](bug-a-block-is-overtaken-before-its-commit.md)
+- [A block of a sequence could not be reserved beside steady draws](bug-a-block-starved-beside-draws.md)
 - [A block of a sequence that was reserved under a row's lock held values that had been given](bug-a-block-under-the-lock-of-a-row.md)
 - [A blocked request was answered after 14.5 s](bug-a-blocked-request-is-answered-late.md)
 - [A query saw changes that came after its `Bind`](bug-a-bound-query-saw-later-changes.md)
@@ -220,23 +221,30 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A copy appeared later than its place in history](bug-a-copy-appears-late.md)
 - [Large work that reads a busy table and changes a view gets 40001 (open)](bug-a-copy-cannot-replace-a-view.md)
 - [A copy of the lone copy ended the wait, and a commit was lost](bug-a-copy-of-the-lone-copy-ended-the-wait.md)
+- [A copy of a disk outranked a stamp that was raised after it](bug-a-copy-outranked-a-later-stamp.md)
 - [A draft committed a count that had rested on a hold which it gave up](bug-a-count-outlives-its-hold.md)
 - [A node in a crash loop could skip its rest](bug-a-crash-loop-skips-its-rest.md)
 - [The replacement of a dead disk waited for that disk](bug-a-dead-disk-is-waited-for.md)
 - [A plain file lost a write, with no disk damaged](bug-a-dead-turn-ends-twice.md)
+- [Behind late heartbeats, a disk that died stalled payments for over 3 s](bug-a-disk-dies-behind-late-heartbeats.md)
 - [Behind late heartbeats, a disk that paused stalled payments for 5 to 7 s](bug-a-disk-pauses-behind-late-heartbeats.md)
 - [A draft waited for each key of a list](bug-a-draft-waits-for-each-key.md)
 - [A drain stalled payments for more than its quarter of a second](bug-a-drain-stalls-payments.md)
 - [A drain did not end](bug-a-drain-that-does-not-end.md)
+- [A draw waited for the turn of its own transaction](bug-a-draw-waited-for-its-own-turn.md)
+- [A dropped commit was lost in silence beside a bad mirror](bug-a-dropped-commit-beside-a-bad-mirror.md)
 - [One disk that dropped a filler stopped recovery](bug-a-dropped-filler-stopped-recovery.md)
+- [A dump lost its owners](bug-a-dump-lost-its-owners.md)
 - [A flood from a member's address kept it out](bug-a-flood-keeps-a-member-out.md)
 - [A flush could fail a bulk load](bug-a-flush-fails-a-load.md)
 - [A function ran beyond its limit, and a loop read the clock ahead](bug-a-function-ran-beyond-its-limit.md)
 - [`WHEN OTHERS` hid one of our limits](bug-a-handler-hid-one-of-our-limits.md)
 - [A caller's nonce had only 64 bits](bug-a-handshake-has-half-a-nonce.md)
 - [Behind late heartbeats, a hiccup cost a disk its place](bug-a-hiccup-behind-late-heartbeats.md)
+- [A sound disk's label outlived its block](bug-a-label-outlived-its-block.md)
 - [A large change in `WITH` overwrote what a trigger had written](bug-a-large-change-in-with-overwrote-a-trigger.md)
 - [A large move with `WITH` was refused](bug-a-large-move-was-refused.md)
+- [`pg_stat_activity` left out the sessions of an instance that answered late](bug-a-late-instances-sessions-were-left-out.md)
 - [A late row was filled beyond a mark that its draft had taken](bug-a-late-row-passes-a-mark.md)
 - [A literal time moved with the session's zone](bug-a-literal-time-moved-with-the-zone.md)
 - [An advisory lock outlived its session for good](bug-a-lock-outlives-a-loss-of-contact.md)
@@ -253,11 +261,16 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A migration that looked at a busy sequence and set another never committed](bug-a-migration-beside-a-busy-sequence.md)
 - [A disk that had only just been added stopped a cold start](bug-a-new-disk-stops-a-cold-start.md)
 - [A new role could see and end the sessions of a dropped role of its name](bug-a-new-role-inherits-sessions.md)
+- [A disk dropped what a resync wrote, and the old page was served](bug-a-page-that-a-resync-wrote-was-dropped.md)
 - [A page that had been given up came back without its last changes](bug-a-page-that-was-given-up-returns.md)
 - [A page whose only good copy could not be read during a recovery was lost for good](bug-a-page-was-given-up-for-good.md)
+- [A reader waits for an instance that is late to the vote disks alone](bug-a-reader-waits-for-a-late-instance.md)
+- [One blank disk stopped a takeover, over a frame that nobody had been promised](bug-a-receipt-for-a-frame-under-way.md)
 - [One blank disk stopped recovery, over a block that nobody had been promised](bug-a-receipt-outlived-its-only-block.md)
 - [A lone client got 40001 because a replay could not show the same again](bug-a-replay-cannot-show-the-same.md)
 - [A report or `check` never reached the end of a growing table](bug-a-report-chases-a-growing-table.md)
+- [A report got 40001 for large work that was rolled back](bug-a-report-lost-to-a-holder-that-rolled-back.md)
+- [A report got 57P03 beside a writer of many leaves](bug-a-report-was-overdue.md)
 - [A restart ended the error for a dropped write, and the commit was gone](bug-a-restart-ended-the-error-for-a-dropped-write.md)
 - [A resync left no copy of a log that recovery would use](bug-a-resync-leaves-no-copy-of-a-log.md)
 - [A resync put back a sheet, which was then believed](bug-a-resync-put-back-a-sheet.md)
@@ -268,7 +281,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A role could hold the ledger for as long as it liked](bug-a-role-stops-all-payments.md)
 - [A bank kept payments out by one turn after another](bug-a-role-takes-one-turn-after-another.md)
 - [A role's huge texts delayed the large messages of others](bug-a-roles-texts-take-the-budget-for-parsing.md)
+- [A routine beside a set ran once less than in PostgreSQL](bug-a-routine-beside-a-set-ran-once-less.md)
 - [A row that kept its values was changed twice](bug-a-row-that-kept-its-values-was-changed-twice.md)
+- [A scrub passed over a failing device, and did not say so](bug-a-scrub-passed-over-a-failing-device.md)
 - [A scrub left rot on a disk that had been away for a moment](bug-a-scrub-skips-a-disk-that-restarts.md)
 - [A scrub that had given up exited with 0](bug-a-scrub-that-gave-up-passed.md)
 - [Others did not see the `setval` of a transaction that cannot run again](bug-a-setval-that-cannot-run-again.md)
@@ -277,6 +292,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An instance that is silent with the schema stalls all work](bug-a-silent-change-of-schema.md)
 - [A disk that was alive was given up when it was told to leave](bug-a-slow-disk-is-given-up.md)
 - [A hub that was slow, but alive, left outcomes unknown](bug-a-slow-hub-leaves-an-outcome-unknown.md)
+- [A stranger had 12 s for each stage of a handshake](bug-a-stranger-had-twelve-seconds.md)
 - [A terminated session seemed to go on](bug-a-terminated-session-seemed-to-go-on.md)
 - [A value from before a reload was given again](bug-a-value-from-before-a-reload.md)
 - [A function that returns void stopped at its first row](bug-a-void-function-stopped-at-its-first-row.md)
@@ -378,6 +394,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Many roles together took all connections, or all the space for spilling](bug-many-roles-take-all-connections.md)
 - [Members that each lacked a disk of their own waited for ever](bug-members-that-each-lack-a-disk.md)
 - [An instance that had once crashed in a loop was kept out for 28 s](bug-mended-instance-rejoins-late.md)
+- [Mistakes were accepted, and a join lost a change](bug-mistakes-were-accepted.md)
 - [A sequence gave values twice while a transaction moved it](bug-moved-sequence-gives-values-twice.md)
 - [Names had a case beyond ASCII, a `WITH` ran ahead, and a timeout came too late](bug-names-with-a-case-and-other-small-answers.md)
 - [40P01 where PostgreSQL has no deadlock](bug-needless-deadlocks.md)
@@ -450,6 +467,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Small requests took gigabytes outside the budget](bug-small-requests-exhaust-memory.md)
 - [Small wrong answers, and differences that stored other rows](bug-small-wrong-answers.md)
 - [Statements that could not be cancelled](bug-statements-that-cannot-be-cancelled.md)
+- [`status` said that all was well while every instance was frozen](bug-status-said-that-frozen-instances-serve.md)
+- [`status` and `top` told their own timeouts as facts](bug-status-told-its-own-timeout-as-a-fact.md)
 - [A fault test of storage could read a stale block](bug-storage-seed-1013.md)
 - [A stranger could test the administrator's password offline](bug-stranger-tests-passwords-offline.md)
 - [Strings in stored texts named other objects later](bug-strings-that-name-objects.md)
@@ -457,6 +476,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A text forgot that it came from a `name`](bug-text-forgot-that-it-was-a-name.md)
 - [The budgets of memory could add up to more than the machine has](bug-the-budgets-exceed-the-machine.md)
 - [The end of a queue before a vote disk cost a healthy instance its seat](bug-the-end-of-a-queue-costs-a-seat.md)
+- [`SELECT max(id)` got 57P03 beside a fast writer](bug-the-last-leaf-outran-a-reader.md)
 - [Triggers and keys took wrong turns, and migrations touched more than they named](bug-triggers-and-keys-took-wrong-turns.md)
 - [Triggers were missed, and one could leave an orphan](bug-triggers-missed-and-orphans-kept.md)
 - [Triggers were seen, or tested, at the wrong moment](bug-triggers-store-wrong-rows.md)
@@ -464,6 +484,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [`TRUNCATE` gave its space back after up to 20 s](bug-truncate-gives-space-back-late.md)
 - [Two backups destroyed each other where the directory could not be locked](bug-two-backups-destroy-each-other.md)
 - [Bad sectors lost a disk, and stopped a rebuild](bug-two-bad-sectors-lose-a-disk.md)
+- [Two roles' huge texts delayed the large messages of others](bug-two-roles-keep-the-budget-for-parsing.md)
 - [Late answers were taken for lost packets](bug-uneven-heartbeats-evict-a-healthy-instance.md)
 - [A routine's variables took other values than PostgreSQL's](bug-variables-took-other-values.md)
 - [ALTER TABLE changed what a view answers](bug-view-changes-its-answer.md)
@@ -483,6 +504,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent attack on migrations, routines and portals](attack-on-migrations.md)
 - [An independent attack on the late fixes of SQL, forwarding and hostile clients](attack-on-sql.md)
 - [An attack on the witness of the pages, and on the last fixes of storage](attack-on-storage.md)
+- [Attempts on writes that a disk drops and its server forgets](attempts-on-forgotten-writes.md)
+- [Three attempts on full disks, which failed](attempts-on-full-disks.md)
 - [Tests that the fixes for hostile clients changed](changed-tests-clients.md)
 - [Tests that the fixes to membership changed](changed-tests-cluster.md)
 - [Existing tests that the fixes for large work changed](changed-tests-large.md)
@@ -497,6 +520,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Random SQL against PostgreSQL 15](check-of-queries.md)
 - [Sessions, checked against PostgreSQL and under faults](check-of-sessions.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
+- [The randomized checks, for the last time](check-with-random-sql.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)
 - [What disks can still lose, and why](what-can-still-be-lost.md)
 - [What the fixes cost payments](what-the-fixes-cost.md)
