@@ -63,7 +63,12 @@ impl Record {
 
     /// Whether a majority of its vote disks hold records of its history.
     pub(crate) fn has_voters_among(&self, held: &[(DiskId, &Self)]) -> bool {
-        self.holds_on_vote_majority(|voter| {
+        self.has_voters_of(self, held)
+    }
+
+    /// Whether a majority of the vote disks of `other` hold records of this one's history.
+    pub(crate) fn has_voters_of(&self, other: &Self, held: &[(DiskId, &Self)]) -> bool {
+        other.holds_on_vote_majority(|voter| {
             held.iter().any(|(disk, record)| *disk == voter && record.is_related_to(self))
         })
     }

@@ -1,6 +1,6 @@
 //! Disks that cannot show that they are current, and disks of another history.
 
-use conclave_cluster::testing::{Life, Shape, install_checkers};
+use conclave_cluster::testing::{Life, Shape, disk_address, install_checkers};
 use conclave_cluster::{Change, DiskState, Evicted, Membership, observe};
 use conclave_disk::Error;
 use conclave_runtime::Runtime;
@@ -11,15 +11,19 @@ use crate::harness::*;
 
 /// Three pairs of mirrors, and members that do not mind the epochs going back.
 async fn start_idle(world: &World) -> Cluster {
-    let format = |_, membership: Membership| async move {
-        let pairs = [[1, 2], [3, 4], [5, 6]].map(|pair| pair.map(DiskId).into());
-        membership.propose(Change::SetMirrorSets(pairs.into())).await.unwrap();
+    start_idle_with(world, 6).await
+}
+
+async fn start_idle_with(world: &World, disks: u16) -> Cluster {
+    let format = move |_, membership: Membership| async move {
+        let pairs = (1..=disks / 2).map(|pair| vec![DiskId(2 * pair - 1), DiskId(2 * pair)]);
+        membership.propose(Change::SetMirrorSets(pairs.collect())).await.unwrap();
     };
     let open = |runtime: Runtime, membership| {
         runtime.spawn(keep_resyncing(runtime.clone(), membership));
         async { Ok::<(), Evicted>(()) }
     };
-    Cluster::start(world, Shape::new(2, 6), format, open).await
+    Cluster::start(world, Shape::new(2, disks), format, open).await
 }
 
 fn stop_everything(cluster: &Cluster) {
@@ -145,6 +149,44 @@ fn a_disk_of_another_history_is_kept_out_and_left_as_it_is() {
         cluster.disk(stranger).kill();
         cluster.drive(stranger).wipe();
         world.heal_and_demand(seconds(5), cluster.whole()).await;
+    });
+}
+
+/// The other history knows nothing of disk 4, and nor does the configuration.
+#[test]
+fn a_newcomer_leaves_another_history_also_if_the_votes_have_moved_to_a_new_disk() {
+    simulate(0..4, |world| async move {
+        let cluster = start_idle_with(&world, 3).await;
+        settle_in(&cluster).await;
+        stop_everything(&cluster);
+        let copies = Vec::from_iter((1..=3).map(|disk| cluster.drive(disk).snapshot()));
+        start_all_but(&cluster, &[]);
+        settle_in(&cluster).await;
+        stop_everything(&cluster);
+        let given_up = cluster.drive(3).snapshot();
+        (1..).zip(copies).for_each(|(disk, copy)| cluster.drive(disk).restore(copy));
+        world.drop_observers();
+        install_checkers(&world);
+        start_all_but(&cluster, &[]);
+        settle_in(&cluster).await;
+
+        let member = membership(&cluster, 1);
+        cluster.start_disk(4);
+        let add = Change::AddDisk { disk: DiskId(4), address: disk_address(4), failure_group: 4 };
+        member.propose(add).await.unwrap();
+        cluster.whole().await;
+        member.propose(Change::SetVoteDisks([2, 3, 4].map(DiskId).into())).await.unwrap();
+        let epoch = settle_in(&cluster).await;
+
+        cluster.nodes().iter().for_each(Process::kill);
+        cluster.disk(3).kill();
+        cluster.drive(3).restore(given_up);
+        (1..=2).for_each(|disk| cluster.disk(disk).pause());
+        start_all_but(&cluster, &[1, 2]);
+        world.sleep(seconds(2)).await;
+        (1..=2).for_each(|disk| cluster.disk(disk).resume());
+        let view = world.within(seconds(10), cluster.members(1..=2)).await;
+        assert!(view.epoch > epoch && view.disks[&DiskId(4)].vote);
     });
 }
 
