@@ -184,6 +184,21 @@ fn known_issue_a_cold_start_goes_on_without_a_failure_group() {
     });
 }
 
+/// P16. Likewise for one disk of six on three hosts: it and the two voters of another host are a majority.
+#[test]
+#[should_panic(expected = "it waits for the disks")]
+fn known_issue_a_cold_start_on_three_hosts_goes_on_without_any_one_disk() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 6, 3).await;
+        stop_everything(&cluster);
+        let present = [cluster.nodes(), [1, 2, 3, 5, 6].map(|it| cluster.disk(it)).into()].concat();
+        present.iter().for_each(|it| drop(it.restart()));
+        world.sleep(5 * SECOND).await;
+        assert!(cluster.status().await.disk_waits.iter().all(|it| it.disks == [DiskId(4)]));
+        assert_serves(&cluster).await;
+    });
+}
+
 /// P16. Likewise, as the third copy of the logs is not current.
 #[test]
 #[should_panic(expected = "it waits for the disks")]
