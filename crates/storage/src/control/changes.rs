@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use conclave_cluster::DiskState;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::{BLOCK_SIZE, codec};
+use conclave_types::{BLOCK_SIZE, Epoch, codec};
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Control, persist};
@@ -93,7 +94,10 @@ impl Control {
                 if size < file.size {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
-                let extents = self.allocate(file.size..size, file.options, 0, purpose).await?;
+                let began_in = self.zero_tails_for_resyncs(&file).await?;
+                let mut extents = self.allocate(file.size..size, file.options, 0, purpose).await?;
+                // A disk that has returned in between has missed the first zeros.
+                extents.zeroing.began_in = began_in;
                 self.commit(Record::Extend { request, file: file.id, size, extents }).await?;
                 self.node.tell_all(
                     &self.node.disks.view()?,
@@ -130,6 +134,32 @@ impl Control {
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
+    }
+
+    /// A resync takes all that a file has gained since the disk's return for zeroed there (`metadata::tenure`).
+    /// But the disk may have missed the truncation that cleared the tails of a plain file and of its checksums.
+    /// Returns the epoch in which this began. The caller must hold `changing`, so that `file` stays as it is.
+    async fn zero_tails_for_resyncs(&self, file: &Arc<FileMap>) -> Result<Epoch, Error> {
+        let (view, extent_size) = (self.node.disks.view()?, self.node.root.extent_size);
+        let is_resyncing = view.disks.values().any(|disk| disk.state == DiskState::Resyncing);
+        let sums = self.catalog.read(|catalog| catalog.sums_of(file.id).cloned());
+        let Some(sums) = sums.filter(|_| is_resyncing) else { return Ok(view.epoch) };
+        let mut puts = Vec::new();
+        for map in [file, &sums] {
+            let end = map.size.next_multiple_of(BLOCK_SIZE as u64);
+            let (index, start) = (end / extent_size, end % extent_size);
+            if start > 0 {
+                puts.extend(map.extents.mirrors(index).iter().map(|copy| Put {
+                    disk: copy.disk,
+                    offset: self.node.disks.offset(*copy, start),
+                    payload: Payload::Zeros(extent_size - start),
+                }));
+            }
+        }
+        if !puts.is_empty() {
+            self.node.disks.write(&puts, Priority::Read).await?;
+        }
+        Ok(view.epoch)
     }
 
     /// Finds and zeroes the extents for a file's new `bytes`. They stay free until a record says otherwise, so

@@ -3,6 +3,8 @@
 //! A disk that missed their zeroing still holds what was there before, perhaps the pages of an earlier
 //! database. Those pass every checksum and may have higher versions, so a resync must not spare them.
 //! Anywhere else the disk may have the last good copy, so this is known by the extent and the disk.
+//!
+//! A disk that was back when a growth began has zeros in all that the file gained, also within its last extent.
 
 use std::collections::BTreeMap;
 

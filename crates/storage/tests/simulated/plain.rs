@@ -242,6 +242,39 @@ fn what_was_cut_off_while_a_disk_was_away_does_not_return_with_it() {
     });
 }
 
+/// The resync has a slow extent to copy first, so the file is long again before its turn comes.
+#[test]
+fn nor_if_the_file_grows_again_during_the_resync() {
+    simulate(0..2, |world| async move {
+        const EXTENT: u64 = 4 << 20;
+        let settings = Settings {
+            extent_size: EXTENT,
+            batch_extents: 1,
+            resync_bytes_per_second: EXTENT / 2,
+            ..testing::settings()
+        };
+        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
+        let (group, late) = (cluster.group(1).await, 3 << 20);
+        let first = group.create("first", EXTENT, Options::database()).await.unwrap();
+        let file = group.create("file", EXTENT, Options::plain()).await.unwrap();
+        file.write(0, sealed_block(2), Priority::Read).await.unwrap();
+        file.write(late, sealed_block(1), Priority::Read).await.unwrap();
+        cluster.disk(2).kill();
+        until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
+        first.write(0, vec![7; EXTENT as usize].into(), Priority::Read).await.unwrap();
+        group.truncate("file", BLOCK).await.unwrap();
+        cluster.disk(2).restart();
+        until_state(&cluster, 2, DiskState::Resyncing, PATIENCE).await;
+        world.sleep(Duration::from_millis(500)).await;
+        group.extend("file", EXTENT).await.unwrap();
+        until_state(&cluster, 2, DiskState::Online, PATIENCE).await;
+        let found = file.read(late, BLOCK_SIZE, Priority::Read).await;
+        assert!(found == Ok(block_of(0)), "what was cut off is back");
+        assert!(first_block(&file).await == Ok(sealed_block(2)));
+        assert!(group.check(false).await.unwrap().is_sound(), "false damage");
+    });
+}
+
 /// The log stands still until the writer is evicted, perhaps with the end of its turn in the queue.
 #[test]
 fn the_next_writer_waits_while_a_dead_one_is_tidied_up_after() {
