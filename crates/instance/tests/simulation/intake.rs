@@ -327,10 +327,27 @@ impl Driver {
         sequel.filter(|_| is_due).map(|step| vec![step])
     }
 
-    async fn work(mut self) {
+    /// Only a try that has committed unheard excuses a duplicate. The model expects all its rows.
+    async fn load_first_rows(&mut self) {
         let first = Vec::from_iter((0..BLOCKS - 1).map(|it| Step::Load(Ids::block(it))));
-        self.client.insist(&Vec::from_iter(first.iter().map(|it| it.sql().into()))).await;
+        let statements = Vec::from_iter(first.iter().map(|it| Statement::from(it.sql())));
+        let mut may_have_committed = false;
+        loop {
+            match self.client.transact(Form::Message, &statements).await {
+                Outcome::Committed => break,
+                Outcome::Refused(code) if code == DUPLICATE => {
+                    assert!(may_have_committed, "a load that has failed left rows");
+                    break;
+                }
+                outcome => may_have_committed |= outcome == Outcome::Unknown,
+            }
+            self.run.sleep_up_to(SECOND / 5).await;
+        }
         first.into_iter().for_each(|step| _ = self.model.take(step));
+    }
+
+    async fn work(mut self) {
+        self.load_first_rows().await;
         let mut sequel = None;
         for number in 1..=JOBS {
             if sequel.is_none() {
