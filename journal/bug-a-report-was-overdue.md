@@ -1,8 +1,13 @@
 # A report got 57P03 beside a writer of many leaves
 
-**How it showed.** In two of nine seeds of `a_leap_misses_no_row_beside_deletes_and_flushes`, which an independent review wrote. A wave of the reader's instance outlasted its patience
-over a hundred times, until the request was given up as overdue. No scan had leapt by then.
+**How it showed.** In seeds 4 and 5 of `a_leap_misses_no_row_beside_deletes_and_flushes`, which an independent review wrote, a request was given up as overdue with no fault.
 
-**Still open.** The cause was not found, and no fix was tried. The reader had not tried to keep its leaves (`Forest::keep`). The waves may be those of its instance's upkeep.
+**Cause.** A request showed that it is long by nature only by its rows, 128 of them. This one had four, among thousands of leaves of rows that came after its snapshot. Those are taken out below SQL,
+so it read batch after batch for 9 s and still passed for a short request that is blocked. Nor did it see a cancel meanwhile. The waves in the log were not the cause.
 
-**Test.** `reports::known_issue_a_report_is_not_refused_beside_a_writer_of_many_leaves`.
+**Fix.** A scan of a range on a snapshot comes back to SQL after each batch from its fourth (`Transaction::advance_long_scan`). That lifts the deadline, counts as progress, and looks for a cancel or a timeout.
+Failures may block it for no longer than before. Both seeds now pass.
+
+**Test.** `reports::a_report_is_not_refused_while_it_passes_many_leaves_of_newer_rows` got 57P03 before. It replaces the known issue's test, whose two seeds take a minute now that they run to their end.
+
+**Not tried.** A sweep of many ranges (`query/sweep.rs`) and the search for orphans (`change/reference.rs`) still count only what they find. Neither was seen to be refused.

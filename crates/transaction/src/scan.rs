@@ -19,6 +19,9 @@ use crate::{Database, Error, Intent, KeyBuffer, Result, Savepoint, Transaction};
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const READ_AHEAD_MAX: usize = 256;
 
+/// Each batch doubles what a scan fetches at once, so one that has come to this has read several.
+const READ_AHEAD_OF_LONG_SCAN: usize = 16;
+
 /// The first few leaves that a scan misses are brought here with their locks, as the commit will
 /// need them. Beyond that, waiting for one after another would take too long.
 const LEAVES_FETCHED_SINGLY: usize = 4;
@@ -96,6 +99,23 @@ impl Transaction {
             Box::pin(self.confirm_midway()).await?;
         }
         value
+    }
+
+    /// On a snapshot, reads as `scan` would, but returns true after each batch of a long scan that has more
+    /// to come. Rows that came after the cut are taken out, so `scan` may read for long before it has any.
+    pub async fn advance_long_scan(&mut self, cursor: &mut Cursor) -> Result<bool> {
+        while let Some(snapshot) = self.attempt.snapshot.clone()
+            && !cursor.has_ready()
+            && !cursor.rest.is_empty()
+        {
+            self.attempt.unconfirmed = true;
+            let rows = Box::pin(self.scan_snapshot(&snapshot, cursor)).await?;
+            cursor.set_ready(rows);
+            if cursor.read_ahead >= READ_AHEAD_OF_LONG_SCAN && !cursor.rest.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Like `scan`, but overflow values come as their headers.

@@ -323,10 +323,35 @@ fn a_leap_misses_no_row_beside_deletes_and_flushes() {
         .assert_reached(&["snapshot: a scan leapt over new rows"]);
 }
 
+/// It has too few rows to count as long by those.
 #[test]
-#[should_panic(expected = "57P03")]
-fn known_issue_a_report_is_not_refused_beside_a_writer_of_many_leaves() {
-    simulate(4..6, report_beside_deletes_and_flushes);
+fn a_report_is_not_refused_while_it_passes_many_leaves_of_newer_rows() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut writer) = start(&world, 20).await;
+        let add = "INSERT INTO notes VALUES (10000, 0, ''), (11000, 0, ''), (12000, 0, '')";
+        assert_eq!(ask(&mut writer, add).await.error, None);
+        let mut reader = connect(&cluster, 2).await.unwrap();
+        assert_eq!(
+            ask(&mut reader, "BEGIN READ ONLY; SELECT FROM notes LIMIT 1").await.error,
+            None
+        );
+        for first in (10_000..12_000).step_by(100) {
+            assert_eq!(ask(&mut writer, &fill(first)).await.error, None);
+        }
+        cluster.node(2).overload(100 * MILLISECOND);
+        let read = "SELECT id FROM notes WHERE id >= 10000 ORDER BY id LIMIT 1000000";
+        let began = world.runtime().now();
+        let reply = ask(&mut reader, read).await;
+        assert_eq!(
+            (reply.error, reply.results.concat().concat()),
+            (None, vec![10000, 11000, 12000])
+        );
+        let limit = conclave_sql::Settings::default().request_limit;
+        assert!(world.runtime().now() - began > limit, "it was too quick to show anything");
+        assert_eq!(ask(&mut reader, "SET statement_timeout = 1000").await.error, None);
+        let reply = world.within(limit, ask(&mut reader, read)).await;
+        assert_eq!(reply.error.unwrap().0, "57014");
+    });
 }
 
 /// The rows at both ends of the snapshot go, so that the end of the table is no sign of where they were.

@@ -625,6 +625,13 @@ impl<'a> Executor<'a> {
         self.origin.as_ref().map(|origin| &origin.identity.deadline).or(self.worker_deadline)
     }
 
+    /// For a scan that gets on, though it may have no rows to tick for.
+    pub fn note_long_read(&self) -> Flow<()> {
+        self.lift_deadline();
+        self.request_deadline().inspect(|deadline| deadline.note_progress());
+        self.check_interrupts()
+    }
+
     pub async fn pause(&mut self) -> Flow<()> {
         self.request_deadline().inspect(|deadline| deadline.note_progress());
         self.look_around().await

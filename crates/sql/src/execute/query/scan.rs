@@ -536,6 +536,9 @@ async fn read_batch(
     if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
         return Ok(executor.engine.database().scan_still(cursor).await?);
     }
+    while executor.work.transaction.advance_long_scan(cursor).await? {
+        executor.note_long_read()?;
+    }
     let rows = executor.work.transaction.scan(cursor, size).await?;
     if scan.access.path != Path::Primary {
         Box::pin(fetch_rows(executor, scan, rows.iter().collect())).await?;
