@@ -525,6 +525,26 @@ fn known_issue_nor_one_whose_third_copy_catches_up_from_the_disk_that_dropped_it
     });
 }
 
+/// That leaves the same on the disks as this does, so a filler that is set aside must not be believed.
+#[test]
+fn a_commit_that_two_disks_have_destroyed_is_an_error_beside_the_filler_of_a_third() {
+    simulate([1], |world| async move {
+        let mut scene = Scene::set(&world).await;
+        world.sleep(SECOND).await;
+        let third = scene.stop_third().await;
+        scene.commit().await;
+        world.sleep(SECOND).await;
+        scene.cluster.nodes().iter().for_each(Process::kill);
+        for (drive, offset) in copies_of(&scene.cluster, b"a payment") {
+            drive.poke(offset, &[0; BLOCK_SIZE]);
+        }
+        third.restart();
+        scene.cluster.node(1).restart();
+        world.sleep(20 * SECOND).await;
+        assert!(matches!(scene.recover().await, Err(Error::Corrupt { .. })), "a commit is lost");
+    });
+}
+
 /// The writer has stopped noting by then, so its last note must not pass for the end.
 #[test]
 fn a_later_commit_that_turns_to_zeros_on_every_copy_is_still_an_error() {
