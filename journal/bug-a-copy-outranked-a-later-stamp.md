@@ -8,6 +8,13 @@ A copy made then already had a stamp as high as the one that was raised afterwar
 
 **Fix.** The headers are asked for by a durable request that changes nothing, and so waits behind the write that is under way. If that was a later epoch's fence, the stamp is raised in that epoch.
 
-**Test.** `disks::a_stamp_outranks_one_that_was_being_written_when_it_was_asked_for` failed in every seed before. Seed 14 cannot be replayed, since the fix changes its course.
+**Test.** `disks::a_stamp_outranks_one_that_was_being_written_when_it_was_asked_for` failed in every seed before. Where all writes of one place take turns, seed 14 fails without the fix and passes with it. That proves little, since the fix changes its course.
 
-**Cost.** A stamp can wait for one more write of a header. No message or format changed.
+**Cost.** A stamp can wait for the writes of a header that came before it. No message or format changed.
+
+**Review.** An independent review did not break it, and saw the test fail without it. The three tests of `random` pass on 150 fresh seeds each, and `three_or_five_votes…` on 150 more where all writes of one place take turns.
+The tests of `disks`, `slow` and `late` ran on six fresh seeds. Two of `late` fail there, since the seed chooses a lateness that they were not written for; of 40 seeds, the same ones fail without the fix.
+
+The rest was read. The request takes the lock that every write of a header holds until its result is in memory. A write of a stamp that fails ends the boot, and a later epoch then outranks it.
+The next round takes that lock too, by the same detour, so nothing can hang that could not before. The last round needs only the boot. A restarted disk's stamp comes from its device, ballots read `recorded` under the lock,
+and a fence waits behind the notes of those whom it drops.

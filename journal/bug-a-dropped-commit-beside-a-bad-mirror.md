@@ -21,3 +21,6 @@ Any other write of that place erases the label, so one without its block proves 
 The third case costs availability. It cannot be told from a write that reached only the disk that dropped it, whose writer died just as the log was down to one copy. Recovery went on from there, and now needs `--give-up-damaged-log-ends`.
 That stopped 1 of 2,000 histories of `liar`'s `nothing_vanishes…` (seed 1835), whose oracle does not excuse it, and none in which no write is dropped. The storage metadata has always been as strict.
 It is a known issue, with `known_issue_a_dropped_write_that_was_never_acknowledged_stops_no_recovery`.
+
+**An attempt on that.** A dropped block was made an error only if a disk is known to have come back blank or old. The known issue's test then recovers, but
+`a_dropped_commit_is_an_error_beside_a_mirror_that_is_old_by_less_than_a_stamp` loses its commit in silence, so it was not kept. No other test of `redo` changed.
