@@ -216,6 +216,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A change whose instance died was missing from the audit log](bug-a-change-is-missing-from-the-audit-log.md)
 - [A change of the vote disks could end the instance that was asked for it](bug-a-change-meets-an-unrecorded-move.md)
 - [A cold start left a good copy of the logs unread](bug-a-cold-start-leaves-one-copy.md)
+- [A cold start on three hosts waits for one disk](bug-a-cold-start-on-three-hosts-waits-for-one-disk.md)
 - [A column was taken from a table of the wrong schema](bug-a-column-of-the-wrong-schema.md)
 - [A command that was under way kept a retired key](bug-a-command-keeps-a-retired-key.md)
 - [A copy appeared later than its place in history](bug-a-copy-appears-late.md)
@@ -261,6 +262,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A migration that looked at a busy sequence and set another never committed](bug-a-migration-beside-a-busy-sequence.md)
 - [A disk that had only just been added stopped a cold start](bug-a-new-disk-stops-a-cold-start.md)
 - [A new role could see and end the sessions of a dropped role of its name](bug-a-new-role-inherits-sessions.md)
+- [A newcomer stayed with another history for good](bug-a-newcomer-stays-with-another-history.md)
 - [A disk dropped what a resync wrote, and the old page was served](bug-a-page-that-a-resync-wrote-was-dropped.md)
 - [A page that had been given up came back without its last changes](bug-a-page-that-was-given-up-returns.md)
 - [A page whose only good copy could not be read during a recovery was lost for good](bug-a-page-was-given-up-for-good.md)
@@ -323,6 +325,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An acknowledged update was dropped after ROLLBACK was prepared](bug-commit-dropped-after-preparing-rollback.md)
 - [An instance that kept crashing was always admitted at once](bug-crashing-instance-stops-everyone.md)
 - [Cursors gave rows that their transaction had changed](bug-cursors-gave-stale-rows.md)
+- [What was cut from a plain file came back if the file grew during a resync](bug-cut-off-checksums-returned-in-a-resync.md)
 - [Two ways in which the end of a log stopped recovery for good](bug-damaged-end-stops-recovery.md)
 - [A log that was damaged on its only online copy stopped every instance](bug-damaged-log-stops-every-instance.md)
 - [One damaged manifest stopped all later backups](bug-damaged-old-backup-stops-new-ones.md)
@@ -476,6 +479,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A text forgot that it came from a `name`](bug-text-forgot-that-it-was-a-name.md)
 - [The budgets of memory could add up to more than the machine has](bug-the-budgets-exceed-the-machine.md)
 - [The end of a queue before a vote disk cost a healthy instance its seat](bug-the-end-of-a-queue-costs-a-seat.md)
+- [The test of jobs and rivals sent its first load for ever](bug-the-intake-test-loaded-for-ever.md)
 - [`SELECT max(id)` got 57P03 beside a fast writer](bug-the-last-leaf-outran-a-reader.md)
 - [Triggers and keys took wrong turns, and migrations touched more than they named](bug-triggers-and-keys-took-wrong-turns.md)
 - [Triggers were missed, and one could leave an orphan](bug-triggers-missed-and-orphans-kept.md)
