@@ -285,8 +285,44 @@ fn a_check_that_is_slower_than_the_writer_ends_and_meets_all_older_keys() {
             () = grow => unreachable!("the keys never end"),
         }
     })
-    .assert_reached(&[
-        "tree: a check left out nodes that are newer than it",
-        "tree: a node was borrowed by its key",
-    ]);
+    .assert_reached(&["tree: a check left out nodes that are newer than it"]);
+}
+
+/// Each append splits the last leaf many times, and the reader asks before those splits are posted.
+#[test]
+fn the_last_leaf_is_borrowed_by_its_key_and_has_the_newest_row() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut setup = Setup::small(2000);
+        setup.pages.redo.capacity_bytes = 64 << 20;
+        let cluster = start(&world, 2, setup, Settings::default()).await;
+        let [writer, reader] = [1, 2].map(|node| cluster.life(node).unwrap().layers);
+        let tree = writer.create_tree().await.unwrap();
+        let (written, key) = (std::cell::Cell::new(0), |it: u32| it.to_be_bytes().to_vec());
+        let grow = async {
+            for end in (1..=60).map(|turn| 40 * turn) {
+                let rows = (end - 40..end).map(|it| (key(it), Some(vec![0; 1500])));
+                write(&writer, tree, &rows.collect()).await.unwrap();
+                written.set(end);
+                world.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let read = async {
+            world.until(Duration::from_secs(10), || written.get() > 0).await;
+            loop {
+                let newest = key(written.get() - 1);
+                let copies = reader.borrow_leaves(tree, &[], None, Direction::Backward, 1).await;
+                let copies = copies.unwrap();
+                let last = copies[0].leaf().entries().last().map(|(key, _)| key.to_vec());
+                assert!(last >= Some(newest));
+                world.sleep(Duration::from_millis(3)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = grow => {}
+            () = read => unreachable!("it reads for ever"),
+        }
+        assert!(world.probe_count("tree: a node was borrowed by its key") > 0);
+    });
 }
