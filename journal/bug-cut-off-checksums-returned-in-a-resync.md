@@ -9,3 +9,6 @@
 **Test.** `plain::nor_if_the_file_grows_again_during_the_resync` in the storage layer, which fails without the fix.
 
 **Cost.** During a resync, up to two more writes of zeros to each copy when a plain file is extended.
+
+**A relative,** which an independent review found by reading. If the file had also grown while the disk was away, the later growth replaced the record of that, and the disk passed for zeroed in the whole extent.
+Such a growth now leaves the extent foreign to the disks that are being resynced. The same test's seeds 2 and 3 failed before. This part has had no second review.

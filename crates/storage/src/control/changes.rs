@@ -138,7 +138,7 @@ impl Control {
 
     /// A resync takes all that a file has gained since the disk's return for zeroed there (`metadata::tenure`).
     /// But the disk may have missed the truncation that cleared the tails of a plain file and of its checksums.
-    /// Returns the epoch in which this began. The caller must hold `changing`, so that `file` stays as it is.
+    /// Returns the epoch since which a disk must have been back to have all that. The caller must hold `changing`, so that `file` stays as it is.
     async fn zero_tails_for_resyncs(&self, file: &Arc<FileMap>) -> Result<Epoch, Error> {
         let (view, extent_size) = (self.node.disks.view()?, self.node.root.extent_size);
         let is_resyncing = view.disks.values().any(|disk| disk.state == DiskState::Resyncing);
@@ -159,7 +159,12 @@ impl Control {
         if !puts.is_empty() {
             self.node.disks.write(&puts, Priority::Read).await?;
         }
-        Ok(view.epoch)
+        // This growth will speak for the whole last extent, so it must not clear a disk that missed an earlier one.
+        let mut resyncing = view.disks.iter().filter(|(_, it)| it.state == DiskState::Resyncing);
+        let last = file.size / extent_size;
+        let stays_foreign = !file.size.is_multiple_of(extent_size)
+            && resyncing.any(|(&id, disk)| file.tenure.may_be_foreign(last, (id, disk)));
+        Ok(if stays_foreign { Epoch::default() } else { view.epoch })
     }
 
     /// Finds and zeroes the extents for a file's new `bytes`. They stay free until a record says otherwise, so

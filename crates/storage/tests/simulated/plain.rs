@@ -243,9 +243,10 @@ fn what_was_cut_off_while_a_disk_was_away_does_not_return_with_it() {
 }
 
 /// The resync has a slow extent to copy first, so the file is long again before its turn comes.
+/// In the later seeds it has also grown once while the disk was away.
 #[test]
 fn nor_if_the_file_grows_again_during_the_resync() {
-    simulate(0..2, |world| async move {
+    simulate(0..4, |world| async move {
         const EXTENT: u64 = 4 << 20;
         let settings = Settings {
             extent_size: EXTENT,
@@ -263,6 +264,9 @@ fn nor_if_the_file_grows_again_during_the_resync() {
         until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
         first.write(0, vec![7; EXTENT as usize].into(), Priority::Read).await.unwrap();
         group.truncate("file", BLOCK).await.unwrap();
+        if world.seed() >= 2 {
+            group.extend("file", late + BLOCK).await.unwrap();
+        }
         cluster.disk(2).restart();
         until_state(&cluster, 2, DiskState::Resyncing, PATIENCE).await;
         world.sleep(Duration::from_millis(500)).await;
