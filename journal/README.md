@@ -462,6 +462,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Three flaws in what a resync keeps](bug-set-aside-blocks.md)
 - [Values were given twice although a lock kept all who draw away](bug-setval-goes-back-under-a-lock.md)
 - [One `setval` was applied a thousand times](bug-setval-is-applied-many-times.md)
+- [The short requests of a role that was held back starved other clients](bug-short-requests-of-a-held-role-starved-others.md)
 - [A client was not told of a signal that it had sent, or of a lock that it had given up](bug-signals-and-unlocks-of-lost-runs.md)
 - [A slow transaction on a busy row never committed](bug-slow-transaction-on-a-busy-row-never-commits.md)
 - [A small `delta` made every process panic](bug-small-delta-crashes-every-instance.md)

@@ -63,3 +63,4 @@ The two bodies in `reports.rs` that moved into functions are the same, with the 
 **`tree`'s `a_check_that_is_slower_than_the_writer…`** demanded that one of its four seeds happen to borrow a node by its key. A quarter of all seeds do, and none of those four did after a change to the stamps had
 shifted every history. Nothing in the system had failed. Its seeds, load, limit and oracle stay. That one demand has moved to `the_last_leaf_is_borrowed_by_its_key_and_has_the_newest_row`, which makes it of every seed
 (24 were run), and checks what was borrowed. Seed 5 of the old test, which CI does not run, takes over its 10 s, as [a check behind unlisted leaves](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves) does; it was not traced.
+An independent review read this, and found the test wrong and its replacement as strict.

@@ -2,8 +2,8 @@
 //!
 //! Each statement gives way now and then, but the scheduler is fair to connections, and a role may
 //! have thousands. So the time of its long requests, and of receiving its large ones, is added up.
-//! While they want more than their share, all that role's work passes through a gate, and runs
-//! beside the worker threads. Nothing is refused, so no answer depends on the clock.
+//! While they want more than their share, all that role's work passes through a gate, and what is
+//! long runs beside the worker threads. Nothing is refused, so no answer depends on the clock.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -104,7 +104,7 @@ impl Throttle {
             let is_held_back = self.is_held_back.load(Ordering::Relaxed)
                 || self.long_calls.load(Ordering::Relaxed) > 0;
             let (outcome, time) = match is_held_back {
-                true => Box::pin(self.through_gate(pace, slice)).await,
+                true => Box::pin(self.through_gate(pace, slice, spent >= self.grace)).await,
                 false => slice.await,
             };
             spent += time;
@@ -130,13 +130,20 @@ impl Throttle {
         (received.await, spent)
     }
 
-    async fn through_gate<F: Future>(&self, pace: Option<&Pace>, slice: F) -> F::Output {
+    /// Stepping aside moves the thread's other tasks to a new one. On a full machine each move stalls them,
+    /// so a crowd of short requests must not bring that about.
+    async fn through_gate<F: Future>(
+        &self,
+        pace: Option<&Pace>,
+        slice: F,
+        is_long: bool,
+    ) -> F::Output {
         let places = async { (self.approach.acquire().await, self.gate.places.acquire().await) };
         let _places = match pace {
             Some(pace) => pace.hold_back(&self.runtime, places).await,
             None => places.await,
         };
-        self.runtime.aside(slice).await
+        if is_long { self.runtime.aside(slice).await } else { slice.await }
     }
 
     pub fn charge(&self, time: Duration) {
