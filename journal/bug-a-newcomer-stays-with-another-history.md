@@ -14,3 +14,6 @@ one of those disks had answered first, so it is trusted with nothing new. The ru
 **Limit.** If most of the other history's vote disks are silent, as after their removal, the newcomer still waits. Stop the odd disk, and restart the instance.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing to mend, by reading alone. The rule only ends a life that has not settled, and the next one must still win a majority of its own record's vote disks.
+The believed history has lost its majority by then. If each of two histories holds the other's vote disks, a newcomer goes to and fro, but neither can decide anything.

@@ -11,3 +11,7 @@ Failures may block it for no longer than before. Both seeds now pass.
 **Test.** `reports::a_report_is_not_refused_while_it_passes_many_leaves_of_newer_rows` got 57P03 before. It replaces the known issue's test, whose two seeds take a minute now that they run to their end.
 
 **Not tried.** A sweep of many ranges (`query/sweep.rs`) and the search for orphans (`change/reference.rs`) still count only what they find. Neither was seen to be refused.
+
+**Review.** An independent review found no new bug, by reading alone. The new loop makes the same calls in the same order as `scan_stored`, and rows wait in the cursor, so none is skipped or given twice.
+It lifts the deadline only after batches that were really read, and a failure's time is still added up. But the sweep has the same cause: `Lane::read` calls `scan`, and ticks only when that returns.
+So such a report with a list on a key's prefix can presumably still get 57P03, and sees no cancel meanwhile. That was not run.

@@ -11,4 +11,7 @@
 **Cost.** During a resync, up to two more writes of zeros to each copy when a plain file is extended.
 
 **A relative,** which an independent review found by reading. If the file had also grown while the disk was away, the later growth replaced the record of that, and the disk passed for zeroed in the whole extent.
-Such a growth now leaves the extent foreign to the disks that are being resynced. The same test's seeds 2 and 3 failed before. This part has had no second review.
+Such a growth now leaves the extent foreign to the disks that are being resynced. The same test's seeds 2 and 3 failed before.
+
+**Review.** That review then read both fixes, ran neither, and found nothing more. The zeros lie wholly beyond both files' ends, no size changes meanwhile, and a disk that returns in between counts as having missed them.
+An extent stays foreign through any further growths in that resync, and is not so in a later absence. The test's first two seeds are as they were. The second fix has a small cost: any other disk that is being resynced takes that growth for missed too.

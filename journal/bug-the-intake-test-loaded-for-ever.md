@@ -7,3 +7,5 @@
 **Fix.** The first load also ends with a duplicate, but only after an unknown outcome. Without one, a duplicate fails the test at once. The model expects every row of the load either way, and is compared with the table as before. No limit, pause or seed has changed, and the seed now passes.
 
 **Cost.** None.
+
+**Review.** An independent review found that the test was wrong, and is [as strict now](changed-tests-large.md#the-first-load-of-the-intake-test-and-an-overdue-report).

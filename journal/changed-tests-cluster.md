@@ -42,3 +42,5 @@ A further independent review checked these two.
 |---|---|
 | the wait for the operator | The old one **was wrong**, as a seed's rate alone can need longer. The new one was **looser in one way, now mended**: it took the rate from the cluster's own report, so a change that ignored the rate it was given earned time by that. It now takes at least the rate that was asked for. It still trusts the planned bytes, and lets a large plan be slower than before, which nothing forbids. In about 70 seeds its limit was 56 to 149 s, and the wait at most 16. |
 | the two former known issues | As strict: the same faults, and the same limits. |
+
+`histories::start_idle` now takes its pairs of mirrors from a number of disks. An independent review found that the older tests get the same six disks and three pairs.

@@ -64,3 +64,12 @@ The two bodies in `reports.rs` that moved into functions are the same, with the 
 shifted every history. Nothing in the system had failed. Its seeds, load, limit and oracle stay. That one demand has moved to `the_last_leaf_is_borrowed_by_its_key_and_has_the_newest_row`, which makes it of every seed
 (24 were run), and checks what was borrowed. Seed 5 of the old test, which CI does not run, takes over its 10 s, as [a check behind unlisted leaves](bug-a-report-chases-a-growing-table.md#a-check-behind-unlisted-leaves) does; it was not traced.
 An independent review read this, and found the test wrong and its replacement as strict.
+
+## The first load of the intake test, and an overdue report
+
+An independent review compared these with their old forms, by reading.
+
+| test | verdict |
+|---|---|
+| `jobs_and_their_rivals_have_a_serial_order` | **The old one was wrong, and this is as strict.** A load that has committed unheard can never succeed again. A duplicate is excused only after an unknown outcome; otherwise it fails at once, where it used to time out. A load in part would differ from the model's digest. The tries, the pauses of up to 0.2 s and the random draws are the same. |
+| `known_issue_a_report_is_not_refused_beside_a_writer_of_many_leaves` | Rightly replaced: it only demanded the error. The new test demands the exact rows, a run longer than the request's limit, and a timeout that is heeded. The old body still runs with seed 0, but its seeds 4 and 5 are no longer in `make test`, and this review did not run them. |

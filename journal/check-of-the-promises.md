@@ -209,3 +209,22 @@ always in a strict run, and otherwise once 30,000 payments have been settled, wh
 
 **At 8c78c262,** which lets a starving reservation hold its sequence, three short rounds with all trades shared the ten cores: eight faults, two storms and 192,000 commits. Every promise held.
 They had no drain with a bound, and are too short to show that the stall of 4.5 s is gone.
+
+## After the last fixes
+
+Two more independent reviews repeated the check: strict, with debug assertions and a quarter of the default load, several clusters at once on 32 cores that other work saturated.
+
+| commit | machine's load | what ran | lost, or wrong |
+|---|---|---|---|
+| 21d0603c | 44 to 92 | 20 of the 31 rounds, with the trades, storms, lone copies, large work and changes of disks: 177 episodes, 3.9 million commits | No row was lost. Once `pg_stat_activity` left out a live session of another instance (P77). [That is mended](bug-a-late-instances-sessions-were-left-out.md). |
+| 32ea6ba0 | 52 to 167 | every trade, and every fault but `thousands-of-epochs`: 31 rounds, 271 episodes, 6.1 million commits | **Nothing.** |
+
+Nothing crashed or hung, and no healthy instance was evicted. The only other promise that was broken is the 0.25 s of a drain (P31), a known issue on saturated machines:
+
+| commit | what happened |
+|---|---|
+| 21d0603c | 14 of 16 drains missed it, at a load of 62 to 92: 0.57 to 1.2 s beside the trades, and up to 0.37 s beside large work. |
+| 32ea6ba0 | 7 of 18 missed it, all beside the trades and at a load of 52 to 100: 0.29 to 0.91 s. While the drained instances returned, the slowest payments took about as long, 0.28 to 0.84 s. |
+
+Three returns took over 10 s where the audit sets no bound, as a victim may be kept out: 13.9 s after `crash-loop`, and 13.7 and 20.9 s after a `storm-in-move`. Those rounds passed and kept no logs, so none was traced.
+The customer's scenarios were not repeated. c572a3d4 and 32299ae6 came after this check.
