@@ -15,3 +15,5 @@ Failures may block it for no longer than before. Both seeds now pass.
 **Review.** An independent review found no new bug, by reading alone. The new loop makes the same calls in the same order as `scan_stored`, and rows wait in the cursor, so none is skipped or given twice.
 It lifts the deadline only after batches that were really read, and a failure's time is still added up. But the sweep has the same cause: `Lane::read` calls `scan`, and ticks only when that returns.
 So such a report with a list on a key's prefix can presumably still get 57P03, and sees no cancel meanwhile. That was not run.
+
+The same scene with `WHERE bank IN (1, 2)`, meant to take the way of `query/sweep.rs`, was run in one seed, and was not refused. So that relative is only suspected, and has no test.

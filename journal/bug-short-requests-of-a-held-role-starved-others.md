@@ -3,8 +3,8 @@
 **How it showed.** On a busy machine `a_role_with_many_connections_cannot_take_the_memory` got 18 commits beside its round of portals, against 20. With the test on one busy processor,
 7 of 26 runs got fewer than 25, also with the code from before the latest fixes.
 
-**Cause,** inferred from the remedy. Each step of a role that is held back ran beside the worker threads, which moves a worker's tasks to another thread. With thousands of short requests the tasks
-were always on the move, and on a full machine each move waits for a processor.
+**Cause.** Not established. Each step of a role that was held back stepped aside, which lets one more thread run, and on a starved machine more threads may only get in each other's way.
+An independent review read the change and found no harm in it, but refuted a first explanation. Ten runs are too few to be sure that it helps.
 
 **Fix.** A request still waits at the gate, but steps aside only once it has computed for longer than its grace. Long calls step aside by themselves, and logins are as before.
 

@@ -313,7 +313,7 @@ fn the_last_leaf_is_borrowed_by_its_key_and_has_the_newest_row() {
                 let newest = key(written.get() - 1);
                 let copies = reader.borrow_leaves(tree, &[], None, Direction::Backward, 1).await;
                 let copies = copies.unwrap();
-                let last = copies[0].leaf().entries().last().map(|(key, _)| key.to_vec());
+                let last = copies[0].leaf().entries().next_back().map(|(key, _)| key.to_vec());
                 assert!(last >= Some(newest));
                 world.sleep(Duration::from_millis(3)).await;
             }

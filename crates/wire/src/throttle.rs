@@ -130,8 +130,7 @@ impl Throttle {
         (received.await, spent)
     }
 
-    /// Stepping aside moves the thread's other tasks to a new one. On a full machine each move stalls them,
-    /// so a crowd of short requests must not bring that about.
+    /// Stepping aside lets one more thread run, which a crowd of short requests has no need of.
     async fn through_gate<F: Future>(
         &self,
         pace: Option<&Pace>,
