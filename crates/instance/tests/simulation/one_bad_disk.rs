@@ -328,6 +328,13 @@ fn nothing_is_lost_and_no_answer_is_wrong() {
     simulate(0..21, scenario);
 }
 
+/// A sweep found this. Its cause is not known, so it has no directed test, and any change of timing may hide it.
+#[test]
+#[should_panic(expected = "are damaged in")]
+fn known_issue_a_plain_file_outlives_one_bad_disk_and_a_power_cut() {
+    simulate([8_303_661], scenario);
+}
+
 #[test]
 fn rot_in_what_vouches_loses_nothing_whichever_other_disks_leave() {
     simulate(0..4, |world| async move {
