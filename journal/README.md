@@ -266,6 +266,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A disk dropped what a resync wrote, and the old page was served](bug-a-page-that-a-resync-wrote-was-dropped.md)
 - [A page that had been given up came back without its last changes](bug-a-page-that-was-given-up-returns.md)
 - [A page whose only good copy could not be read during a recovery was lost for good](bug-a-page-was-given-up-for-good.md)
+- [A plain file was left damaged by one bad disk and power cuts](bug-a-plain-file-was-left-damaged.md)
 - [A reader waits for an instance that is late to the vote disks alone](bug-a-reader-waits-for-a-late-instance.md)
 - [One blank disk stopped a takeover, over a frame that nobody had been promised](bug-a-receipt-for-a-frame-under-way.md)
 - [One blank disk stopped recovery, over a block that nobody had been promised](bug-a-receipt-outlived-its-only-block.md)
@@ -526,6 +527,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Sessions, checked against PostgreSQL and under faults](check-of-sessions.md)
 - [Checking the promises after an independent review](check-of-the-promises.md)
 - [The randomized checks, for the last time](check-with-random-sql.md)
+- [The last sweeps](last-sweeps.md)
 - [Every way to a tree, against every rule of a commit](ways-to-a-tree.md)
 - [What disks can still lose, and why](what-can-still-be-lost.md)
 - [What the fixes cost payments](what-the-fixes-cost.md)

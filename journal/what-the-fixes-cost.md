@@ -64,3 +64,20 @@ its processors were withheld for 92, 23 and 4 s in all in the runs of 4faee0d, a
 
 - **40,000 a second still holds,** with about the same waits, also when the hub is killed. The hub takes some 15% more processor time for a transfer, and a run with a kill 60% more I/Os.
 - **120,000 a second did not hold in two runs of three,** and no run kept its p99 under 50 ms. 4faee0d also missed that in the one run in which much time was withheld.
+
+## At the end: 4faee0d against 32ea6ba
+
+The same three runs each. The books were verified in every run. Processors were withheld for 3, 15 and 4 s in the runs of 4faee0d, and for 20, 58 and 15 s in those of 32ea6ba.
+Two small fixes followed, to plain files and to the throttle.
+
+| case | commit | transfers a second | p99 ms | longest ms | hub µs | I/Os |
+|---|---|---|---|---|---|---|
+| long history | 4faee0d | 40,000 | 12.4, 26.6, 11.9 | 24, 116, 37 | 63.6, 68.3, 58.9 | 0.119, 0.129, 0.121 |
+| | 32ea6ba | 40,000 | 13.4, 17.2, 12.7 | 31, 34, 22 | 70.9, 80.2, 72.7 | 0.125, 0.119, 0.123 |
+| hub killed | 4faee0d | 40,000 | 60, 75, 42 | 276, 291, 246 | | 0.091, 0.091, 0.093 |
+| | 32ea6ba | 40,000 | 72, 62, 62 | 287, 287, 305 | | 0.147, 0.147, 0.144 |
+| high rate | 4faee0d | 120,000 | 19, 18, 16 | 87, 88, 37 | 50.6, 53.6, 55.6 | 0.026 |
+| | 32ea6ba | 120,000 | 47, 365, 89 | 72, 397, 131 | 67.5, 72.3, 67.4 | 0.029 |
+
+- **40,000 a second holds,** with about the same waits. The hub takes 14% more processor time, and a run with a kill 60% more I/Os.
+- **120,000 a second was reached in every run, but its p99 rose from 18 to 89 ms,** and to 365 in the worst. The hub takes 26% more processor time there.
