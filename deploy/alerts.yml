@@ -1,4 +1,4 @@
-# What to do about each alert is in docs/operations.md.
+# What to do about each alert is in docs/monitoring.md.
 groups:
   - name: conclave
     rules:

@@ -56,7 +56,7 @@ fn every_alert_is_valid_tested_and_explained() {
     promtool("test rules alerts-test.yml", "");
     let alerts = words(ALERTS, "Conclave");
     assert_eq!(words(include_str!("../../../deploy/alerts-test.yml"), "Conclave"), alerts);
-    assert_eq!(words(include_str!("../../../docs/operations.md"), "Conclave"), alerts);
+    assert_eq!(words(include_str!("../../../docs/monitoring.md"), "Conclave"), alerts);
 }
 
 #[test]

@@ -10,7 +10,7 @@ const MIB: u64 = 1 << 20;
 const BYTES_PER_FRAME: u64 = BLOCK_SIZE as u64 + 256;
 const FRAME_COUNT_MIN: u64 = 16;
 
-/// About a second of reading; see journal/47-recovery.md.
+/// About a second of reading; see journal/decisions/47-recovery.md.
 const REDO_TARGET_BYTES: u64 = 1024 * MIB;
 
 #[derive(Clone, Debug)]

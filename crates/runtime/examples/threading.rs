@@ -1,4 +1,4 @@
-//! Compares ways for one instance to use its cores. See `journal/02-runtime.md`.
+//! Compares ways for one instance to use its cores. See `journal/decisions/02-runtime.md`.
 //!
 //! ```text
 //! cargo run --release -p conclave-runtime --example threading -- RATE SERVER...

@@ -1,4 +1,4 @@
-//! Judges, with real processes, for the lines of docs/promises.md that the audit's clients cannot see.
+//! Judges, with real processes, for the lines of testing/promises.md that the audit's clients cannot see.
 //! None has an upper bound on time. Where one instance will do there is no other, to find it slow.
 
 #![expect(clippy::disallowed_methods, reason = "real processes are timed in real time")]

@@ -360,7 +360,7 @@ fn known_issue_every_select_list_is_worked_out_once_more_when_its_set_ends() {
     assert_ne!(count, statements.len(), "all of them differ");
 }
 
-/// One of each kind that `journal/attack-on-migrations.md` lists.
+/// One of each kind that `journal/checks/attack-on-migrations.md` lists.
 #[test]
 #[should_panic(expected = "all of them differ")]
 fn known_issue_every_mistake_gets_postgresqls_error() {

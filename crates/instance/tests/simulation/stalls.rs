@@ -1,4 +1,4 @@
-//! Bounds of docs/promises.md that the audit has found missed, or that are too fine for it to judge.
+//! Bounds of testing/promises.md that the audit has found missed, or that are too fine for it to judge.
 
 use std::time::Duration;
 

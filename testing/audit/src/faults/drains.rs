@@ -41,7 +41,7 @@ pub fn restart_in_turn(stage: &mut Stage) {
     }
 }
 
-/// As `docs/operations.md` has it: one process at a time, and all is well between two.
+/// As `docs/disks-and-instances.md` has it: one process at a time, and all is well between two.
 pub fn upgrade_in_turn(stage: &mut Stage) {
     stage.cluster.upgrade();
     for disk in stage.cluster.disks() {

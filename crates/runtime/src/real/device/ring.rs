@@ -73,7 +73,7 @@ impl Driver {
         }
     }
 
-    #[expect(unsafe_code, reason = "journal/11-disk-io-engine.md measures what this buys")]
+    #[expect(unsafe_code, reason = "journal/decisions/11-disk-io-engine.md measures the gain")]
     fn enqueue(&mut self, job: Job) {
         let key = self.running.insert(job);
         let transfer = &mut self.running[key].transfer;

@@ -1,3 +1,0 @@
-# One bad sector stopped a rebuild for ever
-
-It had the same cause as [two-bad-sectors-lose-a-disk](bug-two-bad-sectors-lose-a-disk.md), where the fix, its tests and its cost are told.

@@ -1,3 +1,0 @@
-# A caller's search path redirected a hardened routine
-
-It had the same cause as [routine-truncates-the-callers-table](bug-routine-truncates-the-callers-table.md), where the fix, its tests and its cost are told.

@@ -1,0 +1,17 @@
+# An instance that is silent with the schema stalls all work
+
+**Open.** Every transaction reads the schema's version, and a change of schema has that page to itself from its commit until the next reader fetches it.
+If its instance falls silent then, all work waits for the eviction, 2 to 4 s. P29 allows that only for the dead instance's own data. Temporary tables and `setval` are such changes.
+
+**Why the wait is needed.** The silent instance may have committed and answered: a `REVOKE`, a new constraint, a dropped table. Its log ends only with its fence, so until then
+no survivor can know that, or which table it was about. To serve any table could break P8.
+
+| option | why not |
+|---|---|
+| Call the roll before the page is recalled | [Done](../decisions/26-answering-in-time.md). It covers an instance that was silent already. |
+| Hand the page back before the answer | Tried in code: the changer had every member load the catalog, and waited up to 0.5 s for that. Paused at a random moment among changes 20 ms apart, it then stalled a nearly idle reader in 1 run of 20, against all 20. But it stalled a busy one in 3 of 20, against 2, since that fetches the page as soon by itself. And no test could any longer count on an instance with a stale catalog, which is where wrong answers hide. Dropped. |
+| Evict after 0.6 s, as a busy hub is | The stall stays, and any instance that has made a temporary table loses its seat for a hiccup. |
+| A version for each table, and a private catalog for temporary ones | It would mend this. But invariant 3 of `sql`, on which plans, holds, drafts and forwarding rest, would have to be proved again. That risks wrong answers, to shorten a bounded wait. |
+
+**Tests.** `bounds::known_issue_other_tables_are_served_while_an_instance_is_silent_with_the_schema` shows it, and
+`an_instance_that_falls_silent_with_the_schema_holds_the_others_up_only_until_its_eviction` holds it to P30's 4 s.
