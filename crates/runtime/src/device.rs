@@ -24,8 +24,8 @@ pub enum Durability {
 /// Storage addressed in bytes. Offsets and lengths are multiples of [`conclave_types::BLOCK_SIZE`]
 /// and lie within the device; others fail with [`io::ErrorKind::InvalidInput`].
 ///
-/// Operations in flight together take effect in any order. Each block of a write lands whole or not
-/// at all, but a write that fails or is interrupted may land any subset of its blocks.
+/// Operations in flight together take effect in any order. Each sector of 512 bytes lands whole or
+/// not at all, but a write that fails or is interrupted may land any subset of its sectors.
 pub trait BlockDevice: Send + Sync {
     /// The device's size in bytes.
     fn size(&self) -> u64;

@@ -149,7 +149,8 @@ impl State {
             None => Ok(self.carry_out(index, serial, action)),
             Some(error) => {
                 if matches!(action, Action::Flush) {
-                    device.medium.lose_power(&mut self.random);
+                    let tears = self.settings.tears_blocks.then_some(&mut self.tears);
+                    device.medium.lose_power(&mut self.random, tears);
                 }
                 self.carry_out_in_part(index, action);
                 Err(error)
@@ -172,14 +173,18 @@ impl State {
         Bytes::new()
     }
 
-    /// Tears an operation: none, some or all of its blocks land.
+    /// Tears an operation: none, some or all of its blocks land, and some of those only in part.
     fn carry_out_in_part(&mut self, index: usize, action: Action) {
         let share = [0.0, 0.5, 0.9, 1.0][self.random.random_range(0..4)];
         match action {
             Action::Write { offset, data, .. } => {
                 for start in (0..data.len()).step_by(BLOCK_SIZE) {
                     if self.chance(share) {
-                        let block = data.slice(start..start + BLOCK_SIZE);
+                        let mut block = data.slice(start..start + BLOCK_SIZE);
+                        if self.settings.tears_blocks {
+                            let number = (offset + start as u64) / BLOCK_SIZE as u64;
+                            block = self.devices[index].medium.tear(number, block, &mut self.tears);
+                        }
                         self.land(index, offset + start as u64, block, Durability::Volatile);
                     }
                 }
@@ -220,7 +225,8 @@ impl State {
 
     pub(crate) fn lose_cached_writes_of(&mut self, process: usize) {
         for device in self.devices.iter_mut().filter(|device| device.process == process) {
-            device.medium.lose_power(&mut self.random);
+            let tears = self.settings.tears_blocks.then_some(&mut self.tears);
+            device.medium.lose_power(&mut self.random, tears);
         }
     }
 

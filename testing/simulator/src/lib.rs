@@ -49,6 +49,7 @@
 //! What it cannot find: tasks change places only at an `await`, so a race between two threads inside
 //! synchronous code needs a test with real threads.
 
+mod budget;
 mod device;
 mod executor;
 mod fuzz;
@@ -62,6 +63,7 @@ mod socket;
 mod state;
 mod world;
 
+pub use budget::{Budget, DiskFault, Outcome};
 pub use device::{BlocksWritten, DeviceFailure, DeviceSpeed, Drive};
 pub use executor::Simulation;
 pub use fuzz::fuzz;

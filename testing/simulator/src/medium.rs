@@ -7,6 +7,11 @@ use bytes::Bytes;
 use conclave_types::BLOCK_SIZE;
 use rand::Rng;
 
+const SECTOR_BYTES: usize = 512;
+
+/// How likely a block is to tear, if its write is cut short or its machine loses power before a flush.
+const TEAR_CHANCE: f64 = 0.3;
+
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// A copy of a device's contents, from [`crate::Drive::snapshot`].
@@ -93,11 +98,28 @@ impl Medium {
         });
     }
 
-    /// Leaves each block at any one of the versions that it has had since it was last stored.
-    pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
+    /// What is left if a write of `block` is cut short: all of it, or some of its sectors.
+    pub(crate) fn tear(&self, number: u64, block: Bytes, random: &mut impl Rng) -> Bytes {
+        if !random.random_bool(TEAR_CHANCE) {
+            return block;
+        }
+        let old = self.block(number);
+        let sectors = old.chunks(SECTOR_BYTES).zip(block.chunks(SECTOR_BYTES));
+        Vec::from_iter(sectors.map(|(old, new)| if random.random() { new } else { old }))
+            .concat()
+            .into()
+    }
+
+    /// Leaves each block at any one of the versions that it has had since it was last stored, perhaps torn.
+    pub(crate) fn lose_power(&mut self, random: &mut impl Rng, mut tears: Option<&mut impl Rng>) {
         for (number, mut versions) in std::mem::take(&mut self.cached) {
             versions.truncate(random.random_range(0..=versions.len()));
-            self.stored.extend(versions.pop().map(|(_, block)| (number, block)));
+            let Some((_, mut block)) = versions.pop() else { continue };
+            if let Some(random) = &mut tears {
+                self.stored.extend(versions.pop().map(|(_, before)| (number, before)));
+                block = self.tear(number, block, random);
+            }
+            self.stored.insert(number, block);
         }
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct State {
     pub(crate) settings: Settings,
     pub(crate) now: Instant,
     pub(crate) random: Pcg64Mcg,
+    /// Decides how blocks tear, and nothing else.
+    pub(crate) tears: Pcg64Mcg,
     pub(crate) fingerprint: FxHasher,
     events: BinaryHeap<Reverse<(Instant, u64, Event)>>,
     next_serial: u64,
@@ -65,6 +67,7 @@ impl State {
         Self {
             settings: Settings { parallelism: random.random_range(1..=4), ..Settings::default() },
             now: Instant::default(),
+            tears: Pcg64Mcg::seed_from_u64(!seed),
             random,
             fingerprint: FxHasher::default(),
             events: BinaryHeap::new(),

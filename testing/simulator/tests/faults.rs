@@ -137,6 +137,7 @@ fn a_jump_of_the_monotonic_clock_fires_timers_early() {
 #[test]
 fn a_power_cut_keeps_what_is_durable_and_tears_the_rest() {
     let coverage = simulate(0..40, |world| async move {
+        world.configure(|settings| settings.tears_blocks = true);
         let process = world.process("disk");
         let device = open(&process.boot()).await;
         device.write(0, blocks(1, 1), Durability::Volatile).await.unwrap();
@@ -147,9 +148,11 @@ fn a_power_cut_keeps_what_is_durable_and_tears_the_rest() {
         process.cut_power();
 
         let contents = open(&process.boot()).await.read(0, 18 * BLOCK_SIZE).await.unwrap();
-        assert!(
-            contents.chunks(BLOCK_SIZE).all(|block| block.iter().all(|&byte| byte == block[0]))
-        );
+        let is_whole = |bytes: &[u8]| bytes.iter().all(|&byte| byte == bytes[0]);
+        assert!(contents.chunks(512).chain(contents.chunks(BLOCK_SIZE).take(2)).all(is_whole));
+        if !contents.chunks(BLOCK_SIZE).all(is_whole) {
+            world.runtime().probe("block torn");
+        }
         let firsts: Vec<u8> = contents.chunks(BLOCK_SIZE).map(|block| block[0]).collect();
         assert_eq!(firsts[..2], [1, 2]);
         for (name, part, byte) in [
@@ -161,7 +164,7 @@ fn a_power_cut_keeps_what_is_durable_and_tears_the_rest() {
             }
         }
     });
-    coverage.assert_reached(&["unflushed write torn", "write in flight torn"]);
+    coverage.assert_reached(&["block torn", "unflushed write torn", "write in flight torn"]);
 }
 
 #[test]
