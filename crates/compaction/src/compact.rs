@@ -78,10 +78,10 @@ impl Compactor {
 
     fn compacting_members(&self) -> Vec<Member> {
         let view = self.membership().view();
-        let hub = self.router.hub();
+        let owners = self.router.owners();
         let mut members = Vec::from_iter(view.on_duty());
         if members.len() > 1 {
-            members.retain(|&member| Some(member) != hub);
+            members.retain(|member| !owners.contains(member));
         }
         members
     }

@@ -83,7 +83,9 @@ impl Compactor {
             busy.retain(|_, task| task.now_or_never().is_none());
             agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
             let is_rival = self.runtime().buggify("flush: a rival");
-            let advice = if let Some(hub) = self.router.other_hub().filter(|_| !is_rival) {
+            // Flushes are planned where they are published.
+            let planner = self.router.other_owner(TreeId::MANIFESTS, &[]);
+            let advice = if let Some(hub) = planner.filter(|_| !is_rival) {
                 report.handed_over = agenda.lock().budget.take_all();
                 let advice = self.report(hub, report).await;
                 advice.as_ref().inspect(|advice| bequest.clone_from(&advice.bequest));
@@ -104,8 +106,8 @@ impl Compactor {
                 agenda.advice.clone()
             };
             self.choose_proxies(&advice.memories);
-            database.slow_large_commits(advice.is_behind);
-            database.set_warm_trees(advice.warm_trees);
+            database.meters().growth.set_too_fast(advice.is_behind);
+            database.meters().lookups.set_warm_trees(advice.warm_trees);
         }
     }
 
@@ -213,10 +215,11 @@ impl Compactor {
         written: mpsc::Sender<Writing>,
     ) -> Result<()> {
         let mut flush = self.database().read_manifest(tree).await?.generation().next();
-        let (hub, mut next) = (self.router.other_hub(), Some(start));
-        // Going on would take the leaves from a new hub.
-        let is_in_place = || self.router.other_hub().is_none_or(|it| Some(it) == hub);
-        while let Some(low) = next.filter(|_| is_in_place()) {
+        let owner = |key: &[u8]| self.router.other_owner(tree, key);
+        let (first_owner, mut next) = (owner(&start), Some(start));
+        // Going on would take the leaves from another owner.
+        let is_in_place = |key: &Vec<u8>| owner(key).is_none_or(|it| Some(it) == first_owner);
+        while let Some(low) = next.filter(is_in_place) {
             let place = written.reserve().await.map_err(|_| Error::Unavailable)?;
             if take == Take::All && self.is_crowded_by_waste().await {
                 self.runtime().probe("flush: put off, as runs are mostly padding");

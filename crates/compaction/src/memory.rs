@@ -62,7 +62,9 @@ impl Compactor {
             self.runtime().sleep(self.settings.tick).await;
             let arrived = pages.arrivals() - std::mem::replace(&mut arrivals, pages.arrivals());
             let rate = arrived as f64 / self.settings.tick.as_secs_f64();
-            if rate > IDLE_PAGES_PER_SECOND || self.router.other_hub().is_none() {
+            let owners = self.router.owners();
+            let has_rows = owners.is_empty() || owners.contains(&self.database().me());
+            if rate > IDLE_PAGES_PER_SECOND || has_rows {
                 wanted_at = self.runtime().now();
             }
             let eighths = match self.runtime().now() - wanted_at >= IDLE_AFTER {

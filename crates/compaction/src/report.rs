@@ -60,13 +60,13 @@ impl Reporter {
         let pages = database.forest().pages().statistics();
         let read = pages.pages_read - std::mem::replace(&mut self.pages_read, pages.pages_read);
         let misses = if pages.evicted_pages > 0 { read } else { 0 };
-        let lookups = Vec::from_iter(database.take_lookups());
+        let lookups = Vec::from_iter(database.meters().lookups.take());
         // A scan or a recovery reads pages too.
         let sampled: u64 = lookups.iter().map(|(_, it)| it.all).sum();
         Report {
-            growth: Vec::from_iter(database.take_growth()),
+            growth: Vec::from_iter(database.meters().growth.take()),
             handed_over: Vec::new(),
-            clutter: Vec::from_iter(database.take_clutter()),
+            clutter: Vec::from_iter(database.meters().clutter.take()),
             lookups,
             misses: misses.min(sampled * database.settings().growth_sampling),
             memory: database.runs().memory(),

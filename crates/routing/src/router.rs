@@ -77,12 +77,23 @@ impl Router {
 
     /// Whether small transactions are likely to be using the tree all the time.
     pub fn is_busy(&self, tree: TreeId) -> bool {
-        self.placement.is_hot(tree) || self.database.is_busy()
+        self.placement.is_hot(tree) || self.database.committer().is_busy()
     }
 
-    /// There is none just after a start, or without forwarding.
-    pub fn hub(&self) -> Option<Member> {
+    /// The member that had better do the work on this row. There is none just after a start, or without
+    /// forwarding. One hub owns all rows.
+    pub fn owner(&self, _tree: TreeId, _key: &[u8]) -> Option<Member> {
         self.placement.hub()
+    }
+
+    /// The row's owner, if that is another instance.
+    pub fn other_owner(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
+        self.owner(tree, key).filter(|&owner| owner != self.database.me())
+    }
+
+    /// The members that own any rows.
+    pub fn owners(&self) -> Vec<Member> {
+        self.placement.hub().into_iter().collect()
     }
 
     /// The hub, if it is another instance.

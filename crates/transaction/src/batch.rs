@@ -72,11 +72,11 @@ impl Transaction {
     /// Whether there is a row `key`. Unless the transaction has written it, the answer is `guess`.
     pub fn assume_exists(&mut self, tree: TreeId, key: &[u8], guess: bool) -> Result<bool> {
         assert!(self.may_assume(), "invariant 1: an assumption would never be settled");
-        if let Some(written) = self.attempt.writes.get(tree, key, None) {
+        if let Some(written) = self.attempt.proposal.writes.get(tree, key, None) {
             return Ok(written.is_some());
         }
         let fact = if guess { Fact::Present } else { Fact::Absent };
-        self.attempt.assumptions.push(Assumption::new(tree, key, fact));
+        self.attempt.proposal.assumptions.push(Assumption::new(tree, key, fact));
         self.attempt.unconfirmed = true;
         self.account_for_memory().map(|()| guess)
     }
@@ -84,8 +84,11 @@ impl Transaction {
     /// Whether another member had better confirm or commit it, and can.
     pub fn is_batch(&self) -> bool {
         let attempt = &self.attempt;
-        let changes_trees = !attempt.attached.is_empty() || attempt.dropped_a_tree;
-        !attempt.assumptions.is_empty() && !attempt.reads.has_ranges() && !changes_trees
+        let changes_trees =
+            !attempt.proposal.attached.is_empty() || attempt.proposal.dropped_a_tree;
+        !attempt.proposal.assumptions.is_empty()
+            && !attempt.proposal.reads.has_ranges()
+            && !changes_trees
     }
 
     /// Appends a batch's reads for [`Self::import`], and its writes if it is to be committed.
@@ -93,10 +96,10 @@ impl Transaction {
         assert!(self.is_batch(), "invariant 1: a scan cannot be exported");
         self.let_go();
         self.ask_runs().await?;
-        let read = Vec::from_iter(self.attempt.reads.as_assumptions());
-        let all = Vec::from_iter(read.iter().chain(&self.attempt.assumptions));
+        let read = Vec::from_iter(self.attempt.proposal.reads.as_assumptions());
+        let all = Vec::from_iter(read.iter().chain(&self.attempt.proposal.assumptions));
         codec::encode_into(&all, output);
-        for write in self.attempt.writes.iter().filter(|_| with_writes) {
+        for write in self.attempt.proposal.writes.iter().filter(|_| with_writes) {
             codec::encode_into::<Write>(&(write.tree, write.key, write.value), output);
         }
         Ok(())
@@ -118,15 +121,15 @@ impl Transaction {
         let (assumptions, writes): (Vec<Assumption>, _) =
             codec::decode_prefix(batch).expect("members encode them");
         let (of_root, others) = assumptions.into_iter().partition(|it| it.tree == TreeId::ROOT);
-        (self.attempt.assumptions, self.attempt.unconfirmed) = (of_root, true);
+        (self.attempt.proposal.assumptions, self.attempt.unconfirmed) = (of_root, true);
         self.will_write = true;
         self.settle_assumptions().await?;
         if !self.database.0.runtime.planted(Bug::ImportIgnoresPatches) {
             self.heed_all_patches().await?;
         }
-        self.attempt.assumptions = others;
+        self.attempt.proposal.assumptions = others;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
-            self.attempt.writes.set(tree, key, value, None);
+            self.attempt.proposal.writes.set(tree, key, value, None);
             if index % (4 * WAVE) == 0 {
                 self.account_for_memory()?;
                 self.database.0.runtime.yield_now().await;
@@ -135,9 +138,18 @@ impl Transaction {
         self.account_for_memory()
     }
 
+    /// Its commit fails if another patch comes first.
+    async fn heed_all_patches(&mut self) -> Result<()> {
+        let count = self.patch_count().await?;
+        if !self.database.0.patching.has_heeded(count) {
+            self.let_go();
+        }
+        self.database.heed_patches(count).await
+    }
+
     /// Does the disk reads that the assumptions need, in order of key, so that nobody else has to.
     async fn ask_runs(&mut self) -> Result<()> {
-        let (database, assumptions) = (&self.database, &mut self.attempt.assumptions);
+        let (database, assumptions) = (&self.database, &mut self.attempt.proposal.assumptions);
         assumptions.sort_unstable_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
         let mut unsettled = Vec::new();
         for it in assumptions.iter_mut().filter(|it| matches!(it.fact, Fact::Absent)) {
@@ -169,16 +181,17 @@ impl Transaction {
 
     /// Turns the assumptions into reads. They stay until that is done, in case it is broken off.
     pub(crate) async fn settle_assumptions(&mut self) -> Result<()> {
-        while !self.attempt.assumptions.is_empty() {
-            let first = self.attempt.assumptions.len().saturating_sub(WAVE);
-            let mut wants =
-                Vec::from_iter(self.attempt.assumptions[first..].iter().map(Assumption::want));
+        while !self.attempt.proposal.assumptions.is_empty() {
+            let first = self.attempt.proposal.assumptions.len().saturating_sub(WAVE);
+            let mut wants = Vec::from_iter(
+                self.attempt.proposal.assumptions[first..].iter().map(Assumption::want),
+            );
             if !self.database.0.forest.warm(&mut wants) {
                 self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
             }
             for near in Vec::from_iter(wants.iter().map(|want| want.near)).into_iter().rev() {
                 self.settle_last(near).await?;
-                self.attempt.assumptions.pop();
+                self.attempt.proposal.assumptions.pop();
             }
             self.account_for_memory()?;
             self.database.0.runtime.yield_now().await;
@@ -187,7 +200,7 @@ impl Transaction {
     }
 
     async fn settle_last(&mut self, near: Option<conclave_pages::PageId>) -> Result<()> {
-        let last = self.attempt.assumptions.last().expect("one is left");
+        let last = self.attempt.proposal.assumptions.last().expect("one is left");
         let (tree, key, agrees_with) = (last.tree, last.key.clone(), last.agrees_with);
         // As with findings, a generation that has not arrived here is not trusted, nor one before a patch.
         let is_current = |it: &Manifest| (it.floor()..=it.generation()).contains(&agrees_with);
@@ -202,11 +215,15 @@ impl Transaction {
         let free = matches!(last.fact, Fact::Absent)
             .then(|| self.database.0.forest.read(last.want().near(near), is_free));
         match free.flatten().flatten() {
-            Some(source) => self.attempt.reads.add_point((tree, &key), (agrees_with, None), source),
+            Some(source) => {
+                self.attempt.proposal.reads.add_point((tree, &key), (agrees_with, None), source)
+            }
             None => Box::pin(self.read_stored(tree, &key)).await?,
         }
-        let (fact, reads) =
-            (&self.attempt.assumptions.last().expect("one is left").fact, &mut self.attempt.reads);
+        let (fact, reads) = (
+            &self.attempt.proposal.assumptions.last().expect("one is left").fact,
+            &mut self.attempt.proposal.reads,
+        );
         if !fact.admits(reads.last_value()) {
             self.database.0.runtime.probe("transaction: an assumption was wrong");
             self.has_assumed_wrongly = true;
@@ -215,7 +232,7 @@ impl Transaction {
         if matches!(fact, Fact::Present) {
             reads.disregard_last_value();
         }
-        self.attempt.writes.locate(tree, &key, reads.recent_page(tree, &key));
+        self.attempt.proposal.writes.locate(tree, &key, reads.recent_page(tree, &key));
         Ok(())
     }
 }

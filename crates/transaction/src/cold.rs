@@ -90,6 +90,19 @@ pub(crate) struct Beneath<'a> {
 }
 
 impl Database {
+    /// Invariant 6. A flush that has only copied the leaf may yet publish the row. After its trim, all
+    /// generations that a reader may use agree on the leaf's keys, so any of them can be asked.
+    pub(crate) fn needs_tombstone(&self, tree: TreeId, leaf: &Leaf, key: &[u8]) -> bool {
+        let marks = leaf.marks();
+        let is_hasty = self.0.runtime.planted(Bug::NoTombstoneUntilTrim);
+        if marks.copied > marks.trimmed && !is_hasty {
+            return true;
+        }
+        let excludes = |it: &Manifest| it.generation() >= marks.trimmed && it.levels.excludes(key);
+        marks.trimmed > Generation::NONE
+            && self.0.manifests.with_known(tree, excludes) != Some(true)
+    }
+
     /// The runs' value for `key`, and their generation.
     pub(crate) async fn cold_value(
         &self,
@@ -219,7 +232,7 @@ impl ColdCursor {
             });
         }
         if passed > TOMBSTONES_BEARABLE * rows.len().max(1) && portion.rows < usize::MAX {
-            database.note_clutter(tree, (range, direction), passed);
+            database.meters().clutter.add(tree, (range, direction), passed);
         }
         self.position = left.start(direction).into();
         let cold = Cold { generation: self.manifest.generation(), rows };

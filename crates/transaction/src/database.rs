@@ -12,15 +12,13 @@ use conclave_tree::Forest;
 use conclave_types::Member;
 
 use crate::clutter::ClutterMeter;
+use crate::commit::{Commit, Committer, Committing};
 use crate::fresh::FreshTrees;
 use crate::growth::GrowthMeter;
-use crate::large::LargeCommits;
-use crate::last_writes::LastWrites;
 use crate::lookups::LookupMeter;
 use crate::manifest::Manifests;
 use crate::memory::{Budget, Share};
 use crate::patch::Patching;
-use crate::proof::Proofs;
 use crate::proxy::Proxies;
 use crate::queue::Queues;
 use crate::snapshot::Snapshots;
@@ -42,21 +40,25 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub memory: Budget,
     pub turns: Turns,
-    pub large_commits: LargeCommits,
     pub snapshots: Snapshots,
     pub queues: Arc<Queues>,
-    pub last_writes: LastWrites,
-    pub proofs: Proofs,
+    pub committing: Committing,
     pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub fresh: FreshTrees,
     pub manifests: Manifests,
-    pub growth: GrowthMeter,
+    pub meters: Meters,
     pub patching: Patching,
-    pub clutter: ClutterMeter,
-    pub lookups: LookupMeter,
     pub proxies: Proxies,
     pub counters: Counters,
     unique_keys: AtomicU64,
+}
+
+/// What this instance's transactions do to the trees, from which it is decided where rows should lie.
+#[derive(Default)]
+pub struct Meters {
+    pub growth: GrowthMeter,
+    pub clutter: ClutterMeter,
+    pub lookups: LookupMeter,
 }
 
 #[derive(Default)]
@@ -116,18 +118,14 @@ impl Database {
             forest: forest.clone(),
             memory: Budget::new(settings.transaction_memory_bytes),
             turns: Turns::new(runtime.clone()),
-            large_commits: LargeCommits::default(),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
-            last_writes: LastWrites::new(),
-            proofs: Proofs::default(),
+            committing: Committing::default(),
             queues: Queues::start(runtime, membership, &settings),
             hooks: OnceLock::new(),
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),
-            growth: GrowthMeter::default(),
+            meters: Meters::default(),
             patching: Patching::default(),
-            clutter: ClutterMeter::default(),
-            lookups: LookupMeter::default(),
             proxies: Proxies::default(),
             counters: Counters::default(),
             unique_keys: AtomicU64::new(0),
@@ -137,8 +135,11 @@ impl Database {
         database.serve_as_proxy();
         runtime.spawn(database.clone().reclaim_trees());
         runtime.spawn(database.clone().announce_drops());
-        runtime.spawn(database.clone().spill_before_images());
-        runtime.spawn(database.clone().stop_keeping_last_writes());
+        let (spiller, Self(shared)) = (database.clone(), database.clone());
+        runtime.spawn(async move { spiller.0.snapshots.keep_spilling(&spiller).await });
+        runtime.spawn(async move {
+            shared.committing.last_writes.stop_whenever_unwanted(&shared.runtime).await;
+        });
         database
     }
 
@@ -163,6 +164,27 @@ impl Database {
         let mut transaction = self.begin_aged(age);
         transaction.origin = Some(origin);
         transaction
+    }
+
+    pub fn committer(&self) -> Committer<'_> {
+        Committer(self)
+    }
+
+    /// See [`Committer::release`].
+    pub async fn release(&self, commit: Commit) -> Result<()> {
+        self.committer().release(commit).await
+    }
+
+    pub fn slow_large_commits(&self, is_too_fast: bool) {
+        self.0.meters.growth.set_too_fast(is_too_fast);
+    }
+
+    pub fn is_slowing_large_commits(&self) -> bool {
+        self.0.meters.growth.is_too_fast()
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
     }
 
     pub fn runtime(&self) -> &Runtime {

@@ -5,7 +5,6 @@
 //! trimmed since. Anything else is simply read again, so no answer depends on what is here.
 
 use conclave_pages::Mode;
-use conclave_profile::Wait;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{Direction, KeyRange, codec, key_after};
 use futures::future::{BoxFuture, join_all};
@@ -14,16 +13,16 @@ use serde::{Deserialize, Serialize};
 use crate::access_set::{Extent, Touch};
 use crate::cold::{Beneath, Cold, Entry, Portion};
 use crate::manifest::Manifest;
-use crate::{AccessSet, Database, Rows, Transaction};
+use crate::{Database, Rows};
 
 /// The findings are searched one by one, and travel with their transaction.
-const TOUCHES_MAX: usize = 128;
+pub(crate) const TOUCHES_MAX: usize = 128;
 const BYTES_MAX: usize = 24 << 10;
 const BYTES_OF_ONE_MAX: usize = 8 << 10;
 
 /// Encoded [`Finding`]s, each followed by its rows in ascending order.
 #[derive(Default)]
-pub(crate) struct Findings(Vec<u8>);
+pub(crate) struct Findings(pub Vec<u8>);
 
 /// The runs of this generation have just so many rows from `low` up to `high`.
 #[derive(Serialize, Deserialize)]
@@ -109,59 +108,6 @@ impl Findings {
     }
 }
 
-impl Transaction {
-    /// Reads, in one wave, what the runs have for the rows that the transaction is expected to touch.
-    pub async fn look_ahead(&mut self, access_set: &AccessSet) {
-        self.findings.0.clear();
-        let (database, mut unsettled) = (&self.database, Vec::new());
-        if database.0.manifests.is_empty() || self.is_on_snapshot() {
-            return;
-        }
-        let has_proxies = database.0.proxies.are_wanted();
-        for touch in access_set.touches().take(TOUCHES_MAX) {
-            if matches!(touch.extent, Extent::Row) && database.0.lookups.is_warm(touch.tree) {
-                continue;
-            }
-            let lack = self.findings.settle(database, touch);
-            let is_open = lack == Lack::Read || (lack == Lack::Ends && has_proxies);
-            // A row that is both checked as a parent and updated is read once.
-            let is_twin = |other: &&Touch| touch.is_same_row_as(other);
-            if is_open && !unsettled.iter().any(is_twin) && !database.is_decided_here(touch) {
-                unsettled.push(touch);
-            }
-        }
-        if unsettled.is_empty() {
-            return;
-        }
-        let _waiting = self.stopwatch.wait(Wait::DiskRead);
-        self.findings.fetch(database, unsettled).await;
-    }
-
-    /// The same for many rows that will be read right here. It only brings their blocks into the cache.
-    pub async fn warm_runs(&self, access_set: &AccessSet) {
-        let database = &self.database;
-        let needs_read = |touch: &&Touch| {
-            let may_hold = |it: &Manifest| !it.levels.excludes(&touch.key);
-            database.0.manifests.with_known(touch.tree, may_hold) == Some(true)
-                && !database.is_decided_here(touch)
-        };
-        let touches = Vec::from_iter(access_set.touches().filter(needs_read));
-        let _waiting = self.stopwatch.wait(Wait::DiskRead);
-        for wave in touches.chunks(TOUCHES_MAX) {
-            join_all(Vec::from_iter(wave.iter().map(|touch| database.read_ahead_of(touch)))).await;
-        }
-    }
-
-    /// What [`Self::look_ahead`] found, for another member's [`Self::take_findings`].
-    pub fn findings(&self) -> &[u8] {
-        &self.findings.0
-    }
-
-    pub fn take_findings(&mut self, findings: &[u8]) {
-        findings.clone_into(&mut self.findings.0);
-    }
-}
-
 /// What a touch still needs, after all that memory says of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lack {
@@ -195,7 +141,7 @@ impl Findings {
     }
 
     /// From a proxy, or else from the disks. Boxed, as most transactions never come to it.
-    fn fetch<'a>(
+    pub fn fetch<'a>(
         &'a mut self,
         database: &'a Database,
         mut touches: Vec<&'a Touch>,
@@ -211,7 +157,7 @@ impl Findings {
 
     /// Whoever needs what could not be read will meet the error itself.
     pub async fn read(&mut self, database: &Database, touches: &[&Touch]) {
-        let reads = Vec::from_iter(touches.iter().map(|touch| database.read_ahead_of(touch)));
+        let reads = Vec::from_iter(touches.iter().map(|touch| touch.read_ahead(database)));
         for (touch, found) in touches.iter().zip(join_all(reads).await) {
             if let Some((cold, range)) = found {
                 let high = if range.high == key_after(&range.low) { &[] } else { &range.high[..] };
@@ -225,28 +171,28 @@ impl Findings {
     }
 }
 
-impl Database {
-    fn is_decided_here(&self, touch: &Touch) -> bool {
-        let want = Want::new(touch.tree, &touch.key, Side::At, Mode::Shared);
-        let decides = |leaf: &Leaf| matches!(Entry::of(leaf, &touch.key), Entry::Decided(_));
-        matches!(touch.extent, Extent::Row) && self.0.forest.read(want, decides) == Some(true)
+impl Touch {
+    pub(crate) fn is_decided_here(&self, database: &Database) -> bool {
+        let want = Want::new(self.tree, &self.key, Side::At, Mode::Shared);
+        let decides = |leaf: &Leaf| matches!(Entry::of(leaf, &self.key), Entry::Decided(_));
+        matches!(self.extent, Extent::Row) && database.0.forest.read(want, decides) == Some(true)
     }
 
-    async fn read_ahead_of(&self, touch: &Touch) -> Option<(Cold, KeyRange)> {
-        let (range, direction, rows) = match (&touch.extent, touch.side) {
+    pub(crate) async fn read_ahead(&self, database: &Database) -> Option<(Cold, KeyRange)> {
+        let (range, direction, rows) = match (&self.extent, self.side) {
             (Extent::Rows { end, limit }, Side::At) => {
-                (KeyRange::new(&touch.key, end), Direction::Forward, *limit)
+                (KeyRange::new(&self.key, end), Direction::Forward, *limit)
             }
             (Extent::Rows { end, limit }, _) => {
-                (KeyRange::new(end, &touch.key), Direction::Backward, *limit)
+                (KeyRange::new(end, &self.key), Direction::Backward, *limit)
             }
-            _ => (KeyRange::only(&touch.key), Direction::Forward, 1),
+            _ => (KeyRange::only(&self.key), Direction::Forward, 1),
         };
-        let (tree, trimmed) = (touch.tree, Generation::NONE);
+        let (tree, trimmed) = (self.tree, Generation::NONE);
         let beneath = Beneath { tree, range: &range, rest: &range, trimmed };
         let portion = Portion { direction, rows, bytes: BYTES_OF_ONE_MAX };
         let (Cold { generation, rows }, covered) =
-            self.cold_rows(&mut None, beneath, portion).await.ok()?;
+            database.cold_rows(&mut None, beneath, portion).await.ok()?;
         (!covered.is_empty()).then(|| (Cold { generation, rows: rows.ordered(direction) }, covered))
     }
 }

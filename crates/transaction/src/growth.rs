@@ -26,7 +26,7 @@ pub struct Growth {
 }
 
 #[derive(Default)]
-pub(crate) struct GrowthMeter {
+pub struct GrowthMeter {
     trees: Mutex<HashMap<TreeId, Growth>>,
     /// Whether flushes have fallen behind.
     is_too_fast: Watched<bool>,
@@ -77,35 +77,31 @@ impl Growth {
 }
 
 impl GrowthMeter {
-    pub fn add(&self, growth: &[(TreeId, Growth)]) {
+    pub(crate) fn add(&self, growth: &[(TreeId, Growth)]) {
         if !growth.is_empty() {
             let mut trees = self.trees.lock();
             growth.iter().for_each(|&(tree, more)| *trees.entry(tree).or_default() += more);
         }
     }
-}
 
-impl Database {
     /// How trees have grown since the last call, estimated from a sample of the commits.
-    pub fn take_growth(&self) -> HashMap<TreeId, Growth> {
-        std::mem::take(&mut self.0.growth.trees.lock())
+    pub fn take(&self) -> HashMap<TreeId, Growth> {
+        std::mem::take(&mut self.trees.lock())
     }
 
     /// Says whether large commits are to wait a while, so that an upload cannot fill the cache faster
     /// than it is flushed.
-    pub fn slow_large_commits(&self, is_too_fast: bool) {
-        if self.0.growth.is_too_fast.get() != is_too_fast {
-            self.0.growth.is_too_fast.set(is_too_fast);
+    pub fn set_too_fast(&self, is_too_fast: bool) {
+        if self.is_too_fast() != is_too_fast {
+            self.is_too_fast.set(is_too_fast);
         }
     }
 
-    pub(crate) async fn await_flushes(&self) {
-        let caught_up = self.0.growth.is_too_fast.wait_until(|&is_too_fast| !is_too_fast);
-        // With a full disk group they never do.
-        let _ = self.0.runtime.timeout(self.0.settings.turn_limit, caught_up).await;
+    pub fn is_too_fast(&self) -> bool {
+        self.is_too_fast.get()
     }
 
-    pub fn is_slowing_large_commits(&self) -> bool {
-        self.0.growth.is_too_fast.get()
+    pub(crate) async fn slowed(&self) {
+        self.is_too_fast.wait_until(|&is_too_fast| !is_too_fast).await;
     }
 }

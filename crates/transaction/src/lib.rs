@@ -10,14 +10,15 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | `transaction`, `reads`, `writes`, `commit` | one transaction, from its first read to its answer |
+//! | `transaction`, `reads`, `writes` | one transaction, from its first read to its answer |
+//! | `commit` | what it proposes, and the committer that validates and applies that |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set` | the rows that it is expected to touch, so that they are fetched in one wave |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
-//! | `turns`, `queue`, `large` | fairness to those that keep losing, lock a row, or are small |
+//! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
@@ -33,7 +34,7 @@
 //!    and this instance has been a member since the transaction began and since all that it saw came
 //!    into this cache: its own redo write proves both, and a reader asks the vote disks. A caller
 //!    that does the waiting itself is given a [`Commit`] or a [`Validated`] to wait with.
-//!    (`commit`, `proof`, `last_writes`)
+//!    (`commit::release`)
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
@@ -61,14 +62,11 @@ mod findings;
 mod fresh;
 mod growth;
 mod hooks;
-mod large;
-mod last_writes;
 mod lookups;
 mod manifest;
 mod memory;
 mod overflow;
 mod patch;
-mod proof;
 mod proxy;
 mod queue;
 mod reads;
@@ -86,19 +84,19 @@ mod writes;
 
 pub use access_set::{AccessSet, Intent};
 pub use bulk::BulkLoad;
-pub use clutter::Clutter;
+pub use clutter::{Clutter, ClutterMeter};
 pub use cold::unless_tombstone;
-pub use commit::{Commit, Confirmation, Validated};
+pub use commit::{Commit, Committer, Confirmation, Validated};
 pub use conclave_runs::{Prefixer, Purpose};
 pub use conclave_tree::{Allowance, TreeId};
 pub use conclave_types::{Direction, KeyBuffer, KeyRange};
-pub use database::{Counts, Database};
+pub use database::{Counts, Database, Meters};
 pub use draft::{Changed, Changes, Merge, Merged, Round};
 pub use error::{Error, Result};
 pub use fresh::FreshTree;
-pub use growth::Growth;
+pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
-pub use lookups::Lookups;
+pub use lookups::{LookupMeter, Lookups};
 pub use manifest::Manifest;
 pub use patch::{FlushRequest, Patch, PatchReader};
 pub use rows::{Cursor, Rows, prefix_end};

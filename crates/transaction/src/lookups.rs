@@ -6,7 +6,6 @@ use conclave_types::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Database;
 use crate::reads::ReadSet;
 
 /// Counts among the transactions that were sampled.
@@ -18,13 +17,13 @@ pub struct Lookups {
 }
 
 #[derive(Default)]
-pub(crate) struct LookupMeter {
+pub struct LookupMeter {
     trees: Mutex<HashMap<TreeId, Lookups>>,
     warm_trees: ArcSwap<Vec<TreeId>>,
 }
 
 impl LookupMeter {
-    pub fn add(&self, reads: &ReadSet) {
+    pub(crate) fn add(&self, reads: &ReadSet) {
         let mut trees = self.trees.lock();
         for (tree, is_cold) in reads.lookups().filter(|it| !TreeId::FIXED.contains(&it.0)) {
             let lookups = trees.entry(tree).or_default();
@@ -33,19 +32,17 @@ impl LookupMeter {
         }
     }
 
-    pub fn is_warm(&self, tree: TreeId) -> bool {
+    pub(crate) fn is_warm(&self, tree: TreeId) -> bool {
         self.warm_trees.load().binary_search(&tree).is_ok()
     }
-}
 
-impl Database {
     /// What has been counted since the last call.
-    pub fn take_lookups(&self) -> HashMap<TreeId, Lookups> {
-        std::mem::take(&mut self.0.lookups.trees.lock())
+    pub fn take(&self) -> HashMap<TreeId, Lookups> {
+        std::mem::take(&mut self.trees.lock())
     }
 
     /// Has [`crate::Transaction::look_ahead`] read no single rows of `trees`, which are in order.
     pub fn set_warm_trees(&self, trees: Vec<TreeId>) {
-        self.0.lookups.warm_trees.store(trees.into());
+        self.warm_trees.store(trees.into());
     }
 }

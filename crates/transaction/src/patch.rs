@@ -25,7 +25,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::cold::TOMBSTONE;
 use crate::scan::end_of_batch;
-use crate::{Database, Error, Intent, RESERVED, Result, Rows, Transaction};
+use crate::{Database, Error, RESERVED, Result, Rows};
 
 /// In the root tree, it counts the commits with patches. In another, it begins each [`Mark`].
 pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
@@ -112,6 +112,12 @@ pub(crate) struct Patching {
     flusher: Mutex<Option<mpsc::UnboundedSender<FlushRequest>>>,
     /// The manifests here have the patches of so many commits.
     heeded: AtomicU64,
+}
+
+impl Patching {
+    pub fn has_heeded(&self, count: u64) -> bool {
+        self.heeded.load(Ordering::SeqCst) >= count
+    }
 }
 
 impl Patch {
@@ -278,22 +284,5 @@ impl Database {
         let logged_at = self.0.forest.mark_as_filled(tree, Generation::NONE.next()).await?;
         self.unless_blocked(self.0.pages.durable(logged_at)).await?;
         self.read_manifest(tree).await.map(drop)
-    }
-}
-
-impl Transaction {
-    /// Its commit fails if another patch comes first.
-    pub(crate) async fn heed_all_patches(&mut self) -> Result<()> {
-        let count = self.patch_count().await?;
-        if self.database.0.patching.heeded.load(Ordering::SeqCst) < count {
-            self.let_go();
-        }
-        self.database.heed_patches(count).await
-    }
-
-    /// How many commits have had patches.
-    pub async fn patch_count(&mut self) -> Result<u64> {
-        let count = self.get(TreeId::ROOT, PATCHED_KEY, Intent::Read).await?.map(codec::decode);
-        count.unwrap_or(Ok(0)).map_err(|_| Error::Corrupt("a count is malformed".to_owned()))
     }
 }

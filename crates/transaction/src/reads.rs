@@ -9,7 +9,7 @@ use conclave_types::{Direction, KeyBuffer, KeyRange};
 
 use crate::batch::{Assumption, Fact};
 use crate::cold::{Beneath, Cold, Entry, Portion, unless_tombstone};
-use crate::last_writes::LastWrites;
+use crate::commit::LastWrites;
 use crate::{Database, Error, Result, Rows};
 
 /// More lookups than an ordinary transaction makes, and than a table has indexes.

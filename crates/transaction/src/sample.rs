@@ -1,4 +1,4 @@
-//! What a planner and its workers need: samples of trees, and readers that share a snapshot.
+//! Samples of trees, for a planner.
 
 use conclave_runs::Levels;
 use conclave_tree::{Generation, TreeId};
@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 
 use crate::cold::{Beneath, Portion, unless_tombstone};
 use crate::overflow::Header;
-use crate::{Database, RESERVED, Result, Rows, Transaction};
+use crate::{Database, RESERVED, Result, Rows};
 
 /// Rows that were there at about the time of the call. No answer may rest on them.
 pub struct Sample {
@@ -63,28 +63,4 @@ impl Database {
 
 fn short(value: &[u8]) -> &[u8] {
     if Header::is_one(value) { &[] } else { value }
-}
-
-impl Transaction {
-    /// Whether all that it sees, but for the root tree, is a snapshot, which others can read for it.
-    pub fn can_fork(&self) -> bool {
-        let has_patches = self.attempt.draft.as_ref().is_some_and(|draft| draft.has_patches());
-        self.is_on_snapshot() && self.attempt.writes.touches_only(TreeId::ROOT) && !has_patches
-    }
-
-    /// Another reader of the same snapshot. See [`Self::adopt_reads`].
-    pub fn fork(&self) -> Self {
-        assert!(self.can_fork(), "invariant 3: only a snapshot can be shared");
-        let mut reader = self.database.begin();
-        reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
-        reader.shortfall = self.shortfall.clone();
-        reader.attempt.attached.clone_from(&self.attempt.attached);
-        reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());
-        reader
-    }
-
-    /// Makes the next `confirm` cover what its forks have read so far.
-    pub fn adopt_reads(&mut self) {
-        self.attempt.unconfirmed = true;
-    }
 }

@@ -165,13 +165,17 @@ impl Transaction {
         if slice_marks.copied > Generation::NONE {
             self.note_clutter(cursor, &range, tombstones, rows.is_empty());
         }
-        self.attempt.reads.add_segment((tree, range.clone()), (&rows, cold, direction), source);
+        self.attempt.proposal.reads.add_segment(
+            (tree, range.clone()),
+            (&rows, cold, direction),
+            source,
+        );
         self.account_for_memory()?;
         Ok(self.with_writes(rows, &range, cursor))
     }
 
     pub(crate) fn with_writes(&self, rows: Rows, range: &KeyRange, cursor: &Cursor) -> Rows {
-        let written = self.attempt.writes.within(cursor.tree, range, cursor.as_of);
+        let written = self.attempt.proposal.writes.within(cursor.tree, range, cursor.as_of);
         match cursor.direction {
             Direction::Forward => rows.overlaid(cursor.direction, written),
             Direction::Backward => rows.overlaid(cursor.direction, written.rev()),
@@ -181,7 +185,7 @@ impl Transaction {
     /// One empty leaf, or a few, may be about to fill again.
     fn note_clutter(&self, cursor: &Cursor, range: &KeyRange, tombstones: usize, is_empty: bool) {
         if tombstones > TOMBSTONES_BEARABLE || (is_empty && tombstones > 0) {
-            self.database.note_clutter(cursor.tree, (range, cursor.direction), tombstones);
+            self.database.meters().clutter.add(cursor.tree, (range, cursor.direction), tombstones);
         } else if is_empty && self.attempt.leaves_scanned > LEAVES_FETCHED_SINGLY {
             self.database.0.forest.offer_if_small(cursor.tree, &range.low);
         }

@@ -343,7 +343,7 @@ fn uploads_that_are_queued_on_the_hub_have_known_outcomes_when_their_origin_drai
         let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
         let (origin, mut checker) = (3 - hub, connect(&cluster, hub).await.unwrap());
         ask(&mut checker, "CREATE TABLE uploads (id int PRIMARY KEY)").await;
-        cluster.stack(hub).unwrap().database.slow_large_commits(true);
+        cluster.stack(hub).unwrap().database.meters().growth.set_too_fast(true);
         let upload = async |number: i64| {
             let mut connection = connect(&cluster, origin).await.unwrap();
             let (low, high) = (1000 * number, 1000 * number + 599);

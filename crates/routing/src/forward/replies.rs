@@ -86,7 +86,7 @@ impl Replies {
             self.of_commits.take(&mut batch).await;
             for Owed { outcome, id, reply, stopwatch } in batch.drain(..) {
                 // Otherwise this hub is evicted, and the origin will look in its log.
-                if self.database.release(outcome).await.is_ok() {
+                if self.database.committer().release(outcome).await.is_ok() {
                     self.forwarder.send_reply(id, &reply);
                 }
                 drop(stopwatch);
@@ -112,11 +112,11 @@ impl Replies {
     ) {
         batch.sort_unstable_by_key(|owed| std::cmp::Reverse(owed.outcome.logged_at()));
         let replying = async {
-            let confirmation = self.database.confirm_membership().await?;
+            let confirmation = self.database.committer().confirm_membership().await?;
             drop(asking);
             while let Some(Owed { outcome, id, reply, .. }) = batch.last() {
                 if !self.database.runtime().planted(Bug::ReplyToReadsEarly) {
-                    self.database.release_reads(outcome, &confirmation).await?;
+                    self.database.committer().release_reads(outcome, &confirmation).await?;
                 }
                 self.forwarder.send_reply(*id, reply);
                 batch.pop();

@@ -21,10 +21,11 @@ pub(crate) use self::footprint::Footprint;
 pub use self::merge::{Merge, Merged};
 pub use self::round::{Changed, Changes, Round};
 use crate::fresh::reference_key;
+use crate::manifest::ManifestRows;
 use crate::patch::{PATCHED_KEY, Patch};
 use crate::snapshot::Coverage;
 use crate::transaction::PieceCounts;
-use crate::{Error, RESERVED, Result, Savepoint, Transaction};
+use crate::{Error, Intent, RESERVED, Result, Savepoint, Transaction};
 
 /// Each is a layer that the draft's reads, and later everyone's, have to consider. It takes hundreds of
 /// trees, or disks too full for merges, to make so many.
@@ -205,7 +206,7 @@ impl Transaction {
         if self.draft().is_full() {
             return Err(Error::TooLarge);
         }
-        let after = self.attempt.writes.savepoint();
+        let after = self.attempt.proposal.writes.savepoint();
         self.supersede_writes(tree, patch).await?;
         // It has writes now, and the next savepoint is a later one.
         self.write(TreeId::ROOT, PATCHED_KEY, Some(&[]))?;
@@ -219,14 +220,21 @@ impl Transaction {
 
     /// The patches that are to be listed, oldest first.
     fn final_patches(&self) -> Vec<(TreeId, Patch)> {
-        let is_dropped =
-            |tree| self.attempt.writes.get(TreeId::ROOT, &reference_key(tree), None) == Some(None);
+        let is_dropped = |tree| {
+            self.attempt.proposal.writes.get(TreeId::ROOT, &reference_key(tree), None) == Some(None)
+        };
         let kept = self.draft().patches.iter().filter(|it| !it.is_undone && !is_dropped(it.tree));
         kept.map(|it| (it.tree, it.patch.clone())).collect()
     }
 
     pub fn has_patches(&self) -> bool {
         !self.final_patches().is_empty()
+    }
+
+    /// How many commits have had patches.
+    pub async fn patch_count(&mut self) -> Result<u64> {
+        let count = self.get(TreeId::ROOT, PATCHED_KEY, Intent::Read).await?.map(codec::decode);
+        count.unwrap_or(Ok(0)).map_err(|_| Error::Corrupt("a count is malformed".to_owned()))
     }
 
     /// Must precede the last round.
@@ -254,19 +262,19 @@ impl Transaction {
             let count = self.patch_count().await? + 1;
             for tree in BTreeSet::from_iter(patches.iter().map(|it| it.0)) {
                 let own = patches.iter().filter(|it| it.0 == tree).map(|it| &it.1);
-                self.list_patches(tree, &own.collect::<Vec<_>>()).await?;
+                ManifestRows(self).list_patches(tree, &own.collect::<Vec<_>>()).await?;
             }
             self.write(TreeId::ROOT, PATCHED_KEY, Some(&codec::encode(&count)))?;
-            self.attempt.patched = patches;
+            self.attempt.proposal.patched = patches;
         }
-        for write in draft.attempt.writes.iter() {
+        for write in draft.attempt.proposal.writes.iter() {
             let is_reference = write.key.starts_with(&[RESERVED, b't']);
             if write.tree != TreeId::ROOT || is_reference {
                 self.write(write.tree, write.key, write.value)?;
             }
         }
-        self.attempt.attached.clone_from(&draft.attempt.attached);
-        self.attempt.dropped_a_tree = draft.attempt.dropped_a_tree;
+        self.attempt.proposal.attached.clone_from(&draft.attempt.proposal.attached);
+        self.attempt.proposal.dropped_a_tree = draft.attempt.proposal.dropped_a_tree;
         Ok(())
     }
 }

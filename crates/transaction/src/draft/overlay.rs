@@ -14,7 +14,7 @@ use crate::{Cursor, Direction, Error, Intent, Result, Rows, Transaction};
 impl Transaction {
     /// Nobody else knows of it, so it has no before-images and no changes to be watched.
     fn is_private(&self, tree: TreeId) -> bool {
-        self.attempt.attached.iter().any(|fresh| fresh.id() == tree)
+        self.attempt.proposal.attached.iter().any(|fresh| fresh.id() == tree)
     }
 
     pub(super) fn require_coverage(&mut self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
@@ -90,12 +90,13 @@ impl Transaction {
     /// Whether it has writes or patches that `tree` itself does not show.
     pub fn has_changes_for(&self, tree: TreeId) -> bool {
         let is_patched = |draft: &super::Draft| !draft.patches_of(tree, None).is_empty();
-        self.attempt.draft.as_deref().is_some_and(is_patched) || self.attempt.writes.touches(tree)
+        self.attempt.draft.as_deref().is_some_and(is_patched)
+            || self.attempt.proposal.writes.touches(tree)
     }
 
     /// What the transaction has made of `key`, if it has written it, as it is stored.
     pub async fn own_entry(&self, tree: TreeId, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
-        if let Some(written) = self.attempt.writes.get(tree, key, None) {
+        if let Some(written) = self.attempt.proposal.writes.get(tree, key, None) {
             return Ok(Some(written.map(<[u8]>::to_vec)));
         }
         let patches = self.attempt.draft.as_ref().map(|draft| draft.patches_of(tree, None));
@@ -148,7 +149,7 @@ impl Transaction {
     /// Writes in memory hide all patches, so those that a new one covers take its values.
     pub(super) async fn supersede_writes(&mut self, tree: TreeId, patch: &Patch) -> Result<()> {
         let Some(range) = patch.keys() else { return Ok(()) };
-        let written = self.attempt.writes.within(tree, &range, None);
+        let written = self.attempt.proposal.writes.within(tree, &range, None);
         for key in Vec::from_iter(written.map(|(key, _)| KeyBuffer::from_slice(key))) {
             if let Some(entry) = self.database.unless_blocked(patch.levels.entry(&key)).await? {
                 self.write(tree, &key, entry.as_deref())?;

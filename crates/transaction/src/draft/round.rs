@@ -148,7 +148,8 @@ impl Transaction {
         trees.extend(self.draft().patches.iter().map(|it| it.tree));
         trees.sort_unstable();
         trees.dedup();
-        trees.retain(|&tree| !self.attempt.attached.iter().any(|fresh| fresh.id() == tree));
+        trees
+            .retain(|&tree| !self.attempt.proposal.attached.iter().any(|fresh| fresh.id() == tree));
         trees.iter().try_for_each(|&tree| self.require_coverage(&round.from, tree))?;
         for wave in trees.chunks(LOOK_UPS_AT_ONCE) {
             let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(round, tree)));

@@ -29,8 +29,9 @@ use tokio::sync::oneshot;
 
 use self::locked::LockedTrees;
 pub(crate) use self::locked::{hash_of, may_be_in};
-use self::table::{Owner, Table, Verdict, Verdicts};
+pub(crate) use self::table::Owner;
 pub(crate) use self::table::{Purpose, RowHash};
+use self::table::{Table, Verdict, Verdicts};
 use crate::{Error, Result, Settings};
 
 /// Beyond this many rows a transaction queues no more, which bounds the queues' memory.
@@ -79,7 +80,7 @@ pub(crate) struct Queues {
 /// One transaction's places. Dropping this leaves all its queues, wherever they were joined.
 pub(crate) struct Places {
     queues: Arc<Queues>,
-    owner: Owner,
+    pub owner: Owner,
     masters: SmallVec<[Member; 1]>,
     held: SmallVec<[RowHash; 4]>,
     /// Outlasts the future that waits, so that the next can go on from the same place.
@@ -137,8 +138,8 @@ impl Queues {
 
     /// Whether a commit of `rows` would cost another transaction an error. To be asked under their
     /// latches, under which the other checks what it is about to show.
-    pub fn protects_any(&self, rows: &[RowHash], places: Option<&Places>) -> bool {
-        let (table, owner) = (self.table.lock(), places.map(|places| places.owner));
+    pub fn protects_any(&self, rows: &[RowHash], owner: Option<Owner>) -> bool {
+        let table = self.table.lock();
         rows.iter().any(|&row| table.is_shown_to_another(row, owner))
     }
 

@@ -44,7 +44,7 @@ impl Purpose {
 
 /// Names a transaction wherever it runs: its origin, and a number that this gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Owner(pub Member, pub u64);
+pub(crate) struct Owner(pub Member, pub u64);
 
 /// Where a verdict is to go: an instance, and its number for the wait.
 pub(super) type Address = (Member, u64);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::spill::Spill;
-use super::{Era, Stamp};
+use super::{Era, Timestamp};
 use crate::rows::{KeyRange, key_after};
 use crate::{KeyBuffer, Result};
 
@@ -29,13 +29,13 @@ const _: () = assert!(conclave_tree::ENTRY_SIZE_MAX + 16 <= ENCODED_BYTES_MAX);
 
 type Value = SmallVec<[u8; 48]>;
 
-/// A before-image on its way to being kept: its stamp, tree, key and value.
-pub(super) type Arrival<'a> = (Stamp, TreeId, &'a [u8], Option<&'a [u8]>);
+/// A before-image on its way to being kept: its timestamp, tree, key and value.
+pub(super) type Arrival<'a> = (Timestamp, TreeId, &'a [u8], Option<&'a [u8]>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct BeforeImage {
     pub key: KeyBuffer,
-    pub replaced_at: Stamp,
+    pub replaced_at: Timestamp,
     /// `None` if there was no such row.
     pub value: Option<Value>,
 }
@@ -43,7 +43,7 @@ pub(super) struct BeforeImage {
 /// Half the size of a `KeyBuffer`, and there may be millions.
 pub(super) type Key = SmallVec<[u8; 16]>;
 
-/// Where in `OfOneEra::chunks` a stamp and a value are encoded.
+/// Where in `OfOneEra::chunks` a timestamp and a value are encoded.
 #[derive(Clone, Copy)]
 struct Place {
     chunk: u32,
@@ -62,7 +62,7 @@ impl OfOneEra {
     /// Returns how much memory that took.
     fn keep<'a>(
         &mut self,
-        stamp: Stamp,
+        timestamp: Timestamp,
         tree: TreeId,
         key: &[u8],
         value: impl FnOnce() -> Option<&'a [u8]>,
@@ -70,7 +70,7 @@ impl OfOneEra {
         let entry = self.trees.entry(tree).or_default().entry(key.into());
         // A member's own come in order, but those that it inherits may be earlier.
         if let Entry::Occupied(kept) = &entry
-            && Change::at(&self.chunks, *kept.get()).decode().0.0 <= stamp
+            && Change::at(&self.chunks, *kept.get()).decode().0.0 <= timestamp
         {
             return 0;
         }
@@ -80,7 +80,7 @@ impl OfOneEra {
         let number = self.chunks.len() - 1;
         let chunk = &mut self.chunks[number];
         let (offset, spilled) = (chunk.len(), if entry.key().spilled() { key.len() } else { 0 });
-        codec::encode_into(&(stamp, value()), chunk);
+        codec::encode_into(&(timestamp, value()), chunk);
         entry.insert_entry(Place { chunk: number as u32, offset: offset as u32 });
         // The nodes of a B-tree are about two thirds full.
         let bytes = size_of::<(Key, Place)>() * 3 / 2 + spilled + chunk.len() - offset;
@@ -93,7 +93,7 @@ impl OfOneEra {
     }
 }
 
-/// Begins with the encoding of a stamp and an old value.
+/// Begins with the encoding of a timestamp and an old value.
 #[derive(Clone, Copy)]
 pub(super) struct Change<'a>(&'a [u8]);
 
@@ -102,7 +102,7 @@ impl<'a> Change<'a> {
         Self(&chunks[place.chunk as usize][place.offset as usize..])
     }
 
-    fn decode(self) -> ((Stamp, Option<&'a [u8]>), &'a [u8]) {
+    fn decode(self) -> ((Timestamp, Option<&'a [u8]>), &'a [u8]) {
         codec::decode_prefix(self.0).expect("it was encoded here")
     }
 
@@ -235,8 +235,8 @@ impl Collection {
         let mut in_memory = self.recent.sorted();
         in_memory.extend(self.settled.frozen.as_deref().map(Eras::sorted).unwrap_or_default());
         for (tree, key, change) in in_memory {
-            let ((stamp, value), _) = change.decode();
-            codec::encode_into::<Arrival>(&(stamp, tree, key, value), &mut batch);
+            let ((timestamp, value), _) = change.decode();
+            codec::encode_into::<Arrival>(&(timestamp, tree, key, value), &mut batch);
             if !is_taken(&mut batch).await {
                 return false;
             }
@@ -273,13 +273,13 @@ impl BeforeImages {
 
     pub fn keep<'a>(
         &mut self,
-        stamp: Stamp,
+        timestamp: Timestamp,
         tree: TreeId,
         key: &[u8],
         value: impl FnOnce() -> Option<&'a [u8]>,
     ) {
-        let era = self.recent.eras.entry(stamp.era()).or_default();
-        self.recent.bytes += era.keep(stamp, tree, key, value);
+        let era = self.recent.eras.entry(timestamp.era()).or_default();
+        self.recent.bytes += era.keep(timestamp, tree, key, value);
     }
 
     /// The first rows of `range` that were replaced from `cut` on, or all those among `keys` if there

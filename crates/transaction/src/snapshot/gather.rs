@@ -14,7 +14,7 @@ use crate::cold::Entry;
 use crate::overflow::Header;
 use crate::rows::{Cursor, Direction, KeyRange, Rows, key_after};
 use crate::scan::next_batch;
-use crate::{Database, Intent, KEY_LENGTH_MAX, KeyBuffer, Result, Transaction};
+use crate::{Database, Intent, KeyBuffer, Result};
 
 const READS_AT_ONCE: usize = 128;
 const LANES_AT_ONCE: usize = 256;
@@ -26,28 +26,11 @@ type Source = (TreeId, Fetch);
 
 /// Stored values that were read ahead of their lookups: the last batch of each tree.
 #[derive(Default)]
-pub(crate) struct ReadAhead(HashMap<TreeId, HashMap<KeyBuffer, Option<Vec<u8>>>>);
+pub(crate) struct ReadAhead(pub HashMap<TreeId, HashMap<KeyBuffer, Option<Vec<u8>>>>);
 
 impl ReadAhead {
     pub fn take(&mut self, tree: TreeId, key: &[u8]) -> Option<Option<Vec<u8>>> {
         self.0.get_mut(&tree)?.remove(key)
-    }
-}
-
-impl Transaction {
-    /// Says that these keys will be looked up next. Only a snapshot makes use of that.
-    pub async fn read_ahead(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<()> {
-        if !self.is_on_snapshot() {
-            return Ok(());
-        }
-        let mut keys = keys.to_vec();
-        keys.retain(|key| key.len() <= KEY_LENGTH_MAX);
-        keys.sort_unstable();
-        keys.dedup();
-        let rows = self.look_up_all(tree, &keys).await?;
-        let found = keys.iter().map(|&key| (key.into(), rows.find(key).map(<[u8]>::to_vec)));
-        self.attempt.read_ahead.0.insert(tree, found.collect());
-        Ok(())
     }
 }
 

@@ -24,7 +24,7 @@ use self::room::Room;
 pub use self::succession::Bequest;
 pub(super) use self::succession::{Listing, Will};
 use super::before_images::{Arrival, BeforeImage, BeforeImages, Page};
-use super::{Coverage, Era, Reply, Request, SnapshotId, Stamp};
+use super::{Coverage, Era, Reply, Request, SnapshotId, Timestamp};
 use crate::Settings;
 use crate::patch::Mark;
 
@@ -39,11 +39,11 @@ pub(super) struct Keeping {
     membership: Membership,
     pages: Pages,
     room: Room,
-    /// Commits from this stamp on keep before-images. A copy of what `state` implies, read without a lock.
+    /// Commits from this timestamp on keep before-images. A copy of what `state` implies, read without a lock.
     keep_from: AtomicU64,
     /// Of which trees. Likewise.
     coverage: ArcSwap<Coverage>,
-    /// Answers from this stamp on are held back. Likewise.
+    /// Answers from this timestamp on are held back. Likewise.
     hold_from: AtomicU64,
     /// Wakes the held answers whenever `hold_from` may have risen.
     releases: Watched<()>,
@@ -78,7 +78,7 @@ struct Open {
 /// Takes one commit's before-images. It must be dropped under that commit's latches.
 pub(crate) struct BeforeImageWriter<'a> {
     keeping: &'a Keeping,
-    stamp: Stamp,
+    timestamp: Timestamp,
     encoded: Vec<u8>,
 }
 
@@ -99,7 +99,7 @@ impl BeforeImageWriter<'_> {
     }
 
     pub fn keep(&mut self, tree: TreeId, key: &[u8], old: Option<&[u8]>) {
-        codec::encode_into::<Arrival>(&(self.stamp, tree, key, old), &mut self.encoded);
+        codec::encode_into::<Arrival>(&(self.timestamp, tree, key, old), &mut self.encoded);
         if self.encoded.len() > self.keeping.inbox_bytes() {
             self.hand_in();
         }
@@ -159,9 +159,13 @@ impl Keeping {
         keeping
     }
 
-    pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
-        let needed = stamp.0 >= self.keep_from.load(Ordering::SeqCst);
-        needed.then(|| BeforeImageWriter { keeping: self, stamp, encoded: Vec::with_capacity(256) })
+    pub fn before_image_writer(&self, timestamp: Timestamp) -> Option<BeforeImageWriter<'_>> {
+        let needed = timestamp.0 >= self.keep_from.load(Ordering::SeqCst);
+        needed.then(|| BeforeImageWriter {
+            keeping: self,
+            timestamp,
+            encoded: Vec::with_capacity(256),
+        })
     }
 
     fn inbox_bytes(&self) -> usize {
@@ -180,29 +184,30 @@ impl Keeping {
         let arrivals = std::mem::take(&mut *self.inbox.lock());
         let mut rest = &arrivals[..];
         while !rest.is_empty() {
-            let ((stamp, tree, key, value), after): (Arrival, _) =
+            let ((timestamp, tree, key, value), after): (Arrival, _) =
                 codec::decode_prefix(rest).expect("it was encoded here");
             rest = after;
-            let needs = |open: &Open| open.first_era <= stamp.era() && open.coverage.includes(tree);
+            let needs =
+                |open: &Open| open.first_era <= timestamp.era() && open.coverage.includes(tree);
             if state.open.values().any(needs) {
-                state.before_images.keep(stamp, tree, key, || value);
+                state.before_images.keep(timestamp, tree, key, || value);
                 state.filed += 1;
             }
         }
         self.make_room(state);
     }
 
-    pub fn holds_back(&self, stamp: Stamp) -> bool {
-        stamp.0 >= self.hold_from.load(Ordering::SeqCst)
+    pub fn holds_back(&self, timestamp: Timestamp) -> bool {
+        timestamp.0 >= self.hold_from.load(Ordering::SeqCst)
             && !self.runtime.planted(Bug::AnswersLeaveDuringOpening)
     }
 
-    /// Bounded by the patience of the snapshots that were prepared before `stamp` was taken.
-    pub async fn wait_for_release(&self, stamp: Stamp) {
+    /// Bounded by the patience of the snapshots that were prepared before `timestamp` was taken.
+    pub async fn wait_for_release(&self, timestamp: Timestamp) {
         self.runtime.probe("snapshot: an answer was held back");
         tokio::select! {
             biased;
-            () = self.releases.wait_until(|()| !self.holds_back(stamp)) => {}
+            () = self.releases.wait_until(|()| !self.holds_back(timestamp)) => {}
             // That ends the task that would lose patience. But this member then releases nothing
             // more, so no snapshot that holds the answer back can ever be opened.
             () = self.membership.evicted() => {}
@@ -282,13 +287,13 @@ impl Keeping {
         members_since: Epoch,
         coverage: Coverage,
     ) -> Era {
-        // A commit takes its stamp and then looks at these. So one that misses the zeros has a
-        // stamp no higher than the reading below, and the rows of one that sees them are filed
+        // A commit takes its timestamp and then looks at these. So one that misses the zeros has a
+        // timestamp no higher than the reading below, and the rows of one that sees them are filed
         // only after `publish`.
         self.coverage.store(Coverage::All.into());
         self.keep_from.store(0, Ordering::SeqCst);
         self.hold_from.store(0, Ordering::SeqCst);
-        let era = Stamp(self.pages.clock().now()).era();
+        let era = Timestamp(self.pages.clock().now()).era();
         let (first_era, predecessors) = (era.next(), Vec::new());
         let open = Open { members_since, coverage, first_era, released: false, predecessors };
         state.open.insert(id, open);

@@ -1,7 +1,7 @@
 //! Snapshots: long reads that lock nothing and never starve.
 //!
-//! Every transaction takes a stamp from the logical clock under its latches, so of two that
-//! conflict, the later has the larger stamp. The high bits of a stamp are its *era*. A snapshot is
+//! Every transaction takes a timestamp from the logical clock under its latches, so of two that
+//! conflict, the later has the larger timestamp. The high bits of a timestamp are its *era*. A snapshot is
 //! the state after all transactions of the eras before its *cut*. It is opened in three rounds:
 //!
 //! 1. **Prepare.** Each member reports its era. From the next era on it keeps the old value of each
@@ -69,25 +69,25 @@ const OPENING_PATIENCE_MAX: Duration = Duration::from_secs(1);
 
 number_type! {
     /// A transaction's reading of the logical clock.
-    Stamp(u64)
+    Timestamp(u64)
 }
 
 number_type! {
-    /// A run of stamps. One that fills up passes into the next by itself, which does no harm.
+    /// A run of timestamps. One that fills up passes into the next by itself, which does no harm.
     Era(u64)
 }
 
 const ERA_BITS: u32 = 24;
 
-impl Stamp {
+impl Timestamp {
     pub(crate) fn era(self) -> Era {
         Era(self.0 >> ERA_BITS)
     }
 }
 
 impl Era {
-    fn start(self) -> Stamp {
-        Stamp(self.0 << ERA_BITS)
+    fn start(self) -> Timestamp {
+        Timestamp(self.0 << ERA_BITS)
     }
 }
 
@@ -215,9 +215,9 @@ impl Snapshots {
         opened.await.map_err(|_| Error::Unavailable)?
     }
 
-    /// Where a commit with this stamp must leave the rows that it replaces, if anywhere.
-    pub fn before_image_writer(&self, stamp: Stamp) -> Option<BeforeImageWriter<'_>> {
-        self.keeping.before_image_writer(stamp)
+    /// Where a commit with this timestamp must leave the rows that it replaces, if anywhere.
+    pub fn before_image_writer(&self, timestamp: Timestamp) -> Option<BeforeImageWriter<'_>> {
+        self.keeping.before_image_writer(timestamp)
     }
 
     /// Waits until before-images may be kept again. At the `deadline` snapshots are given up for that.
@@ -230,17 +230,15 @@ impl Snapshots {
         self.keeping.await_spill().await;
     }
 
-    /// Waits until an answer with this stamp cannot spoil a snapshot that is being opened.
-    pub async fn may_answer(&self, stamp: Stamp) {
-        if self.keeping.holds_back(stamp) {
-            Box::pin(self.keeping.wait_for_release(stamp)).await;
+    /// Waits until an answer with this timestamp cannot spoil a snapshot that is being opened.
+    pub async fn may_answer(&self, timestamp: Timestamp) {
+        if self.keeping.holds_back(timestamp) {
+            Box::pin(self.keeping.wait_for_release(timestamp)).await;
         }
     }
-}
 
-impl Database {
-    pub(crate) async fn spill_before_images(self) {
-        self.0.snapshots.keeping.keep_spilling(&self).await;
+    pub async fn keep_spilling(&self, database: &Database) {
+        self.keeping.keep_spilling(database).await;
     }
 }
 

@@ -9,7 +9,7 @@ use conclave_types::codec;
 use futures::future::try_join_all;
 
 use super::before_images::{Arrival, BeforeImage, Eras, Key, Page};
-use super::{Era, Stamp};
+use super::{Era, Timestamp};
 use crate::rows::{KeyRange, key_after};
 use crate::{Database, Error, KeyBuffer, Result, Scratch, ScratchWriter};
 
@@ -72,7 +72,7 @@ impl Spill {
             next = blocks.end;
             let mut rest = &self.read(blocks).await?[..];
             while !rest.is_empty() {
-                let (key, replaced_at, value): (&[u8], Stamp, Option<&[u8]>);
+                let (key, replaced_at, value): (&[u8], Timestamp, Option<&[u8]>);
                 ((key, replaced_at, value), rest) =
                     codec::decode_prefix(rest).expect("it was encoded here");
                 let is_wanted = (low..high).contains(&(tree, key)) && replaced_at.era() >= cut;
@@ -120,9 +120,13 @@ impl Spill {
     pub async fn export(&self, block: usize, arrivals: &mut Vec<u8>) -> Result<()> {
         let mut rest = &self.read(block..block + 1).await?[..];
         while !rest.is_empty() {
-            let (key, stamp, value);
-            ((key, stamp, value), rest) = codec::decode_prefix(rest).expect("it was encoded here");
-            codec::encode_into::<Arrival>(&(stamp, self.blocks[block].tree, key, value), arrivals);
+            let (key, timestamp, value);
+            ((key, timestamp, value), rest) =
+                codec::decode_prefix(rest).expect("it was encoded here");
+            codec::encode_into::<Arrival>(
+                &(timestamp, self.blocks[block].tree, key, value),
+                arrivals,
+            );
         }
         Ok(())
     }

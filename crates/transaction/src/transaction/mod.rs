@@ -1,9 +1,11 @@
-//! One transaction: its lookups and its writes. `prefetch` comes before them, and `restart` after a
-//! conflict.
+//! One transaction: its lookups and its writes. `prefetch` comes before them, `commit` after them,
+//! and `restart` after a conflict.
 
+mod commit;
 mod prefetch;
 mod queueing;
 mod restart;
+mod snapshot;
 
 use std::sync::Arc;
 
@@ -17,21 +19,19 @@ use smallvec::SmallVec;
 
 use self::queueing::Courtesy;
 use crate::access_set::Landmarks;
-use crate::batch::Assumption;
 use crate::cold::Entry;
+use crate::commit::{Proposal, Standing};
 use crate::draft::Draft;
 use crate::findings::Findings;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
 use crate::overflow::{self, Header};
-use crate::patch::Patch;
-use crate::proof::Standing;
 use crate::queue::{Places, RowHash};
-use crate::reads::{ReadSet, Source};
+use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
 use crate::turns::Turn;
-use crate::writes::{Savepoint, WriteSet};
+use crate::writes::Savepoint;
 use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
 use crate::{Result, fresh};
 
@@ -69,21 +69,15 @@ pub(crate) type PieceCounts = HashMap<(TreeId, KeyBuffer), u32>;
 /// All that a restart forgets.
 #[derive(Default)]
 pub(crate) struct Attempt {
-    pub reads: ReadSet,
-    pub writes: WriteSet,
-    pub assumptions: Vec<Assumption>,
+    pub proposal: Proposal,
     pub snapshot: Option<Arc<Snapshot>>,
     pub read_ahead: ReadAhead,
     pub draft: Option<Box<Draft>>,
-    /// What it lists for a draft.
-    pub patched: Vec<(TreeId, Patch)>,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,
     prefetched: bool,
     pub waited_for_a_turn: bool,
-    /// When its commit will have waited long enough for before-images to be spilled.
-    pub makes_way_until: Option<Instant>,
-    /// The same, when there is no room for any more.
+    /// When its commit will have waited long enough for room for its before-images.
     pub awaits_room_until: Option<Instant>,
     /// Where its validation found a read changed.
     pub changed_tree: Option<TreeId>,
@@ -101,8 +95,6 @@ pub(crate) struct Attempt {
     piece_counts: PieceCounts,
     /// Holds a value that `get` returns, if nothing else does.
     value: Vec<u8>,
-    pub attached: Vec<FreshTree>,
-    pub dropped_a_tree: bool,
 }
 
 /// Where `look_up` left the stored value.
@@ -175,7 +167,7 @@ impl Transaction {
         intent: Intent,
         as_of: Option<Savepoint>,
     ) -> Result<Option<&[u8]>> {
-        let mut found = if self.attempt.writes.get(tree, key, as_of).is_some() {
+        let mut found = if self.attempt.proposal.writes.get(tree, key, as_of).is_some() {
             Found::Written(as_of)
         } else if self.is_on_snapshot() {
             Box::pin(self.look_up_on_snapshot(tree, key, as_of)).await?
@@ -198,7 +190,7 @@ impl Transaction {
         self.attempt.unconfirmed = true;
         let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
-        let (forest, reads) = (&self.database.0.forest, &mut self.attempt.reads);
+        let (forest, reads) = (&self.database.0.forest, &mut self.attempt.proposal.reads);
         let last = reads.page_of_run(tree);
         let mut look = |leaf: &Leaf| match Entry::of(leaf, key) {
             Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
@@ -250,14 +242,31 @@ impl Transaction {
         Ok(Found::Copied)
     }
 
+    /// Writes again, unchanged, those of `rows` for which the leaves have no entry. They must be what
+    /// the runs of `generation` have. Returns false, and writes nothing, if there is a later one.
+    pub async fn promote(
+        &mut self,
+        tree: TreeId,
+        generation: Generation,
+        rows: impl Iterator<Item = (&[u8], &[u8])>,
+    ) -> Result<bool> {
+        if ManifestRows(self).read(tree).await?.generation() != generation {
+            return Ok(false);
+        }
+        for (key, stored) in rows {
+            self.promote_row((tree, key), generation, stored).await?;
+        }
+        Ok(true)
+    }
+
     /// Writes `stored` if the leaf defers to the runs, of which `generation` has that for `key`.
-    pub(crate) async fn promote_row(
+    async fn promote_row(
         &mut self,
         (tree, key): (TreeId, &[u8]),
         generation: Generation,
         stored: &[u8],
     ) -> Result<()> {
-        let near = self.attempt.reads.page_of_run(tree);
+        let near = self.attempt.proposal.reads.page_of_run(tree);
         let mut wants = [Want::new(tree, key, Side::At, Intent::Write.mode()).near(near)];
         let look = |leaf: &Leaf| match Entry::of(leaf, key) {
             Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
@@ -271,7 +280,11 @@ impl Transaction {
                     return Err(Error::Conflict);
                 }
                 Some(Lead::InRuns(_, source)) => {
-                    self.attempt.reads.add_point((tree, key), (generation, Some(stored)), source);
+                    self.attempt.proposal.reads.add_point(
+                        (tree, key),
+                        (generation, Some(stored)),
+                        source,
+                    );
                     return self.write(tree, key, Some(stored));
                 }
                 None => {
@@ -310,15 +323,19 @@ impl Transaction {
                     read.await?
                 }
             };
-            self.attempt.reads.add_point((tree, key), (generation, value.as_deref()), source);
+            self.attempt.proposal.reads.add_point(
+                (tree, key),
+                (generation, value.as_deref()),
+                source,
+            );
         }
         Ok(Found::Read)
     }
 
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         match found {
-            Found::Written(as_of) => self.attempt.writes.get(tree, key, as_of).flatten(),
-            Found::Read => self.attempt.reads.last_value(),
+            Found::Written(as_of) => self.attempt.proposal.writes.get(tree, key, as_of).flatten(),
+            Found::Read => self.attempt.proposal.reads.last_value(),
             Found::Copied => Some(&self.attempt.value),
             Found::Nowhere => None,
         }
@@ -382,8 +399,8 @@ impl Transaction {
             // A snapshot's reads cannot be checked at commit.
             return Err(Error::Conflict);
         }
-        let near = self.attempt.reads.recent_page(tree, key);
-        self.attempt.writes.set(tree, key, value, near);
+        let near = self.attempt.proposal.reads.recent_page(tree, key);
+        self.attempt.proposal.writes.set(tree, key, value, near);
         self.account_for_memory()
     }
 
@@ -394,8 +411,7 @@ impl Transaction {
 
     /// What its reads and writes take.
     pub fn memory_bytes(&self) -> usize {
-        let Attempt { reads, writes, assumptions, .. } = &self.attempt;
-        reads.memory_bytes() + writes.memory_bytes() + size_of_val(&assumptions[..])
+        self.attempt.proposal.memory_bytes()
     }
 
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {
@@ -414,34 +430,34 @@ impl Transaction {
     }
 
     pub fn has_writes(&self) -> bool {
-        !self.attempt.writes.is_empty()
+        !self.attempt.proposal.writes.is_empty()
     }
 
     pub(crate) fn has_written(&self, tree: TreeId, key: &[u8]) -> bool {
-        self.attempt.writes.get(tree, key, None).is_some()
+        self.attempt.proposal.writes.get(tree, key, None).is_some()
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
-        let savepoint = self.attempt.writes.savepoint();
+        let savepoint = self.attempt.proposal.writes.savepoint();
         self.attempt.draft.iter_mut().for_each(|draft| draft.keep_savepoint(savepoint));
         savepoint
     }
 
     /// Whether it has buffered a write of the key since then, even of the value that was there.
     pub fn has_written_since(&self, tree: TreeId, key: &[u8], savepoint: Savepoint) -> bool {
-        self.attempt.writes.has_written_since(tree, key, savepoint)
+        self.attempt.proposal.writes.has_written_since(tree, key, savepoint)
     }
 
     pub fn has_set_savepoints(&self) -> bool {
         match &self.attempt.draft {
             Some(draft) => draft.has_savepoints(),
-            None => self.attempt.writes.has_savepoints(),
+            None => self.attempt.proposal.writes.has_savepoints(),
         }
     }
 
     /// Undoes the writes made since `savepoint`. The reads still count.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
-        self.attempt.writes.rollback_to(savepoint);
+        self.attempt.proposal.writes.rollback_to(savepoint);
         if let Some(draft) = &mut self.attempt.draft {
             draft.rollback_to(savepoint);
             self.attempt.read_ahead = ReadAhead::default();
@@ -454,13 +470,13 @@ impl Transaction {
             self.database.0.fresh.has_handle(tree.id()),
             "invariant 4: only its maker attaches"
         );
-        self.attempt.attached.push(tree.clone());
+        self.attempt.proposal.attached.push(tree.clone());
         self.write(TreeId::ROOT, &fresh::reference_key(tree.id()), Some(&[]))
     }
 
     /// Reclaims the tree after the transaction has committed.
     pub fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
-        self.attempt.dropped_a_tree = true;
+        self.attempt.proposal.dropped_a_tree = true;
         self.write(TreeId::ROOT, &fresh::reference_key(tree), None)
     }
 
@@ -474,62 +490,13 @@ impl Transaction {
         self.will_write = true;
     }
 
-    /// Says that only these trees and the root will be read, which makes a snapshot much cheaper
-    /// for writers. Reading another then costs a `Conflict`.
-    pub fn expect_trees(&mut self, trees: &[TreeId]) {
-        if self.conflicts == 0 {
-            self.coverage = Coverage::of(trees);
-        }
-    }
-
-    /// Moves a transaction that has read nothing yet onto a snapshot.
-    pub async fn use_snapshot(&mut self) -> Result<()> {
-        assert!(self.attempt.reads.len() == 0 && !self.has_writes(), "too late for a snapshot");
-        self.claim.release();
-        let _waiting = self.stopwatch.wait(Wait::Snapshot);
-        self.shortfall.apply_to(&mut self.coverage);
-        let opening = self.database.0.snapshots.open(self.coverage.clone());
-        self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
-        Ok(())
-    }
-
-    /// Transactions on this one's snapshot, each with a cursor over a part of `tree`, so that it can
-    /// be read on several threads. The second result is how many to run at a time.
-    pub async fn divide(&mut self, tree: TreeId) -> Result<(Vec<(Self, Cursor)>, usize)> {
-        assert!(self.is_on_snapshot(), "only a snapshot can be shared");
-        let (forest, mut parts) = (&self.database.0.forest, Vec::new());
-        // More parts than tasks, since they are not equal.
-        let mut keys = self.database.dividers(tree, 8 * forest.check_tasks()).await?;
-        keys.retain(|key| key[..] < [RESERVED][..]);
-        keys.insert(0, Vec::new());
-        for (index, low) in keys.iter().enumerate() {
-            let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
-            reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
-            let high = high.map(Vec::as_slice);
-            let mut cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
-            // All of it will be read, and each batch costs rounds of messages.
-            cursor.read_ahead = cursor.max_read_ahead;
-            parts.push((reader, cursor));
-        }
-        Ok((parts, forest.check_tasks()))
-    }
-
     /// How much it has read beyond what its writes need, all of which its commit will have to check.
     pub fn scanned_leaves(&self) -> usize {
         const READS_PER_WRITE: usize = 4;
         const ROWS_PER_LEAF: usize = 64;
-        let Attempt { reads, writes, .. } = &self.attempt;
+        let Proposal { reads, writes, .. } = &self.attempt.proposal;
         let rows = reads.len().saturating_sub(READS_PER_WRITE * writes.len());
         reads.scanned_bytes() / conclave_types::BLOCK_SIZE + rows / ROWS_PER_LEAF
-    }
-
-    /// Whether its snapshot has been given up for lack of room.
-    pub fn is_snapshot_too_old(&self) -> bool {
-        self.attempt.snapshot.as_ref().is_some_and(|it| it.is_too_old())
-    }
-
-    pub fn is_on_snapshot(&self) -> bool {
-        self.attempt.snapshot.is_some()
     }
 }
 

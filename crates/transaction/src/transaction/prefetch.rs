@@ -1,14 +1,68 @@
-//! Before a transaction runs: fetching the leaves that it is expected to touch.
+//! Before a transaction runs: reading the runs, and fetching the leaves, that it is expected to touch.
 
 use conclave_profile::{Wait, Waiting};
 use conclave_tree::Want;
+use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::access_set::Landmarks;
-use crate::{AccessSet, Result};
+use crate::access_set::{Extent, Landmarks, Touch};
+use crate::findings::{Lack, TOUCHES_MAX};
+use crate::{AccessSet, Manifest, Result};
 
 impl Transaction {
+    /// Reads, in one wave, what the runs have for the rows that the transaction is expected to touch.
+    pub async fn look_ahead(&mut self, access_set: &AccessSet) {
+        self.findings.0.clear();
+        let (database, mut unsettled) = (&self.database, Vec::new());
+        if database.0.manifests.is_empty() || self.is_on_snapshot() {
+            return;
+        }
+        let has_proxies = database.0.proxies.are_wanted();
+        for touch in access_set.touches().take(TOUCHES_MAX) {
+            if matches!(touch.extent, Extent::Row) && database.0.meters.lookups.is_warm(touch.tree)
+            {
+                continue;
+            }
+            let lack = self.findings.settle(database, touch);
+            let is_open = lack == Lack::Read || (lack == Lack::Ends && has_proxies);
+            // A row that is both checked as a parent and updated is read once.
+            let is_twin = |other: &&Touch| touch.is_same_row_as(other);
+            if is_open && !unsettled.iter().any(is_twin) && !touch.is_decided_here(database) {
+                unsettled.push(touch);
+            }
+        }
+        if unsettled.is_empty() {
+            return;
+        }
+        let _waiting = self.stopwatch.wait(Wait::DiskRead);
+        self.findings.fetch(database, unsettled).await;
+    }
+
+    /// The same for many rows that will be read right here. It only brings their blocks into the cache.
+    pub async fn warm_runs(&self, access_set: &AccessSet) {
+        let database = &self.database;
+        let needs_read = |touch: &&Touch| {
+            let may_hold = |it: &Manifest| !it.levels.excludes(&touch.key);
+            database.0.manifests.with_known(touch.tree, may_hold) == Some(true)
+                && !touch.is_decided_here(database)
+        };
+        let touches = Vec::from_iter(access_set.touches().filter(needs_read));
+        let _waiting = self.stopwatch.wait(Wait::DiskRead);
+        for wave in touches.chunks(TOUCHES_MAX) {
+            join_all(Vec::from_iter(wave.iter().map(|touch| touch.read_ahead(database)))).await;
+        }
+    }
+
+    /// What [`Self::look_ahead`] found, for another member's [`Self::take_findings`].
+    pub fn findings(&self) -> &[u8] {
+        &self.findings.0
+    }
+
+    pub fn take_findings(&mut self, findings: &[u8]) {
+        findings.clone_into(&mut self.findings.0);
+    }
+
     /// Fetches the access set's leaves in one wave, and keeps them until `confirm` or `commit`.
     pub async fn prefetch(&mut self, access_set: &AccessSet) -> Result<()> {
         if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {

@@ -80,14 +80,14 @@ impl Transaction {
         }
     }
 
-    /// Whether the commit should first call [`Self::wait_for_holders`]. Exact on the queue master, under
-    /// the latches.
-    pub(crate) fn must_wait_for_holders(&self) -> bool {
-        let (shared, rows) = (&self.database.0, &self.attempt.deferred);
-        self.courtesy != Courtesy::Spent
-            && shared.queues.may_be_held(rows)
-            && (shared.queue_master() != self.database.me()
-                || shared.queues.protects_any(rows, self.places.as_deref()))
+    /// Tells the committer whose holders it must wait for.
+    pub(crate) fn note_locks(&mut self) {
+        let locks = &mut self.attempt.proposal.locks;
+        locks.rows.clear();
+        if self.courtesy != Courtesy::Spent {
+            locks.rows.extend_from_slice(&self.attempt.deferred);
+        }
+        locks.owner = self.places.as_ref().map(|places| places.owner);
     }
 
     pub(crate) async fn wait_for_holders(&mut self) {
@@ -128,7 +128,7 @@ impl Transaction {
         // If the row was read earlier, the next `confirm` must notice what those ahead did to it.
         self.attempt.unconfirmed = true;
         let shared = &self.database.0;
-        shared.last_writes.keep_for_a_while(&shared.pages);
+        shared.committing.last_writes.keep_for_a_while(&shared.pages);
         self.standing.note_time(shared.runtime.now());
         self.join(row, purpose).await
     }

@@ -94,10 +94,10 @@ impl Transaction {
         self.conflicts += 1;
         // Whoever waits for a turn is bound to lose. If that counted, each turn would breed more.
         if !failed.waited_for_a_turn {
-            self.reads_lost += failed.reads.len().max(LEAST_READS_LOST);
+            self.reads_lost += failed.proposal.reads.len().max(LEAST_READS_LOST);
         }
         let long = failed.snapshot.is_some() || self.is_long(&failed);
-        let wide = failed.reads.len() > WIDE_READS;
+        let wide = failed.proposal.reads.len() > WIDE_READS;
         if self.conflicts == 1 && !long {
             return Ok(());
         }
@@ -121,9 +121,9 @@ impl Transaction {
                 true => (SPARED_HOLD_MAX, &[][..]),
                 false => (self.database.0.settings.turn_limit, &failed.spared[..]),
             };
-            let leaves = || failed.reads.leaves_outside(left_alone);
+            let leaves = || failed.proposal.reads.leaves_outside(left_alone);
             let read = leaves().map(|(_, page)| (page, Mode::Shared));
-            let written = failed.writes.iter().filter_map(|write| write.near);
+            let written = failed.proposal.writes.iter().filter_map(|write| write.near);
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));

@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use conclave_pages::{Lsn, Pages};
+use conclave_runtime::Runtime;
 use conclave_tree::TreeId;
 use parking_lot::Mutex;
-
-use crate::Database;
 
 /// Rows share slots, which can only make an answer wait longer.
 const SLOT_BITS: u32 = 14;
@@ -31,8 +30,8 @@ pub(crate) struct LastWrites {
     switch: Mutex<()>,
 }
 
-impl LastWrites {
-    pub fn new() -> Self {
+impl Default for LastWrites {
+    fn default() -> Self {
         Self {
             complete_from: AtomicU64::new(OFF),
             slots: std::iter::repeat_with(AtomicU64::default).take(1 << SLOT_BITS).collect(),
@@ -40,7 +39,9 @@ impl LastWrites {
             switch: Mutex::new(()),
         }
     }
+}
 
+impl LastWrites {
     pub fn keep_for_a_while(&self, pages: &Pages) {
         if self.is_wanted.load(Relaxed) {
             return;
@@ -74,16 +75,13 @@ impl LastWrites {
         let hash = rustc_hash::FxBuildHasher.hash_one((tree, key));
         &self.slots[hash as usize % (1 << SLOT_BITS)]
     }
-}
 
-impl Database {
-    pub(crate) async fn stop_keeping_last_writes(self) {
-        let last_writes = &self.0.last_writes;
+    pub async fn stop_whenever_unwanted(&self, runtime: &Runtime) {
         loop {
-            self.0.runtime.sleep(LINGER).await;
-            let _switch = last_writes.switch.lock();
-            if !last_writes.is_wanted.swap(false, Relaxed) {
-                last_writes.complete_from.store(OFF, SeqCst);
+            runtime.sleep(LINGER).await;
+            let _switch = self.switch.lock();
+            if !self.is_wanted.swap(false, Relaxed) {
+                self.complete_from.store(OFF, SeqCst);
             }
         }
     }

@@ -5,6 +5,8 @@
 //! when a newer one is needed, and so does a run that has been deleted. Notices of edits only spare
 //! that delay.
 
+mod rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,12 +21,8 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::memory::Share;
-use crate::rows::end_of_prefix;
-use crate::{Cursor, Database, Direction, Error, Intent, KeyRange, Patch, Result, Transaction};
-
-/// Each may have a leaf of pieces, and the smallest cache must hold them all.
-const ROWS_REMOVED_AT_ONCE: usize = 16;
+pub(crate) use self::rows::ManifestRows;
+use crate::{Database, Error, Patch, Result};
 
 /// Runs `$body` in a transaction until that commits. It stays off snapshots, which cost every writer.
 macro_rules! transact {
@@ -78,19 +76,6 @@ struct Notice {
     tree: TreeId,
     header: Header,
     edit: Edit,
-}
-
-/// The header's key begins those of the runs.
-fn header_key(tree: TreeId) -> Vec<u8> {
-    codec::encode(&(b'm', tree))
-}
-
-fn run_key(tree: TreeId, run: RunId) -> Vec<u8> {
-    codec::encode(&(b'm', tree, run))
-}
-
-fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
-    codec::decode_prefix(bytes).map_err(|_| Error::Corrupt("a manifest is malformed".to_owned()))
 }
 
 impl Manifest {
@@ -187,7 +172,8 @@ impl Database {
     pub fn read_manifest(&self, tree: TreeId) -> BoxFuture<'_, Result<Arc<Manifest>>> {
         // Boxed, since reading any tree may come to this.
         Box::pin(async move {
-            let manifest = transact!(self, |transaction| transaction.manifest(tree).await);
+            let manifest =
+                transact!(self, |transaction| ManifestRows(&mut transaction).read(tree).await);
             self.0.manifests.install(tree, &manifest);
             Ok(manifest)
         })
@@ -196,7 +182,7 @@ impl Database {
     /// Every manifest at some instant during the call.
     pub async fn read_manifests(&self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
         let before = self.known_manifests();
-        let all = transact!(self, |transaction| transaction.all_manifests().await);
+        let all = transact!(self, |transaction| ManifestRows(&mut transaction).read_all().await);
         all.iter().for_each(|(&tree, manifest)| self.0.manifests.install(tree, manifest));
         self.0.manifests.forget(|tree| before.contains_key(&tree) && !all.contains_key(&tree));
         Ok(all)
@@ -298,7 +284,8 @@ impl Database {
         tree: TreeId,
         decide: impl Fn(&Manifest) -> Option<(Generation, Edit)>,
     ) -> Result<bool> {
-        let notice = transact!(self, |transaction| transaction.edit(tree, &decide).await);
+        let notice =
+            transact!(self, |transaction| ManifestRows(&mut transaction).edit(tree, &decide).await);
         let Some(notice) = notice else { return Ok(false) };
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
         self.announce(News::Edited(notice)).await;
@@ -345,7 +332,7 @@ impl Database {
         }
         let manifest = match known.header.revision.next() == header.revision {
             true => Arc::new(Manifest { header, levels: known.levels.edited(&edit) }),
-            false => transact!(self, |transaction| transaction.manifest(tree).await),
+            false => transact!(self, |transaction| ManifestRows(&mut transaction).read(tree).await),
         };
         manifest.levels.warm(&known.levels).await;
         self.0.manifests.install(tree, &manifest);
@@ -359,132 +346,12 @@ impl Database {
             // Listed second: each of those trees was registered before its manifest was read.
             let trees = BTreeSet::from_iter(self.0.forest.trees().await?.iter().map(|it| it.id));
             for (tree, _) in manifests.extract_if(.., |tree, _| !trees.contains(tree)) {
-                while !transact!(self, |it| it.remove_some_of_manifest(tree).await) {}
+                while !transact!(self, |it| ManifestRows(&mut it).remove_some(tree).await) {}
                 self.0.manifests.forget(|other| other == tree);
             }
         }
         let runs = manifests.values().flat_map(|manifest| manifest.levels.runs());
         Ok(runs.map(|(_, run)| run.meta().id).collect())
-    }
-}
-
-impl Transaction {
-    pub(crate) async fn manifest(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
-        let known = self.database.0.manifests.known_or_empty(tree);
-        let header = self.manifest_header(tree).await?;
-        if header == known.header {
-            return Ok(known);
-        }
-        let runs = self.listed_runs(tree, header).await?;
-        self.confirm().await?;
-        let known = self.database.0.manifests.known_or_empty(tree);
-        let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
-        Ok(if known.header == header { known.clone() } else { newer() })
-    }
-
-    async fn manifest_header(&mut self, tree: TreeId) -> Result<Header> {
-        let header = self.get(TreeId::MANIFESTS, &header_key(tree), Intent::Read).await?;
-        Ok(header.map(decode).transpose()?.map_or(Header::default(), |(header, _)| header))
-    }
-
-    /// The runs that are listed under `header`, which has just been read.
-    ///
-    /// Validating their rows would need all their leaves in the cache at once. It is needless too: every
-    /// edit raises the revision, so they belong together if the header is the same after them.
-    async fn listed_runs(&self, tree: TreeId, header: Header) -> Result<Vec<Listed>> {
-        let (key, mut runs) = (header_key(tree), Vec::new());
-        // Any rows without a header are being removed.
-        if header == Header::default() {
-            return Ok(runs);
-        }
-        let mut reader = self.database.begin_aged(self.age);
-        reader.memory = Share::OF_SYSTEM;
-        // Or a long scan would ask to be run again on a snapshot.
-        reader.expect_writes();
-        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
-        loop {
-            let rows = reader.scan(&mut cursor, usize::MAX).await?;
-            if rows.is_empty() {
-                break;
-            }
-            for (_, value) in rows.iter().filter(|(its_key, _)| *its_key != key) {
-                runs.push(decode(value)?.0);
-            }
-        }
-        reader.rewind();
-        if reader.manifest_header(tree).await? == header { Ok(runs) } else { Err(Error::Conflict) }
-    }
-
-    /// It steps from header to header, and reads the runs only of those that have changed.
-    async fn all_manifests(&mut self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
-        let (mut all, mut rest) = (BTreeMap::new(), KeyRange::new(b"m", &end_of_prefix(b"m")));
-        loop {
-            let mut cursor =
-                Cursor::over(TreeId::MANIFESTS, rest.clone(), Direction::Forward, Intent::Read);
-            let rows = self.scan(&mut cursor, 1).await?;
-            let Some((key, _)) = rows.get(0) else { return Ok(all) };
-            let ((_, tree), _): ((u8, TreeId), _) = decode(key)?;
-            all.insert(tree, self.manifest(tree).await?);
-            rest.low = end_of_prefix(&header_key(tree));
-        }
-    }
-
-    async fn edit(
-        &mut self,
-        tree: TreeId,
-        decide: &impl Fn(&Manifest) -> Option<(Generation, Edit)>,
-    ) -> Result<Option<Notice>> {
-        // A tree's manifest is removed after the tree, and must not then begin again.
-        let (registry, key) = tree.registration();
-        if self.get(registry, &key, Intent::Read).await?.is_none() {
-            return Ok(None);
-        }
-        let manifest = self.manifest(tree).await?;
-        let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
-        let header =
-            Header { revision: manifest.header.revision.next(), generation, ..manifest.header };
-        let notice = Notice { tree, header, edit };
-        self.write_edit(&notice).await?;
-        if self.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
-            self.database.announce(News::Edited(notice.clone())).await;
-        }
-        self.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");
-        Ok(Some(notice))
-    }
-
-    /// Lists the patches of `tree`, oldest first, above all its runs. A transaction does this once.
-    pub(crate) async fn list_patches(&mut self, tree: TreeId, patches: &[&Patch]) -> Result<()> {
-        let manifest = self.manifest(tree).await?;
-        let ranks = (manifest.levels.next_rank().0..).map(Rank);
-        let added = patches.iter().zip(ranks).flat_map(|(patch, rank)| patch.listed_at(rank));
-        let edit = Edit { added: added.collect(), ..Edit::default() };
-        let (revision, generation) =
-            (manifest.header.revision.next(), manifest.generation().next());
-        let header = Header { revision, generation, floor: generation };
-        self.write_edit(&Notice { tree, header, edit }).await
-    }
-
-    async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {
-        for &(_, run) in &edit.removed {
-            // A row with long keys in it has pieces, which only a read of it finds.
-            self.get(TreeId::MANIFESTS, &run_key(*tree, run), Intent::Write).await?;
-            self.delete(TreeId::MANIFESTS, &run_key(*tree, run))?;
-        }
-        for listed in &edit.added {
-            self.put(TreeId::MANIFESTS, &run_key(*tree, listed.meta.id), &codec::encode(listed))?;
-        }
-        self.put(TreeId::MANIFESTS, &header_key(*tree), &codec::encode(header))
-    }
-
-    /// The header goes first, and with it the whole manifest. Returns whether nothing was left.
-    async fn remove_some_of_manifest(&mut self, tree: TreeId) -> Result<bool> {
-        let key = header_key(tree);
-        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Write);
-        let rows = self.scan(&mut cursor, ROWS_REMOVED_AT_ONCE).await?;
-        for (key, _) in rows.iter() {
-            self.delete(TreeId::MANIFESTS, key)?;
-        }
-        Ok(rows.is_empty())
     }
 }
 

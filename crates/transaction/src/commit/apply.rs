@@ -1,0 +1,142 @@
+//! Applying a proposal whose reads stand, under its latches.
+
+use conclave_pages::Lsn;
+use conclave_runtime::Bug;
+use conclave_tree::{Generation, Latched, Leaf, Supplies, TreeId, Write};
+use smallvec::SmallVec;
+
+use super::{Committer, LARGE_COMMIT_BYTES, Obstacle, Proposal};
+use crate::cold::{Entry, TOMBSTONE};
+use crate::growth::Growth;
+use crate::patch::Mark;
+use crate::snapshot::Timestamp;
+use crate::writes::Pending;
+
+impl Committer<'_> {
+    pub(super) fn apply(
+        self,
+        proposal: &Proposal,
+        latched: Latched,
+        timestamp: Timestamp,
+        supplies: &mut Supplies,
+    ) -> Result<Lsn, Obstacle> {
+        let (shared, request) = (self.shared(), &proposal.request);
+        // No recovery ends before this member has its view. Whoever looks after that finds these
+        // leaves latched or changed, or else they never will be.
+        if request.origin.is_some_and(|origin| self.0.has_evicted(origin)) {
+            return Err(Obstacle::Orphaned);
+        }
+        let pages = proposal.placed_writes().map(|(want, _)| latched.leaf(want).page());
+        if let Some(blocker) = shared.turns.blocker(request.age, pages) {
+            return Err(Obstacle::Turn(blocker));
+        }
+        // If it then lacks supplies, these rows are still what they were at the cut.
+        self.keep_before_images(proposal, &latched, timestamp)?;
+        let growth = self.measure_growth(proposal, &latched, timestamp);
+        let writes: SmallVec<[Write; 8]> = proposal
+            .placed_writes()
+            .map(|(want, write)| {
+                let tombstone = || {
+                    self.needs_tombstone(proposal, &write, &latched.leaf(want)).then_some(TOMBSTONE)
+                };
+                Write { want, key: write.key, value: write.value.or_else(tombstone) }
+            })
+            .collect();
+        // A bulk transaction's deletes come with the end of its table lock, in a fixed tree.
+        let mut of_tables = proposal.writes.iter().filter(|it| !TreeId::FIXED.contains(&it.tree));
+        if of_tables.all(|write| write.value.is_none()) {
+            supplies.note_only_deletes();
+        }
+        let rows = proposal.writes.iter().map(|write| (write.tree, write.key));
+        let logged = |end| shared.committing.last_writes.note(rows, end);
+        let end = latched.apply_and_tell(&writes, &request.note, supplies, logged);
+        end.inspect(|_| shared.meters.growth.add(&growth)).map_err(Obstacle::Supplies)
+    }
+
+    /// The manifest does not have the runs that this very commit lists. Every leaf above those has been
+    /// copied, and one that never was would take a tombstone for a row.
+    fn needs_tombstone(self, proposal: &Proposal, write: &Pending, leaf: &Leaf) -> bool {
+        let may_be_patched = proposal.patched.iter().any(|it| it.0 == write.tree)
+            && leaf.marks().copied > Generation::NONE
+            && !self.shared().runtime.planted(Bug::PatchDropsTombstones);
+        may_be_patched || self.0.needs_tombstone(write.tree, leaf, write.key)
+    }
+
+    /// The reads have just been found to stand, so they give the rows that are in the runs.
+    fn keep_before_images(
+        self,
+        proposal: &Proposal,
+        latched: &Latched,
+        timestamp: Timestamp,
+    ) -> Result<(), Obstacle> {
+        let shared = self.shared();
+        let Some(mut before_images) = shared.snapshots.before_image_writer(timestamp) else {
+            return Ok(());
+        };
+        let is_covered = || proposal.writes.iter().any(|it| before_images.covers(it.tree));
+        if before_images.lacks_room() && is_covered() {
+            return Err(Obstacle::Spill);
+        } else if before_images.is_crowded() && self.may_make_way(proposal) && is_covered() {
+            return Err(Obstacle::Crowded);
+        }
+        let (read, mut unread) = (proposal.reads.lookup(), Vec::new());
+        for (want, write) in proposal.placed_writes() {
+            if !before_images.covers(write.tree) {
+                continue;
+            }
+            let old = match Entry::of(&latched.leaf(want), write.key) {
+                Entry::Decided(value) => Some(value),
+                Entry::InRuns(_) if shared.runtime.planted(Bug::BeforeImageIgnoresRuns) => {
+                    Some(None)
+                }
+                Entry::InRuns(_) => read.value(write.tree, write.key),
+            };
+            match old {
+                Some(value) => before_images.keep(write.tree, write.key, value),
+                None => unread.push((write.tree, write.key.into())),
+            }
+        }
+        if !unread.is_empty() {
+            return Err(Obstacle::Unread(unread));
+        }
+        for (tree, patch) in &proposal.patched {
+            patch.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
+        }
+        drop(before_images);
+        let is_in_time = Timestamp(shared.pages.clock().now()).era() == timestamp.era();
+        if is_in_time { Ok(()) } else { Err(Obstacle::Late) }
+    }
+
+    /// Payments do not wait for a report while there is room, nor does a commit that others are waiting for.
+    fn may_make_way(self, proposal: &Proposal) -> bool {
+        // A delete is small, and leaves its whole row.
+        proposal.memory_bytes() > LARGE_COMMIT_BYTES
+            && proposal.makes_way_until.is_none_or(|until| self.shared().runtime.now() < until)
+            && !proposal.is_urgent()
+    }
+
+    /// Nothing, unless this commit is large or falls into the sample.
+    fn measure_growth(
+        self,
+        proposal: &Proposal,
+        latched: &Latched,
+        timestamp: Timestamp,
+    ) -> Vec<(TreeId, Growth)> {
+        let mut trees = Vec::<(TreeId, Growth)>::new();
+        let is_large = proposal.writes.memory_bytes() > LARGE_COMMIT_BYTES;
+        let weight = if is_large { 1 } else { self.shared().settings.growth_sampling };
+        if !timestamp.0.is_multiple_of(weight) {
+            return trees;
+        }
+        let read = proposal.reads.lookup();
+        for (want, write) in proposal.placed_writes() {
+            let was_read = || read.value(write.tree, write.key).flatten().is_some();
+            let growth = Growth::of(self.0, (&write, &latched.leaf(want)), weight, was_read);
+            match trees.last_mut() {
+                Some((tree, sum)) if *tree == write.tree => *sum += growth,
+                _ => trees.push((write.tree, growth)),
+            }
+        }
+        trees
+    }
+}

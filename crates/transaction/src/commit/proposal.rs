@@ -1,0 +1,99 @@
+//! A commit as a value.
+
+use conclave_pages::{Age, Mode, PageId};
+use conclave_runtime::Instant;
+use conclave_tree::{Side, Supplies, TreeId, Want};
+use conclave_types::Member;
+use smallvec::SmallVec;
+
+use super::{NotedLocks, Obstacle, Validated};
+use crate::batch::Assumption;
+use crate::reads::ReadSet;
+use crate::writes::{Pending, WriteSet};
+use crate::{FreshTree, Patch};
+
+/// Reads and writes that take about a millisecond under latches.
+const LARGE_ENTRIES: usize = 2048;
+
+/// All that the committer needs of a transaction: what must still be so, and what is to change.
+#[derive(Default)]
+pub(crate) struct Proposal {
+    pub reads: ReadSet,
+    /// They must have become reads before it is offered.
+    pub assumptions: Vec<Assumption>,
+    pub locks: NotedLocks,
+    pub writes: WriteSet,
+    /// The runs that its writes list above those of each tree, oldest first.
+    pub patched: Vec<(TreeId, Patch)>,
+    /// The trees that its writes keep.
+    pub attached: Vec<FreshTree>,
+    pub dropped_a_tree: bool,
+    pub request: Request,
+    pub goal: Goal,
+    /// When it will have waited long enough for before-images to be spilled.
+    pub makes_way_until: Option<Instant>,
+    /// Where the last fetch found each wanted leaf, which the inner-node cache may not know.
+    pub located: Vec<Option<PageId>>,
+    pub supplies: Supplies,
+    pub(super) outcome: Option<Result<Validated, Obstacle>>,
+}
+
+/// Whose commit it is.
+#[derive(Default)]
+pub(crate) struct Request {
+    pub age: Age,
+    /// The other member whose client it belongs to, if it was forwarded.
+    pub origin: Option<Member>,
+    /// What that member is to find in the redo record, should this one die.
+    pub note: SmallVec<[u8; 64]>,
+}
+
+/// Whether the writes are to be applied, or only the reads validated.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Goal {
+    #[default]
+    Check,
+    Apply,
+}
+
+impl Proposal {
+    /// The leaves of the reads, and after them those of the writes.
+    pub fn wants(&self) -> SmallVec<[Want<'_>; 16]> {
+        let mut wants: SmallVec<[Want; 16]> = self.reads.wants().collect();
+        if self.goal == Goal::Apply {
+            wants.extend(self.writes.iter().map(|write| {
+                Want::new(write.tree, write.key, Side::At, Mode::Exclusive).near(write.near)
+            }));
+        }
+        wants.iter_mut().zip(&self.located).for_each(|(want, &page)| want.near = page);
+        wants
+    }
+
+    /// Each write, after the index of its leaf among [`Self::wants`].
+    pub fn placed_writes(&self) -> impl Iterator<Item = (usize, Pending<'_>)> {
+        (self.reads.len()..).zip(self.writes.iter())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.reads.memory_bytes() + self.writes.memory_bytes() + size_of_val(&self.assumptions[..])
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.reads.len() + self.writes.len() >= LARGE_ENTRIES
+    }
+
+    /// Others are waiting for any commit that changes the catalog or a manifest.
+    pub fn is_urgent(&self) -> bool {
+        TreeId::FIXED.iter().any(|&tree| self.writes.touches(tree))
+    }
+
+    pub fn take_outcome(&mut self) -> Result<Validated, Obstacle> {
+        self.outcome.take().expect("the committer has had it")
+    }
+
+    /// Gives back what was gathered for it while it was on offer.
+    pub fn withdraw(&mut self) {
+        self.supplies = Supplies::default();
+        self.located.clear();
+    }
+}

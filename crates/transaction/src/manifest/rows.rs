@@ -1,0 +1,162 @@
+//! Manifests as rows of [`TreeId::MANIFESTS`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_runs::{Edit, Listed, Rank, RunId};
+use conclave_runtime::Bug;
+use conclave_tree::{Generation, TreeId};
+use conclave_types::codec;
+use serde::Deserialize;
+
+use super::{Header, Manifest, News, Notice};
+use crate::memory::Share;
+use crate::rows::end_of_prefix;
+use crate::{Cursor, Direction, Error, Intent, KeyRange, Patch, Result, Transaction};
+
+/// Each may have a leaf of pieces, and the smallest cache must hold them all.
+const ROWS_REMOVED_AT_ONCE: usize = 16;
+
+/// Reads and changes manifests within a transaction.
+pub(crate) struct ManifestRows<'a>(pub &'a mut Transaction);
+
+/// The header's key begins those of the runs.
+fn header_key(tree: TreeId) -> Vec<u8> {
+    codec::encode(&(b'm', tree))
+}
+
+fn run_key(tree: TreeId, run: RunId) -> Vec<u8> {
+    codec::encode(&(b'm', tree, run))
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    codec::decode_prefix(bytes).map_err(|_| Error::Corrupt("a manifest is malformed".to_owned()))
+}
+
+impl ManifestRows<'_> {
+    pub async fn read(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
+        let known = self.0.database.0.manifests.known_or_empty(tree);
+        let header = self.header(tree).await?;
+        if header == known.header {
+            return Ok(known);
+        }
+        let runs = self.listed_runs(tree, header).await?;
+        self.0.confirm().await?;
+        let known = self.0.database.0.manifests.known_or_empty(tree);
+        let newer = || Manifest { header, levels: known.levels.replaced_by(runs) }.into();
+        Ok(if known.header == header { known.clone() } else { newer() })
+    }
+
+    async fn header(&mut self, tree: TreeId) -> Result<Header> {
+        let header = self.0.get(TreeId::MANIFESTS, &header_key(tree), Intent::Read).await?;
+        Ok(header.map(decode).transpose()?.map_or(Header::default(), |(header, _)| header))
+    }
+
+    /// The runs that are listed under `header`, which has just been read.
+    ///
+    /// Validating their rows would need all their leaves in the cache at once. It is needless too: every
+    /// edit raises the revision, so they belong together if the header is the same after them.
+    async fn listed_runs(&self, tree: TreeId, header: Header) -> Result<Vec<Listed>> {
+        let (key, mut runs) = (header_key(tree), Vec::new());
+        // Any rows without a header are being removed.
+        if header == Header::default() {
+            return Ok(runs);
+        }
+        let mut reader = self.0.database.begin_aged(self.0.age);
+        reader.memory = Share::OF_SYSTEM;
+        // Or a long scan would ask to be run again on a snapshot.
+        reader.expect_writes();
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
+        loop {
+            let rows = reader.scan(&mut cursor, usize::MAX).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for (_, value) in rows.iter().filter(|(its_key, _)| *its_key != key) {
+                runs.push(decode(value)?.0);
+            }
+        }
+        reader.rewind();
+        if ManifestRows(&mut reader).header(tree).await? == header {
+            Ok(runs)
+        } else {
+            Err(Error::Conflict)
+        }
+    }
+
+    /// It steps from header to header, and reads the runs only of those that have changed.
+    pub(super) async fn read_all(&mut self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
+        let (mut all, mut rest) = (BTreeMap::new(), KeyRange::new(b"m", &end_of_prefix(b"m")));
+        loop {
+            let mut cursor =
+                Cursor::over(TreeId::MANIFESTS, rest.clone(), Direction::Forward, Intent::Read);
+            let rows = self.0.scan(&mut cursor, 1).await?;
+            let Some((key, _)) = rows.get(0) else { return Ok(all) };
+            let ((_, tree), _): ((u8, TreeId), _) = decode(key)?;
+            all.insert(tree, self.read(tree).await?);
+            rest.low = end_of_prefix(&header_key(tree));
+        }
+    }
+
+    pub(super) async fn edit(
+        &mut self,
+        tree: TreeId,
+        decide: &impl Fn(&Manifest) -> Option<(Generation, Edit)>,
+    ) -> Result<Option<Notice>> {
+        // A tree's manifest is removed after the tree, and must not then begin again.
+        let (registry, key) = tree.registration();
+        if self.0.get(registry, &key, Intent::Read).await?.is_none() {
+            return Ok(None);
+        }
+        let manifest = self.read(tree).await?;
+        let Some((generation, edit)) = decide(&manifest) else { return Ok(None) };
+        let header =
+            Header { revision: manifest.header.revision.next(), generation, ..manifest.header };
+        let notice = Notice { tree, header, edit };
+        self.write_edit(&notice).await?;
+        if self.0.database.0.runtime.planted(Bug::NoticeBeforeCommit) {
+            self.0.database.announce(News::Edited(notice.clone())).await;
+        }
+        self.0.database.0.runtime.probe("transaction: an edit of a manifest is about to commit");
+        Ok(Some(notice))
+    }
+
+    /// Lists the patches of `tree`, oldest first, above all its runs. A transaction does this once.
+    pub async fn list_patches(&mut self, tree: TreeId, patches: &[&Patch]) -> Result<()> {
+        let manifest = self.read(tree).await?;
+        let ranks = (manifest.levels.next_rank().0..).map(Rank);
+        let added = patches.iter().zip(ranks).flat_map(|(patch, rank)| patch.listed_at(rank));
+        let edit = Edit { added: added.collect(), ..Edit::default() };
+        let (revision, generation) =
+            (manifest.header.revision.next(), manifest.generation().next());
+        let header = Header { revision, generation, floor: generation };
+        self.write_edit(&Notice { tree, header, edit }).await
+    }
+
+    async fn write_edit(&mut self, Notice { tree, header, edit }: &Notice) -> Result<()> {
+        for &(_, run) in &edit.removed {
+            // A row with long keys in it has pieces, which only a read of it finds.
+            self.0.get(TreeId::MANIFESTS, &run_key(*tree, run), Intent::Write).await?;
+            self.0.delete(TreeId::MANIFESTS, &run_key(*tree, run))?;
+        }
+        for listed in &edit.added {
+            self.0.put(
+                TreeId::MANIFESTS,
+                &run_key(*tree, listed.meta.id),
+                &codec::encode(listed),
+            )?;
+        }
+        self.0.put(TreeId::MANIFESTS, &header_key(*tree), &codec::encode(header))
+    }
+
+    /// The header goes first, and with it the whole manifest. Returns whether nothing was left.
+    pub(super) async fn remove_some(&mut self, tree: TreeId) -> Result<bool> {
+        let key = header_key(tree);
+        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Write);
+        let rows = self.0.scan(&mut cursor, ROWS_REMOVED_AT_ONCE).await?;
+        for (key, _) in rows.iter() {
+            self.0.delete(TreeId::MANIFESTS, key)?;
+        }
+        Ok(rows.is_empty())
+    }
+}

@@ -1,0 +1,284 @@
+//! Ending a transaction: handing its proposal to the committer until that takes it, and the wait
+//! before anyone is told of it.
+
+use conclave_pages::Mode;
+use conclave_profile::Wait;
+use conclave_runtime::Bug;
+use conclave_tree::TreeId;
+
+use super::Attempt;
+use crate::commit::{Goal, LARGE_COMMIT_BYTES, MembershipProof, Obstacle, Proposal};
+use crate::{Commit, Error, RESERVED, Result, Transaction, Validated};
+
+impl Transaction {
+    /// Checks that all reads so far fit one instant and are durable, and that this instance is still
+    /// a member. Nothing that depends on data may leave before this or `commit` has succeeded. It
+    /// is free if nothing was read since it last did.
+    pub async fn confirm(&mut self) -> Result<()> {
+        let had_read = self.attempt.unconfirmed;
+        self.confirm_midway().await?;
+        if had_read {
+            // A reader that keeps losing its snapshot just after its first answers must give up in the end.
+            if !self.is_on_snapshot() {
+                self.forget_conflicts();
+            }
+        }
+        Ok(())
+    }
+
+    /// The same within a request. Its conflicts go on counting, or it might lose at its end for ever.
+    pub async fn confirm_midway(&mut self) -> Result<()> {
+        self.note_activity();
+        if !self.attempt.unconfirmed {
+            self.let_go();
+            return Ok(());
+        }
+        // A snapshot reads durable copies only, and is checked batch by batch.
+        let validated = match self.is_on_snapshot() {
+            true => None,
+            false => Some(self.propose(Goal::Check).await.map_err(|error| self.outgrow(error))?),
+        };
+        self.await_confirmation(validated).await?;
+        self.attempt.unconfirmed = false;
+        Ok(())
+    }
+
+    async fn await_confirmation(&mut self, validated: Option<Validated>) -> Result<()> {
+        let (database, shared) = (&self.database, &self.database.0);
+        let mut arrivals = shared.pages.arrivals() + shared.manifests.arrivals();
+        if shared.runtime.planted(Bug::ProofOutlivesArrivals) {
+            arrivals = 0;
+        }
+        let wanted = MembershipProof { at: shared.runtime.now(), arrivals };
+        self.standing.note_time(wanted.at);
+        let is_proved =
+            validated.is_some() && shared.committing.proofs.cover(&self.standing, wanted);
+        // The question leaves now, so the two waits overlap.
+        let asked = (!is_proved && !shared.runtime.planted(Bug::NoMembershipCheckOnReads))
+            .then(|| shared.membership.confirm());
+        if let Some(validated) = &validated {
+            // A hot row changes hands once for each write of the log, so it sets the pace.
+            if self.has_number() {
+                shared.pages.hurry(validated.logged_at());
+            }
+            let _waiting = self.stopwatch.wait(Wait::Redo);
+            database.unless_blocked(database.committer().await_release(validated)).await?;
+        }
+        if let Some(answer) = asked {
+            let _waiting = self.stopwatch.wait(Wait::Membership);
+            database.unless_blocked(answer).await?;
+            shared.committing.proofs.add(wanted);
+        }
+        if self.standing.note_answer() {
+            shared.counters.checks.increment();
+        }
+        Ok(())
+    }
+
+    /// Commits, and returns when that is durable. Without writes it is [`Self::confirm`]. Whoever
+    /// drops this future midway cannot know the outcome.
+    pub async fn commit(&mut self) -> Result<()> {
+        let Some(commit) = self.commit_noting(&[]).await? else { return Ok(()) };
+        let _waiting = self.stopwatch.wait(Wait::Redo);
+        let released =
+            self.database.unless_blocked(self.database.committer().release(commit)).await;
+        released.map_err(|_| Error::Unknown)
+    }
+
+    /// Ends a transaction that has only read, and leaves the wait to [`Database::release_reads`].
+    /// Returns nothing, and does nothing, unless it has reads to validate and no writes.
+    pub async fn end_reading(&mut self) -> Result<Option<Validated>> {
+        // Reads that were confirmed earlier have had their instant, and need not still stand.
+        if self.has_writes() || !self.attempt.unconfirmed || self.is_on_snapshot() {
+            return Ok(None);
+        }
+        let validated = self.propose(Goal::Check).await.map_err(|error| self.outgrow(error))?;
+        self.note_rows();
+        self.places = None;
+        Ok(Some(validated))
+    }
+
+    /// Commits with `note` in the redo record, and leaves the wait to [`Database::release`]. Returns
+    /// nothing if there were no writes, and so nothing is left to wait for.
+    pub async fn commit_noting(&mut self, note: &[u8]) -> Result<Option<Commit>> {
+        if !self.has_writes() {
+            self.confirm().await?;
+            self.note_rows();
+            self.places = None;
+            return Ok(None);
+        }
+        if self.attempt.proposal.writes.memory_bytes() > LARGE_COMMIT_BYTES && self.may_be_slowed()
+        {
+            self.let_go();
+            let _waiting = self.stopwatch.wait(Wait::Space);
+            Box::pin(self.database.committer().await_flushes()).await;
+        }
+        self.attempt.proposal.request.note = note.into();
+        let validated = self.propose(Goal::Apply).await?;
+        self.note_rows();
+        if self.is_awaited() {
+            self.database.0.pages.hurry(validated.logged_at());
+        }
+        // The next in a row's queue can start at once: its own record will follow this one.
+        self.places = None;
+        let commit = Commit::of(&mut self.attempt.proposal, validated);
+        self.attempt = Attempt::default();
+        Ok(Some(commit))
+    }
+
+    /// One that has met a conflict would only meet more, and an edit of a manifest is what flushes wait for.
+    fn may_be_slowed(&self) -> bool {
+        self.conflicting_since.is_none()
+            && self.database.meters().growth.is_too_fast()
+            && self.attempt.proposal.writes.iter().all(|write| write.tree != TreeId::MANIFESTS)
+    }
+
+    fn note_rows(&self) {
+        let Proposal { reads, writes, .. } = &self.attempt.proposal;
+        self.stopwatch.note_rows(|| {
+            let written = writes.iter().map(|write| (write.tree, write.key, Mode::Exclusive));
+            let read = reads.wants().filter(|want| !self.has_written(want.tree, want.key));
+            let all = written.chain(read.map(|want| (want.tree, want.key, Mode::Shared)));
+            all.filter(|&(tree, key, _)| tree != TreeId::ROOT && key.first() != Some(&RESERVED))
+        });
+    }
+
+    /// Keeps nobody off its leaves any longer.
+    pub fn let_go(&mut self) {
+        self.claim.release();
+        self.turn = None;
+    }
+
+    /// Must precede a wait for another transaction that may write `tree`. That one is younger, so it would sit out
+    /// this one's turn, and so would every instance that needs one of its leaves.
+    pub fn make_way_in(&mut self, tree: TreeId) {
+        if let Some(turn) = self.turn.take_if(|turn| turn.covers(tree)) {
+            self.claim.release();
+            self.turn = Some(self.database.0.turns.narrow(turn, tree));
+        }
+    }
+
+    /// Offers the proposal to the committer, and waits out each obstacle that it meets.
+    async fn propose(&mut self, goal: Goal) -> Result<Validated> {
+        assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
+        let is_batch = !self.attempt.proposal.assumptions.is_empty();
+        if is_batch {
+            Box::pin(self.settle_assumptions()).await?;
+        }
+        let proposal = &mut self.attempt.proposal;
+        (proposal.goal, proposal.request.age, proposal.request.origin) =
+            (goal, self.age, self.origin);
+        // Whoever gives up must keep no room in the log.
+        let mut this = scopeguard::guard(self, |this| this.attempt.proposal.withdraw());
+        let this = &mut **this;
+        let (is_large, mut turn) = (this.attempt.proposal.is_large(), None);
+        // One that has met a conflict would only meet more.
+        if is_large && this.conflicting_since.is_none() && !this.attempt.proposal.is_urgent() {
+            this.let_go();
+            let _waiting = this.stopwatch.wait(Wait::HubQueue);
+            let (committer, inserts) = (this.database.committer(), is_batch && goal == Goal::Apply);
+            turn = Box::pin(committer.await_large_turn(&mut this.attempt.proposal, inserts)).await;
+        }
+        if turn.is_some() {
+            // Finding its leaves afresh costs less than latching them all to learn that one has split.
+            Box::pin(this.overcome(Obstacle::MissingLeaves)).await?;
+        }
+        let mut patience = this.database.patience();
+        loop {
+            this.note_locks();
+            this.database.committer().commit(std::slice::from_mut(&mut this.attempt.proposal));
+            match this.attempt.proposal.take_outcome() {
+                Ok(validated) => {
+                    this.let_go();
+                    return Ok(validated);
+                }
+                Err(Obstacle::Changed(tree)) => {
+                    this.attempt.changed_tree = Some(tree);
+                    return Err(Error::Conflict);
+                }
+                Err(obstacle) => {
+                    turn.take_if(|_| {
+                        matches!(obstacle, Obstacle::Locked | Obstacle::Turn(_) | Obstacle::Crowded)
+                    });
+                    patience.check(&this.database.0.runtime)?;
+                    Box::pin(this.overcome(obstacle)).await?;
+                }
+            }
+        }
+    }
+
+    async fn overcome(&mut self, obstacle: Obstacle) -> Result<()> {
+        let (shared, proposal) = (&self.database.0, &mut self.attempt.proposal);
+        if obstacle.lasts_long() {
+            // Nobody else must wait with it, least of all for the catalog's leaf.
+            proposal.supplies.give_back_log_room();
+            self.claim.release();
+        }
+        match obstacle {
+            Obstacle::Changed(_) => return Err(Error::Conflict),
+            Obstacle::Orphaned => {
+                shared.runtime.probe("transaction: its origin had been evicted");
+                return Err(Error::Unavailable);
+            }
+            Obstacle::MissingLeaves => self.fetch_for_proposal().await?,
+            Obstacle::Split(cuts) => {
+                shared.runtime.probe("transaction: a scanned leaf was split");
+                proposal.reads.cut_segments(cuts);
+                proposal.located.clear();
+            }
+            Obstacle::Flushed(flushed) => {
+                shared.runtime.probe("transaction: what was read had been flushed");
+                let _waiting = self.stopwatch.wait(Wait::DiskRead);
+                proposal.reads.catch_up(&self.database, flushed).await?;
+            }
+            Obstacle::Unread(rows) => {
+                shared.runtime.probe("transaction: a before-image was read from the runs");
+                proposal.located.clear();
+                for (tree, key) in rows {
+                    self.read_stored(tree, &key).await?;
+                }
+            }
+            Obstacle::Late => shared.runtime.probe("transaction: a commit took a new stamp"),
+            Obstacle::Spill => {
+                let limit = shared.runtime.now() + shared.settings.commit_wait_limit;
+                let until = *self.attempt.awaits_room_until.get_or_insert(limit);
+                let _waiting = self.stopwatch.wait(Wait::Snapshot);
+                shared.snapshots.await_room(until).await;
+            }
+            Obstacle::Crowded => {
+                let limit = shared.runtime.now() + shared.settings.blocked_limit / 2;
+                let until = *proposal.makes_way_until.get_or_insert(limit);
+                let _waiting = self.stopwatch.wait(Wait::Snapshot);
+                _ = shared.runtime.timeout_at(until, shared.snapshots.await_spill()).await;
+            }
+            Obstacle::Turn(blocker) => {
+                self.attempt.waited_for_a_turn = true;
+                let _waiting = self.stopwatch.wait(Wait::Conflict);
+                shared.turns.wait_for(blocker).await;
+            }
+            Obstacle::Locked => self.wait_for_holders().await,
+            Obstacle::Supplies(needs) => {
+                // Making room may need the very pages that are claimed.
+                self.claim.release();
+                let _waiting = self.stopwatch.wait(Wait::Space);
+                let provide = shared.forest.provide(needs, &mut proposal.supplies);
+                self.database.unless_blocked(provide).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_for_proposal(&mut self) -> Result<()> {
+        let (shared, mut wants) = (&self.database.0, self.attempt.proposal.wants());
+        let waiting = self.stopwatch.wait(Wait::PageTransfer);
+        // Every transaction reads the root tree. Recalling it from all instances while one
+        // is silent would hold them all up until its eviction; this holds up only us.
+        if wants.iter().any(|it| it.tree == TreeId::ROOT && it.mode == Mode::Exclusive) {
+            shared.pages.call_roll().await?;
+        }
+        shared.forest.acquire(&mut self.claim, &mut wants).await?;
+        self.blame_delay(waiting);
+        self.attempt.proposal.located = wants.into_iter().map(|want| want.near).collect();
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! A transaction on a snapshot, and the readers that share that with it.
+
+use conclave_profile::Wait;
+use conclave_tree::TreeId;
+
+use crate::snapshot::Coverage;
+use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
+
+impl Transaction {
+    /// Says that only these trees and the root will be read, which makes a snapshot much cheaper
+    /// for writers. Reading another then costs a `Conflict`.
+    pub fn expect_trees(&mut self, trees: &[TreeId]) {
+        if self.conflicts == 0 {
+            self.coverage = Coverage::of(trees);
+        }
+    }
+
+    /// Moves a transaction that has read nothing yet onto a snapshot.
+    pub async fn use_snapshot(&mut self) -> Result<()> {
+        assert!(
+            self.attempt.proposal.reads.len() == 0 && !self.has_writes(),
+            "too late for a snapshot"
+        );
+        self.claim.release();
+        let _waiting = self.stopwatch.wait(Wait::Snapshot);
+        self.shortfall.apply_to(&mut self.coverage);
+        let opening = self.database.0.snapshots.open(self.coverage.clone());
+        self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
+        Ok(())
+    }
+
+    /// Transactions on this one's snapshot, each with a cursor over a part of `tree`, so that it can
+    /// be read on several threads. The second result is how many to run at a time.
+    pub async fn divide(&mut self, tree: TreeId) -> Result<(Vec<(Self, Cursor)>, usize)> {
+        assert!(self.is_on_snapshot(), "only a snapshot can be shared");
+        let (forest, mut parts) = (&self.database.0.forest, Vec::new());
+        // More parts than tasks, since they are not equal.
+        let mut keys = self.database.dividers(tree, 8 * forest.check_tasks()).await?;
+        keys.retain(|key| key[..] < [RESERVED][..]);
+        keys.insert(0, Vec::new());
+        for (index, low) in keys.iter().enumerate() {
+            let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
+            reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+            let high = high.map(Vec::as_slice);
+            let mut cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
+            // All of it will be read, and each batch costs rounds of messages.
+            cursor.read_ahead = cursor.max_read_ahead;
+            parts.push((reader, cursor));
+        }
+        Ok((parts, forest.check_tasks()))
+    }
+
+    /// Whether its snapshot has been given up for lack of room.
+    pub fn is_snapshot_too_old(&self) -> bool {
+        self.attempt.snapshot.as_ref().is_some_and(|it| it.is_too_old())
+    }
+
+    pub fn is_on_snapshot(&self) -> bool {
+        self.attempt.snapshot.is_some()
+    }
+
+    /// Whether all that it sees, but for the root tree, is a snapshot, which others can read for it.
+    pub fn can_fork(&self) -> bool {
+        let has_patches = self.attempt.draft.as_ref().is_some_and(|draft| draft.has_patches());
+        self.is_on_snapshot()
+            && self.attempt.proposal.writes.touches_only(TreeId::ROOT)
+            && !has_patches
+    }
+
+    /// Another reader of the same snapshot. See [`Self::adopt_reads`].
+    pub fn fork(&self) -> Self {
+        assert!(self.can_fork(), "invariant 3: only a snapshot can be shared");
+        let mut reader = self.database.begin();
+        reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+        reader.shortfall = self.shortfall.clone();
+        reader.attempt.proposal.attached.clone_from(&self.attempt.proposal.attached);
+        reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());
+        reader
+    }
+
+    /// Makes the next `confirm` cover what its forks have read so far.
+    pub fn adopt_reads(&mut self) {
+        self.attempt.unconfirmed = true;
+    }
+
+    /// Says that these keys will be looked up next. Only a snapshot makes use of that.
+    pub async fn read_ahead(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<()> {
+        if !self.is_on_snapshot() {
+            return Ok(());
+        }
+        let mut keys = keys.to_vec();
+        keys.retain(|key| key.len() <= KEY_LENGTH_MAX);
+        keys.sort_unstable();
+        keys.dedup();
+        let rows = self.look_up_all(tree, &keys).await?;
+        let found = keys.iter().map(|&key| (key.into(), rows.find(key).map(<[u8]>::to_vec)));
+        self.attempt.read_ahead.0.insert(tree, found.collect());
+        Ok(())
+    }
+}
