@@ -70,6 +70,8 @@ pub enum Channel {
     Sessions,
     Lookups,
     Witness,
+    Locks,
+    Sequences,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

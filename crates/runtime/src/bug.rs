@@ -114,6 +114,16 @@ bugs! {
     /// A long value is stored without its first piece. Reading it must give an error that says so.
     LongValueLacksAPiece,
 
+    // Masters.
+    /// A member takes a message of an old term for one of the present term.
+    AcceptAnOldTerm,
+    /// A new master serves before every member has answered its roll call.
+    ServeBeforeAllAnswer,
+    /// A former master gives up a domain that has since become another's.
+    VacateAnothersTerm,
+    /// A new member takes every domain for vacant.
+    JoinerIgnoresMasterships,
+
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,

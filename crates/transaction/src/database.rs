@@ -213,6 +213,11 @@ impl Database {
         self.0.membership.me()
     }
 
+    /// The hub, or else the member that is about to be it. It is on duty.
+    pub fn hub_to_be(&self) -> Member {
+        self.0.queue_master()
+    }
+
     /// For a member that is named in committed data, false is final.
     pub async fn is_member(&self, member: Member) -> Result<bool> {
         Ok(!self.0.membership.view().has_evicted(member))
