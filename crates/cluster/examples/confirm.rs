@@ -26,7 +26,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             let config = conclave_disk::Config { disk, listen, path, capacity: 1 << 20 };
             let server = DiskServer::start(&runtime, &credentials, config, &settings.disk).await?;
             let address = server.address().to_owned();
-            disks.insert(disk, DiskConfig { address, failure_group: disk.0, vote: true });
+            disks.insert(
+                disk,
+                DiskConfig { address, failure_group: disk.0, vote: true, holds_data: true },
+            );
             servers.push(server);
         }
         let (nodes, remembered_disks) = Default::default();

@@ -21,6 +21,11 @@ pub enum Change {
         disk: DiskId,
         since: Epoch,
     },
+    /// The same for its seat alone, once the files that the vote disks keep have caught up.
+    SeatResynced {
+        disk: DiskId,
+        since: Epoch,
+    },
     /// Takes a disk offline although it answers heartbeats. It is tried again after a rest.
     DiskFailed {
         disk: DiskId,
@@ -41,6 +46,8 @@ pub enum Change {
         disk: DiskId,
         address: String,
         failure_group: u16,
+        /// See [`Disk::holds_data`].
+        holds_data: bool,
     },
     /// Refused while the disk votes or is in a mirror set.
     RemoveDisk(DiskId),
@@ -99,6 +106,7 @@ impl Change {
     fn edit(&self, draft: &mut Record, evidence: &DiskEvidence) -> Result<(), Refusal> {
         match *self {
             Self::Resynced { disk, since } => bring_online(draft, disk, since),
+            Self::SeatResynced { disk, since } => bring_seat_online(draft, disk, since),
             Self::DiskFailed { disk, boot } => {
                 demote(draft, evidence, disk, boot, DiskState::Offline)
             }
@@ -107,8 +115,9 @@ impl Change {
             }
             Self::SetStorageRoot { ref expected, ref new } => set_root(draft, expected, new),
             Self::SetMirrorSets(ref sets) => set_mirror_sets(draft, sets),
-            Self::AddDisk { disk, ref address, failure_group } => {
-                add_disk(draft, disk, address, failure_group)
+            Self::AddDisk { disk, ref address, failure_group, holds_data } => {
+                let unseen = Disk::unseen(address.clone(), failure_group, draft.epoch());
+                add_disk(draft, disk, Disk { holds_data, ..unseen })
             }
             Self::RemoveDisk(disk) => remove_disk(draft, disk),
             Self::SetVoteDisks(ref disks) => set_vote_disks(draft, disks),
@@ -132,6 +141,19 @@ fn bring_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Re
     Ok(())
 }
 
+fn bring_seat_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Result<(), Refusal> {
+    let entry = find(draft, disk)?;
+    if !entry.vote || draft.view.has_online_seat(disk) {
+        return Ok(());
+    }
+    if entry.state != DiskState::Resyncing || entry.since != since {
+        return Err(Refusal::DiskChanged(disk));
+    }
+    draft.view.set_seat_online(disk, true);
+    draft.note(Event::Disk(disk, DiskEvent::SeatResynced));
+    Ok(())
+}
+
 fn demote(
     draft: &mut Record,
     evidence: &DiskEvidence,
@@ -147,7 +169,7 @@ fn demote(
         DiskState::Offline => (!entry.in_group(), DiskEvent::Failed),
         _ => (entry.behind.is_some_and(|behind| behind.rolled_back), DiskEvent::RolledBack),
     };
-    if in_effect {
+    if in_effect && !draft.view.has_online_seat(disk) {
         return Ok(());
     }
     let is_well = |id| evidence.condition(id, &draft.view.disks[&id]) == Some(Condition::Unchanged);
@@ -196,15 +218,17 @@ fn set_mirror_sets(draft: &mut Record, sets: &[Vec<DiskId>]) -> Result<(), Refus
     Ok(())
 }
 
-fn add_disk(draft: &mut Record, disk: DiskId, address: &str, group: u16) -> Result<(), Refusal> {
+fn add_disk(draft: &mut Record, disk: DiskId, new: Disk) -> Result<(), Refusal> {
     if let Ok(entry) = find(draft, disk) {
-        let is_same = entry.address == address && entry.failure_group == group;
+        let is_same = entry.address == new.address
+            && entry.failure_group == new.failure_group
+            && entry.holds_data == new.holds_data;
         return if is_same { Ok(()) } else { Err(Refusal::DuplicateDisk(disk)) };
     }
     if draft.view.removed_disks.contains(&disk) {
         return Err(Refusal::Removed(disk));
     }
-    draft.view.disks.insert(disk, Disk::unseen(address.to_owned(), group, draft.epoch()));
+    draft.view.disks.insert(disk, new);
     draft.note(Event::Disk(disk, DiskEvent::Added));
     Ok(())
 }
@@ -236,9 +260,7 @@ fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Re
     }
     assert!(draft.former_vote_disks.is_empty(), "a change is made only to a settled epoch");
     draft.former_vote_disks = draft.view.vote_disks().collect();
-    for (id, disk) in &mut draft.view.disks {
-        disk.vote = disks.contains(id);
-    }
+    draft.view.move_seats(disks);
     draft.note(Event::VoteDisksChanged);
     Ok(())
 }

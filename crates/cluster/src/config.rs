@@ -36,6 +36,8 @@ pub struct DiskConfig {
     /// Disks with the same number may fail together.
     pub failure_group: u16,
     pub vote: bool,
+    /// See [`Disk::holds_data`](crate::Disk::holds_data).
+    pub holds_data: bool,
 }
 
 /// When the service acts. No duration here can make it act wrongly, only too soon or too late.

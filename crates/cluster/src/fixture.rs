@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use conclave_disk::{BootId, Stamp};
-use conclave_types::{DiskId, Epoch, NodeId};
+use conclave_types::{DiskId, Epoch, Level, NodeId};
 
 use crate::evidence::{DiskEvidence, NodeEvidence, Shown, Sighting};
 use crate::record::{Hindsight, Record, Seat, Token};
@@ -34,7 +34,8 @@ pub fn hindsight(recorded: Stamp) -> Hindsight {
 
 /// The seat that `node` asks for. Its token is its number.
 pub fn seat(record: &Record, node: u16) -> Seat {
-    Seat { member: record.next_life(NodeId(node)), token: Token(node.into()), addresses: None }
+    let (member, token) = (record.next_life(NodeId(node)), Token(node.into()));
+    Seat { member, token, addresses: None, newest_level: Level::CURRENT }
 }
 
 /// Epoch 1, in which the first three disks vote and every disk is online in its boot 0.

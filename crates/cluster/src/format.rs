@@ -11,10 +11,10 @@ use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
 use crate::change::check_vote_count;
 use crate::observe::survey_all;
 use crate::record::{FORMATTER, Record, Seat, Token};
-use crate::{Config, Disk, DiskEvent, DiskState, Error, Event, Membership, ProposeError};
+use crate::{Config, Disk, DiskEvent, DiskState, Error, Event, Membership, ProposeError, Timeline};
 
 /// How long the disks get to answer, as they may have just been started, and then to vote.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Makes the configured disks a cluster whose only member is the caller, as node [`FORMATTER`]. The
 /// caller lays out whatever else the disks should hold, then calls [`Membership::finish_format`].
@@ -99,8 +99,10 @@ impl Membership {
                 for (&node, &incarnation) in lives.iter().filter(|(node, _)| **node != FORMATTER) {
                     let member = Member { node, incarnation };
                     draft.view.latest_lives.insert(node, incarnation);
-                    draft.seats.insert(node, Seat { member, token: Token(0), addresses: None });
+                    let (token, newest_level) = (Token(0), draft.view.level);
+                    draft.seats.insert(node, Seat { member, token, addresses: None, newest_level });
                 }
+                draft.view.timeline = Timeline::first(&draft.view);
                 draft.note(Event::Formatted);
             }
             Ok(())
@@ -111,7 +113,7 @@ impl Membership {
     }
 }
 
-async fn survey_every_disk(
+pub(crate) async fn survey_every_disk(
     runtime: &Runtime,
     config: &Config,
 ) -> Result<BTreeMap<DiskId, Survey>, Error> {
@@ -130,11 +132,15 @@ async fn survey_every_disk(
     }
 }
 
-fn blank_disks(config: &Config, surveys: &BTreeMap<DiskId, Survey>) -> BTreeMap<DiskId, Disk> {
+pub(crate) fn blank_disks(
+    config: &Config,
+    surveys: &BTreeMap<DiskId, Survey>,
+) -> BTreeMap<DiskId, Disk> {
     let disks = config.disks.iter().map(|(&id, configured)| {
         let header = &surveys[&id].header;
         let mut disk = Disk::unseen(configured.address.clone(), configured.failure_group, Epoch(0));
         (disk.vote, disk.boot, disk.capacity) = (configured.vote, header.boot, header.capacity);
+        disk.holds_data = configured.holds_data;
         disk.enter(DiskState::Online, Epoch(0));
         (id, disk)
     });

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::FORMATTER;
@@ -91,6 +91,7 @@ pub enum Event {
     StorageRootChanged,
     Formatted,
     Draining(Member),
+    LevelRaised(Level),
 }
 
 /// Why a member was evicted.
@@ -130,6 +131,7 @@ pub enum DiskEvent {
     Resynced,
     Added,
     Removed,
+    SeatResynced,
 }
 
 impl fmt::Display for Event {
@@ -146,6 +148,9 @@ impl fmt::Display for Event {
             Self::MirrorSetsChanged => write!(formatter, "the mirror sets changed"),
             Self::StorageRootChanged => write!(formatter, "the storage metadata moved"),
             Self::Draining(member) => write!(formatter, "instance {member} began to drain"),
+            Self::LevelRaised(level) => {
+                write!(formatter, "the cluster was upgraded to level {level}")
+            }
             Self::Formatted => write!(formatter, "the disks were formatted"),
         }
     }
@@ -187,6 +192,7 @@ impl fmt::Display for DiskEvent {
             Self::RolledBack => "is blank or old, and is resyncing in full",
             Self::Reopened => "restarted with its mirrors, and stays online",
             Self::Resynced => "is resynced and online",
+            Self::SeatResynced => "has caught up on the logs and metadata",
             Self::Added => "was added",
             Self::Removed => "was removed",
         })

@@ -36,6 +36,8 @@
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
 //! 12. Every online disk holds every note that was raised ([`Membership::raise_notes`]), unless it has lost
 //!     that write. A disk is given those that it missed before it comes online.
+//! 13. Each vote disk has one seat, which says when it last left, came online or moved ([`View::seats`]).
+//! 14. The level never falls, and a record is written in the format of its own level.
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
@@ -91,8 +93,10 @@ mod model;
 mod observe;
 mod record;
 mod report;
+mod seats;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod upgrade;
 mod verdict;
 mod view;
 mod waits;
@@ -110,7 +114,9 @@ pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowne
 pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};
 pub use record::FORMATTER;
-pub use view::{Behind, Disk, DiskState, View};
+pub use seats::VoteSeat;
+pub use upgrade::join_to_upgrade;
+pub use view::{Behind, Demotion, Disk, DiskState, Timeline, View};
 pub use waits::{DiskWait, Need, Waiting};
 
 /// This incarnation is no longer a member, and never will be again.
@@ -141,6 +147,17 @@ pub enum Error {
         known = record::FORMAT_VERSION
     )]
     UnknownFormat(u8),
+    #[error(
+        "the disks are those of release 0.1. Nothing on them was changed: stop that release \
+         cleanly, and run `conclave upgrade`"
+    )]
+    NeedsUpgrade,
+    #[error("the disks hold no database of release 0.1")]
+    NotLegacy,
+    #[error("disk {0} is not online; let the old release bring it up to date, or remove it")]
+    DiskBehind(DiskId),
+    #[error("instance {0} is still running")]
+    StillRunning(NodeId),
     #[error("the epoch record is damaged: {0}")]
     DamagedRecord(Malformed),
     #[error("disk {disk} does not answer: {source}")]

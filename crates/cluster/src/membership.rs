@@ -148,7 +148,7 @@ impl Membership {
 
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
-        if let Change::Resynced { disk, .. } = change {
+        if let Change::Resynced { disk, .. } | Change::SeatResynced { disk, .. } = change {
             self.hand_on_notes(disk).await?;
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;

@@ -218,6 +218,7 @@ impl Scenario {
         let all: Vec<u16> = (1..=self.disks).collect();
         let mut record = fixture::first_record(2, self.disks, &[&all]);
         record.view.disks.iter_mut().for_each(|(id, disk)| disk.vote = id.0 <= self.voters);
+        record.view.found_seats();
         let record = Some(Shared::new(record));
         Disk { open: true, record, recorded: stamp_of(Epoch(1)), ..Disk::default() }
     }

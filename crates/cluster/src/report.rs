@@ -209,8 +209,9 @@ mod tests {
             Losses { now: u32::MAX, lately: u32::MAX },
             Timing { fencing: Some(long), recovery: Some(long) },
         );
+        let newest_level = conclave_types::Level(u16::MAX);
         let report = Report {
-            seat: Seat { member: member(0), token: Token(most), addresses },
+            seat: Seat { member: member(0), token: Token(most), addresses, newest_level },
             sequence: most,
             published: Epoch(most),
             members: (0..NODES_MAX).map(member).collect(),

@@ -27,6 +27,8 @@ pub struct Shape {
     pub nodes: u16,
     pub disks: u16,
     pub vote_disks: u16,
+    /// So many of those, from the first on, hold no data.
+    pub vote_only_disks: u16,
     /// The disks are dealt out to so many in turn. By default each is one of its own.
     pub failure_groups: u16,
     /// In bytes. Simulated disks are sparse.
@@ -44,6 +46,7 @@ impl Shape {
             nodes,
             disks,
             vote_disks,
+            vote_only_disks: 0,
             failure_groups: u16::MAX,
             disk_capacity: 1 << 30,
             settings,
@@ -82,6 +85,7 @@ impl Shape {
             address: disk_address(number),
             failure_group: (number - 1) % self.failure_groups + 1,
             vote: number <= self.vote_disks,
+            holds_data: number > self.vote_only_disks,
         };
         Config {
             credentials: Credentials::new(ClusterId(1), [7; 32]),

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use conclave_disk::{BootId, Endpoint, Stamp};
-use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
+
+use crate::seats::StoredSeat;
 
 /// Who and what belongs to the cluster in one epoch.
 ///
@@ -13,7 +15,12 @@ use serde::{Deserialize, Serialize};
 /// from it can never write again. A member may skip views: compare whole ones.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct View {
+    /// It comes first in every format, so that any program can say which release it would take.
+    pub level: Level,
     pub epoch: Epoch,
+    pub timeline: Timeline,
+    /// Present once this cluster has given its place to another.
+    pub demotion: Option<Demotion>,
     /// In order of node, with at most one life of each.
     pub members: Vec<Member>,
     /// The epoch in which `members` last changed.
@@ -31,6 +38,10 @@ pub struct View {
     /// It keeps this role for as long as it is a member.
     pub control: Member,
     pub disks: BTreeMap<DiskId, Disk>,
+    /// The zone of each failure group, unless that is zone 0. A zone's groups may all be lost together.
+    pub zones: BTreeMap<u16, u16>,
+    /// See [`View::seats`].
+    pub(crate) vote_seats: Vec<StoredSeat>,
     /// Their ids are never used again, so an outdated configuration cannot mistake one for another.
     pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
@@ -156,6 +167,32 @@ impl View {
     }
 }
 
+/// One history of commits. A database that goes on from an earlier state, as after a restore, has another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Drawn at random. Zero until the disks are formatted.
+    pub id: u64,
+    /// The one that it branched from, if that is known.
+    pub parent: Option<u64>,
+    /// The epoch in which it began.
+    pub since: Epoch,
+}
+
+impl Timeline {
+    /// The one that begins with `view`.
+    pub(crate) fn first(view: &View) -> Self {
+        Self { id: view.founding_id, parent: None, since: view.epoch }
+    }
+}
+
+/// A cluster's promise to commit nothing more, so that another can take its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Demotion {
+    pub since: Epoch,
+    /// The [`Timeline::id`] that goes on from this one.
+    pub successor: u64,
+}
+
 pub(crate) const fn majority(of: usize) -> usize {
     of / 2 + 1
 }
@@ -178,6 +215,8 @@ pub struct Disk {
     /// In bytes. Zero until the disk has first answered.
     pub capacity: u64,
     pub vote: bool,
+    /// If not, it holds only a vote and the files that the vote disks keep, and has no mirror.
+    pub holds_data: bool,
     pub state: DiskState,
     /// The run of the disk server that this epoch trusts. If it changes while the disk stays
     /// online, no mirror could stand in for it, and writes that were not flushed may be lost.
@@ -229,6 +268,7 @@ impl Disk {
             failure_group,
             capacity: 0,
             vote: false,
+            holds_data: true,
             state: DiskState::Offline,
             boot: BootId::default(),
             since: epoch,

@@ -153,7 +153,9 @@ async fn until_unlinked(runtime: &Runtime, path: &Path) {
 /// A service manager must be able to tell that starting this program again cannot help.
 fn as_wrong_usage_if_lasting(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(conclave_cluster::Error::UnknownFormat(_)) => WrongUsage(error.to_string()).into(),
+        Some(conclave_cluster::Error::UnknownFormat(_) | conclave_cluster::Error::NeedsUpgrade) => {
+            WrongUsage(error.to_string()).into()
+        }
         _ => error,
     }
 }

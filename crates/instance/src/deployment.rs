@@ -60,7 +60,15 @@ impl Deployment {
         };
         let disks = self.config.disks.iter().map(|disk| {
             let address = disk.address.to_string();
-            (disk.id, DiskConfig { address, failure_group: disk.failure_group, vote: disk.vote })
+            (
+                disk.id,
+                DiskConfig {
+                    address,
+                    failure_group: disk.failure_group,
+                    vote: disk.vote,
+                    holds_data: true,
+                },
+            )
         });
         conclave_cluster::Config {
             credentials: self.credentials.clone(),

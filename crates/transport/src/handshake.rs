@@ -27,7 +27,7 @@ use crate::credentials::Keys;
 use crate::{Connection, Credentials, Error, Tls};
 
 /// Raised whenever any message between cluster processes changes incompatibly.
-pub const PROTOCOL_VERSION: u16 = 36;
+pub const PROTOCOL_VERSION: u16 = 37;
 
 const MAGIC: &[u8; 8] = b"CONCLAVE";
 const GREETING_BYTES: usize = 36;

@@ -1,5 +1,6 @@
 //! The one encoding of messages and metadata records: postcard, whose format is specified and
-//! stable. Variants and fields are identified by position, so add new ones only at the end.
+//! stable. Variants and fields are identified by position, so a new variant goes at the end of its
+//! enum. A struct can never gain a field: old bytes would end early, or lend it those of its neighbour.
 
 use serde::{Deserialize, Serialize};
 

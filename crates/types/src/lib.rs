@@ -10,9 +10,11 @@
 pub mod codec;
 mod identity;
 mod key;
+mod level;
 
 pub use identity::{ClusterId, DiskId, Epoch, Incarnation, Member, NodeId};
 pub use key::{Direction, KeyBuffer, KeyRange, common_prefix_length, key_after};
+pub use level::Level;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 
 /// The unit that a disk writes whole or not at all, in bytes.

@@ -176,12 +176,14 @@ impl Agent {
 
     /// A node that cannot read a record must not act on older ones.
     fn decode(&self, bytes: &[u8]) -> Option<Record> {
-        let give_up = |error| {
-            tracing::error!(%error, "cannot read the epoch record");
-            *self.failure.lock() = Some(error);
-            self.end("it cannot read the epoch record");
-        };
-        Record::decode(bytes).map_err(give_up).ok()
+        Record::decode(bytes).map_err(|error| self.fail(error)).ok()
+    }
+
+    /// Ends this incarnation, for a reason that would end the next one too.
+    fn fail(&self, error: Error) {
+        tracing::error!(%error, "cannot use the epoch record");
+        *self.failure.lock() = Some(error);
+        self.end("it cannot use the epoch record");
     }
 
     /// Ends this incarnation. Its sockets close, so the others evict it at once if they have not.

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use conclave_disk::{Ballot, BootId, ControlClient, Pending, Vote};
 use conclave_runtime::Instant;
-use conclave_types::Epoch;
+use conclave_types::{Epoch, Level};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::Agent;
 use crate::ballot::{Electorate, Proposal, Tally, has_restarted_voter};
 use crate::evidence::DiskEvidence;
-use crate::record::{Hindsight, Record};
-use crate::{Evicted, ProposeError, Refusal, View, verdict};
+use crate::record::{FORMATTER, Hindsight, Record};
+use crate::{Error, Evicted, ProposeError, Refusal, View, verdict};
 
 impl Agent {
     pub(super) async fn act_on_verdicts(self: Arc<Self>) {
@@ -25,6 +25,13 @@ impl Agent {
                 self.rest(alarm).await;
                 continue;
             };
+            // Until all disks have had their time, this may be the record of one that missed the upgrade.
+            if base.view.level == Level::LEGACY
+                && self.know(|knowledge| knowledge.node) != FORMATTER
+                && evidence.disks.steady_for >= self.settings().disk_timeout
+            {
+                return self.fail(Error::NeedsUpgrade);
+            }
             let verdict = verdict::judge(&base, &evidence, self.settings(), || self.hindsight());
             wanting = wanting.filter(|&(epoch, _)| epoch == base.epoch() && verdict.is_some());
             if let Some(verdict) = verdict {

@@ -35,7 +35,7 @@ use trials::{Doubts, Trial};
 
 pub(crate) struct Knowledge {
     settings: Settings,
-    node: NodeId,
+    pub node: NodeId,
     token: Token,
     configured_nodes: BTreeMap<NodeId, NodeAddresses>,
     /// The time of the latest [`Knowledge::advance`].

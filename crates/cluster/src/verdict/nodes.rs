@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use conclave_types::{DiskId, Member};
+use conclave_types::{DiskId, Level, Member};
 
 use super::disks::awaits_cold_start;
 use crate::evidence::{Evidence, Limp, NodeEvidence};
@@ -436,6 +436,7 @@ impl Court<'_> {
         let votes = self.base.view.vote_disks().filter(|&disk| report.disk(disk).prompt);
         // A finished format may be decided but on no disk, and then only a formatter can learn of it.
         let is_its_time = match member.node {
+            node if self.base.view.level == Level::LEGACY => node == FORMATTER,
             FORMATTER => self.base.view.control.node == FORMATTER,
             _ => self.base.formatted,
         };

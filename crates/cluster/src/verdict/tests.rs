@@ -104,7 +104,12 @@ fn a_cold_start_without_one_disk_does_not_wait_because_another_has_kept_running(
 fn nor_does_it_wait_because_another_has_only_just_been_added() {
     let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
     base.view.log_copies = 3;
-    let add = crate::Change::AddDisk { disk: DiskId(7), address: String::new(), failure_group: 7 };
+    let add = crate::Change::AddDisk {
+        disk: DiskId(7),
+        address: String::new(),
+        failure_group: 7,
+        holds_data: true,
+    };
     add.apply(&mut base, &Default::default()).unwrap();
     let restarted = fixture::shown(1, stamp_of(base.epoch()));
     let disks = fixture::disk_evidence((1..=7).map(|disk| (disk != 5).then_some(restarted)));

@@ -172,7 +172,12 @@ fn a_newcomer_leaves_another_history_also_if_the_votes_have_moved_to_a_new_disk(
 
         let member = membership(&cluster, 1);
         cluster.start_disk(4);
-        let add = Change::AddDisk { disk: DiskId(4), address: disk_address(4), failure_group: 4 };
+        let add = Change::AddDisk {
+            disk: DiskId(4),
+            address: disk_address(4),
+            failure_group: 4,
+            holds_data: true,
+        };
         member.propose(add).await.unwrap();
         cluster.whole().await;
         member.propose(Change::SetVoteDisks([2, 3, 4].map(DiskId).into())).await.unwrap();

@@ -166,7 +166,12 @@ fn every_vote_disk_can_be_replaced_by_a_disk_that_is_added_later() {
         let votes = |disks: &[u16]| {
             Change::SetVoteDisks(disks.iter().copied().map(DiskId).collect::<BTreeSet<_>>())
         };
-        let add = Change::AddDisk { disk: DiskId(7), address: disk_address(7), failure_group: 7 };
+        let add = Change::AddDisk {
+            disk: DiskId(7),
+            address: disk_address(7),
+            failure_group: 7,
+            holds_data: true,
+        };
         member.propose(add).await.unwrap();
         assert_eq!(refusal(votes(&[5, 6, 7])).await, Refusal::Offline(DiskId(7)));
         assert_eq!(refusal(votes(&[5, 6])).await, Refusal::VoteCount(2));

@@ -64,7 +64,8 @@ impl Control {
         if let Some(NewDisk { id: disk, address, failure_group, .. }) = request.add
             && !view.disks.contains_key(&disk)
         {
-            self.propose(Change::AddDisk { disk, address, failure_group }).await?;
+            self.propose(Change::AddDisk { disk, address, failure_group, holds_data: true })
+                .await?;
             node.runtime.probe("storage: step disk added");
         }
         let bytes_per_second = (request.bytes_per_second)

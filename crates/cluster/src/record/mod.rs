@@ -2,23 +2,27 @@
 //!
 //! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] in the common encoding.
 
+#[cfg(test)]
+mod golden;
+mod legacy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use conclave_disk::{FenceRecord, RECORD_BYTES_MAX, Stamp};
-use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId, codec, number_type};
+use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId, codec, number_type};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_LENGTH;
 use crate::lineage::Lineage;
 use crate::report::{DISKS_MAX, NODES_MAX};
 use crate::{Disk, DiskEvent, DiskState, EpochSummary, Error, Event, NodeAddresses, Reason};
-use crate::{Timing, View};
+use crate::{Timeline, Timing, View};
+use legacy::LegacyRecord;
 
-/// It is also raised when the layers above can no longer read their older formats. The record is read
-/// first, so such disks are refused before a join or a recovery has written anything.
-pub(crate) const FORMAT_VERSION: u8 = 7;
+/// That of the record alone. The formats of the layers above follow [`View::level`].
+pub(crate) const FORMAT_VERSION: u8 = 8;
 
 /// The most bytes that earlier epochs take in a record.
 const HISTORY_BYTES: usize = 8 << 10;
@@ -42,6 +46,8 @@ pub(crate) struct Seat {
     pub member: Member,
     pub token: Token,
     pub addresses: Option<NodeAddresses>,
+    /// The highest that its program supports.
+    pub newest_level: Level,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,8 +85,11 @@ impl Record {
     /// Epoch 0, which is never fenced: it only says who votes on epoch 1.
     pub fn genesis(disks: BTreeMap<DiskId, Disk>) -> Self {
         let failure_groups = BTreeSet::from_iter(disks.values().map(|disk| disk.failure_group));
-        let view = View {
+        let mut view = View {
+            level: Level::CURRENT,
             epoch: Epoch(0),
+            timeline: Timeline::default(),
+            demotion: None,
             members: Vec::new(),
             members_since: Epoch(0),
             draining: Vec::new(),
@@ -91,11 +100,14 @@ impl Record {
             last_single_copy: Epoch(0),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
+            zones: BTreeMap::new(),
+            vote_seats: Vec::new(),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
             log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),
         };
+        view.found_seats();
         let (seats, former_vote_disks, former_mirror_sets, lineage, history) = Default::default();
         Self {
             view,
@@ -115,14 +127,23 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut bytes = vec![FORMAT_VERSION];
-        codec::encode_into(self, &mut bytes);
-        bytes.into()
+        Bytes::from(match self.view.level {
+            Level::LEGACY => {
+                codec::encode(&(legacy::FORMAT_VERSION, LegacyRecord::from(self.clone())))
+            }
+            _ => codec::encode(&(FORMAT_VERSION, self)),
+        })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let level_of = |rest| codec::decode_prefix::<Level>(rest).ok().map(|(level, _)| level);
         match bytes.split_first() {
-            Some((&FORMAT_VERSION, rest)) => codec::decode(rest).map_err(Error::DamagedRecord),
+            Some((&FORMAT_VERSION, rest)) if level_of(rest) > Some(Level::LEGACY) => {
+                codec::decode(rest).map_err(Error::DamagedRecord)
+            }
+            Some((&legacy::FORMAT_VERSION, rest)) => {
+                codec::decode::<LegacyRecord>(rest).map(Self::from).map_err(Error::DamagedRecord)
+            }
             other => Err(Error::UnknownFormat(other.map_or(0, |(&version, _)| version))),
         }
     }
@@ -265,6 +286,9 @@ impl Record {
         let is_witness = self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
+        if event != DiskEvent::Reopened {
+            self.view.set_seat_online(disk, state == DiskState::Online);
+        }
         self.view.last_single_copy = self.view.last_single_copy();
         let entry = self.view.disks.get_mut(&disk).expect("it was just found");
         if let Some(behind) = entry.behind.as_mut().filter(|_| was_online) {
@@ -294,6 +318,8 @@ impl Record {
             view.control == base.view.control || !view.contains(base.view.control),
             "invariant 7: the control node keeps its role while it is a member"
         );
+        assert!(view.each_vote_disk_has_one_seat(), "invariant 13");
+        assert!(view.level >= base.view.level, "invariant 14: the level never falls");
         for &member in &view.members {
             let is_new = member == base.next_life(member.node);
             assert!(
@@ -332,7 +358,6 @@ mod tests {
     #[test]
     fn a_record_of_an_unknown_format_is_refused() {
         let mut bytes = crate::fixture::first_record(2, 3, &[&[1, 2]]).encode().to_vec();
-        // Format 6 did not say when a log last had a single copy.
         for format in [6, 99] {
             bytes[0] = format;
             assert!(
@@ -346,7 +371,12 @@ mod tests {
         let mut record = crate::fixture::first_record(64, 3, &[]);
         let add = |record: &mut Record, number: u16| {
             let address = format!("disk-{number}.{}:7000", "x".repeat(100));
-            let change = Change::AddDisk { disk: DiskId(number), address, failure_group: number };
+            let change = Change::AddDisk {
+                disk: DiskId(number),
+                address,
+                failure_group: number,
+                holds_data: true,
+            };
             let mut draft = record.clone();
             change.apply(&mut draft, &Default::default()).map(|()| *record = draft)
         };

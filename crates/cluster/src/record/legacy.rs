@@ -1,0 +1,132 @@
+//! The epoch record of release 0.1: format 7, or [`Level::LEGACY`].
+//!
+//! An upgrade needs epochs of its own before it can read the disks. They are written in this format,
+//! so that the old program can return until the one epoch that raises the level.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use conclave_disk::{BootId, Stamp};
+use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Record, Seat, Token};
+use crate::lineage::Lineage;
+use crate::{Behind, Disk, DiskState, EpochSummary, NodeAddresses, Timeline, View};
+
+pub(super) const FORMAT_VERSION: u8 = 7;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LegacyRecord {
+    view: LegacyView,
+    seats: BTreeMap<NodeId, (Member, Token, Option<NodeAddresses>)>,
+    former_vote_disks: Vec<DiskId>,
+    former_mirror_sets: Vec<Vec<DiskId>>,
+    formatted: bool,
+    is_restore: bool,
+    lineage: Lineage,
+    reopened_in: Epoch,
+    history: Vec<EpochSummary>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LegacyView {
+    epoch: Epoch,
+    members: Vec<Member>,
+    members_since: Epoch,
+    draining: Vec<Member>,
+    duties_since: Epoch,
+    founded: Epoch,
+    founding_id: u64,
+    latest_lives: BTreeMap<NodeId, Incarnation>,
+    control: Member,
+    disks: BTreeMap<DiskId, LegacyDisk>,
+    removed_disks: BTreeSet<DiskId>,
+    mirror_sets: Vec<Vec<DiskId>>,
+    log_copies: u8,
+    last_single_copy: Epoch,
+    storage_root: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LegacyDisk {
+    address: String,
+    failure_group: u16,
+    capacity: u64,
+    vote: bool,
+    state: DiskState,
+    boot: BootId,
+    since: Epoch,
+    behind: Option<Behind>,
+    held: Stamp,
+    joined: Epoch,
+    floor: Stamp,
+    failures: u8,
+}
+
+/// Converts both ways between two structs that share the listed fields.
+macro_rules! convert {
+    ($old:ident, $new:ident, [$($shared:ident),*],
+     |$from_old:ident| { $($new_field:ident: $new_value:expr),* },
+     |$from_new:ident| { $($old_field:ident: $old_value:expr),* }) => {
+        impl From<$old> for $new {
+            fn from($from_old: $old) -> Self {
+                Self { $($new_field: $new_value,)* $($shared: $from_old.$shared),* }
+            }
+        }
+
+        impl From<$new> for $old {
+            fn from($from_new: $new) -> Self {
+                Self { $($old_field: $old_value,)* $($shared: $from_new.$shared),* }
+            }
+        }
+    };
+}
+
+convert! {
+    LegacyRecord, Record,
+    [former_vote_disks, former_mirror_sets, formatted, is_restore, lineage, reopened_in, history],
+    |old| {
+        view: with_seats(old.view.into()),
+        seats: map_values(old.seats, |(member, token, addresses)| {
+            Seat { member, token, addresses, newest_level: Level::LEGACY }
+        })
+    },
+    |new| {
+        view: new.view.into(),
+        seats: map_values(new.seats, |seat| (seat.member, seat.token, seat.addresses))
+    }
+}
+
+convert! {
+    LegacyView, View,
+    [
+        epoch, members, members_since, draining, duties_since, founded, founding_id, latest_lives,
+        control, removed_disks, mirror_sets, log_copies, last_single_copy, storage_root
+    ],
+    |old| {
+        level: Level::LEGACY,
+        timeline: Timeline::default(),
+        demotion: None,
+        disks: map_values(old.disks, Disk::from),
+        zones: BTreeMap::new(),
+        vote_seats: Vec::new()
+    },
+    |new| { disks: map_values(new.disks, LegacyDisk::from) }
+}
+
+convert! {
+    LegacyDisk, Disk,
+    [address, failure_group, capacity, vote, state, boot, since, behind, held, joined, floor, failures],
+    |old| { holds_data: true },
+    |new| {}
+}
+
+fn with_seats(mut view: View) -> View {
+    view.found_seats();
+    view
+}
+
+fn map_values<K: Ord, A, B>(map: BTreeMap<K, A>, convert: impl Fn(A) -> B) -> BTreeMap<K, B> {
+    map.into_iter().map(|(key, value)| (key, convert(value))).collect()
+}

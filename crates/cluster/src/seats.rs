@@ -1,0 +1,191 @@
+//! The seats of the vote disks, over which the layers above count their quorums.
+
+use std::collections::BTreeSet;
+
+use conclave_types::{DiskId, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, View};
+
+/// With fewer failure groups than these, no quorum outlasts the loss of each.
+const GROUPS_MIN: usize = 3;
+
+/// A vote, and one copy of each file that the vote disks keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VoteSeat {
+    pub disk: DiskId,
+    /// The disk's failure group. If the seats span fewer than three, each disk counts as a group.
+    pub group: u16,
+    /// That group's zone. If the seats span fewer than three failure groups, each of those counts as a zone.
+    pub zone: u16,
+    /// Whether any disk of that zone holds pages and runs.
+    pub zone_holds_data: bool,
+    /// Its files are up to date. That may be so while the rest of its disk is still resyncing.
+    pub online: bool,
+    /// The last epoch in which any of the above changed. A restart through which the disk stays
+    /// online is no change, although it raises [`Disk::since`](crate::Disk::since).
+    pub changed: Epoch,
+    /// The last epoch in which its disk, group or zone changed. What they were before is not known.
+    pub moved: Epoch,
+}
+
+/// What the record keeps of a [`VoteSeat`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct StoredSeat {
+    disk: DiskId,
+    online: bool,
+    changed: Epoch,
+    moved: Epoch,
+}
+
+impl View {
+    /// A seat keeps its place in this list when it moves to another disk. Only fewer seats close ranks.
+    pub fn seats(&self) -> Vec<VoteSeat> {
+        let failure_group = |seat: &StoredSeat| self.disks[&seat.disk].failure_group;
+        let groups = BTreeSet::from_iter(self.vote_seats.iter().map(failure_group));
+        let is_narrow = groups.len() < GROUPS_MIN;
+        let zone_of = |disk: &Disk| match is_narrow {
+            true => disk.failure_group,
+            false => self.zones.get(&disk.failure_group).copied().unwrap_or_default(),
+        };
+        let seat = |stored: &StoredSeat| {
+            let StoredSeat { disk, online, changed, moved } = *stored;
+            let group = if is_narrow { disk.0 } else { failure_group(stored) };
+            let zone = zone_of(&self.disks[&disk]);
+            let zone_holds_data =
+                self.disks.values().any(|it| it.holds_data && zone_of(it) == zone);
+            VoteSeat { disk, group, zone, zone_holds_data, online, changed, moved }
+        };
+        self.vote_seats.iter().map(seat).collect()
+    }
+
+    /// Gives each vote disk a seat that has no past.
+    pub(crate) fn found_seats(&mut self) {
+        self.vote_seats = self.vote_disks().map(|disk| self.new_seat(disk)).collect();
+    }
+
+    fn new_seat(&self, disk: DiskId) -> StoredSeat {
+        StoredSeat { disk, online: self.is_online(disk), changed: self.epoch, moved: self.epoch }
+    }
+
+    pub fn has_online_seat(&self, disk: DiskId) -> bool {
+        self.vote_seats.iter().any(|seat| seat.disk == disk && seat.online)
+    }
+
+    /// Does nothing unless `disk` has a seat.
+    pub(crate) fn set_seat_online(&mut self, disk: DiskId, online: bool) {
+        for seat in self.vote_seats.iter_mut().filter(|it| it.disk == disk && it.online != online) {
+            (seat.online, seat.changed) = (online, self.epoch);
+        }
+    }
+
+    /// Makes `voters` the vote disks. Those that stay keep their seats, and the others take the free ones.
+    pub(crate) fn move_seats(&mut self, voters: &BTreeSet<DiskId>) {
+        let before = self.seats();
+        let mut newcomers =
+            voters.iter().filter(|it| !self.disks[it].vote).map(|&disk| self.new_seat(disk));
+        let keep_or_fill = |seat: &StoredSeat| {
+            Some(*seat).filter(|it| voters.contains(&it.disk)).or_else(|| newcomers.next())
+        };
+        let mut seats = Vec::from_iter(self.vote_seats.iter().filter_map(keep_or_fill));
+        seats.extend(newcomers);
+        self.vote_seats = seats;
+        self.disks.iter_mut().for_each(|(id, disk)| disk.vote = voters.contains(id));
+
+        // A seat that stays on its disk has moved too, if quorums now count it otherwise.
+        let (after, place) = (self.seats(), |seat: &VoteSeat| (seat.disk, seat.group, seat.zone));
+        for (seat, now) in self.vote_seats.iter_mut().zip(&after) {
+            if !before.iter().any(|then| place(then) == place(now)) {
+                (seat.changed, seat.moved) = (self.epoch, self.epoch);
+            }
+        }
+    }
+
+    pub(crate) fn each_vote_disk_has_one_seat(&self) -> bool {
+        let mut seated = Vec::from_iter(self.vote_seats.iter().map(|seat| seat.disk));
+        seated.sort_unstable();
+        self.vote_disks().eq(seated)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Record;
+    use crate::{Change, DiskEvent, DiskState, fixture};
+
+    fn next(base: &Record) -> Record {
+        let mut next = base.successor(&fixture::hindsight(Default::default()));
+        next.former_vote_disks.clear();
+        next
+    }
+
+    fn with_votes(base: &Record, disks: &[u16]) -> Record {
+        let (mut next, disks) = (next(base), disks.iter().copied().map(DiskId).collect());
+        Change::SetVoteDisks(disks).apply(&mut next, &Default::default()).unwrap();
+        assert!(next.view.each_vote_disk_has_one_seat());
+        next
+    }
+
+    /// Each seat's disk, last change and last move.
+    fn dates(record: &Record) -> Vec<(u16, u64, u64)> {
+        record.view.seats().iter().map(|it| (it.disk.0, it.changed.0, it.moved.0)).collect()
+    }
+
+    #[test]
+    fn a_seat_changes_when_it_leaves_or_comes_online_and_not_when_it_restarts() {
+        let mut record = fixture::first_record(1, 4, &[]);
+        for (state, event, changed) in [
+            (DiskState::Online, DiskEvent::Reopened, 0),
+            (DiskState::Offline, DiskEvent::Died, 3),
+            (DiskState::Resyncing, DiskEvent::Returned, 3),
+            (DiskState::Online, DiskEvent::Resynced, 5),
+        ] {
+            record = next(&record);
+            record.move_disk(DiskId(2), state, event);
+            assert_eq!(dates(&record), [(1, 0, 0), (2, changed, 0), (3, 0, 0)]);
+            assert_eq!(record.view.seats()[1].online, state == DiskState::Online);
+        }
+    }
+
+    #[test]
+    fn a_seat_may_come_online_before_its_disk_and_leaves_with_it() {
+        let (mut record, disk) = (next(&fixture::first_record(1, 4, &[])), DiskId(2));
+        let catch_up = |record: &mut Record, since| {
+            Change::SeatResynced { disk, since: Epoch(since) }.apply(record, &Default::default())
+        };
+        record.move_disk(disk, DiskState::Resyncing, DiskEvent::Restarted);
+        record = next(&record);
+        catch_up(&mut record, 2).unwrap();
+        assert!(record.view.has_online_seat(disk) && !record.view.is_online(disk));
+        let (mut whole, mut restarted) = (next(&record), next(&record));
+        whole.move_disk(disk, DiskState::Online, DiskEvent::Resynced);
+        assert_eq!(dates(&whole)[1], (2, 3, 0));
+        restarted.move_disk(disk, DiskState::Resyncing, DiskEvent::Restarted);
+        assert!(catch_up(&mut restarted, 2).is_err() && !restarted.view.has_online_seat(disk));
+    }
+
+    #[test]
+    fn a_seat_keeps_its_place_when_it_moves() {
+        let moved = with_votes(&fixture::first_record(1, 6, &[]), &[2, 3, 6]);
+        assert_eq!(dates(&moved), [(6, 2, 2), (2, 0, 0), (3, 0, 0)]);
+        let five = with_votes(&moved, &[2, 3, 4, 5, 6]);
+        assert_eq!(dates(&five), [(6, 2, 2), (2, 0, 0), (3, 0, 0), (4, 3, 3), (5, 3, 3)]);
+        assert_eq!(dates(&with_votes(&five, &[1, 3, 5])), [(1, 4, 4), (3, 0, 0), (5, 3, 3)]);
+    }
+
+    #[test]
+    fn with_under_three_failure_groups_disks_are_groups_and_hosts_are_zones() {
+        let mut record = fixture::first_record(1, 4, &[]);
+        record.view.zones.insert(30, 7);
+        for (disk, group) in record.view.disks.values_mut().zip([10, 20, 30, 10]) {
+            disk.failure_group = group;
+        }
+        let places =
+            |it: &Record| Vec::from_iter(it.view.seats().iter().map(|s| (s.group, s.zone)));
+        assert_eq!(places(&record), [(10, 0), (20, 0), (30, 7)]);
+        let narrow = with_votes(&record, &[1, 2, 4]);
+        assert_eq!(places(&narrow), [(1, 10), (2, 20), (4, 10)]);
+        assert_eq!(dates(&narrow), [1, 2, 4].map(|disk| (disk, 2, 2)));
+    }
+}

@@ -1,0 +1,133 @@
+//! Taking the disks of release 0.1 to this release's level, while no instance runs.
+
+use bytes::Bytes;
+use conclave_runtime::Runtime;
+use conclave_types::Level;
+
+use crate::format::PATIENCE;
+use crate::record::{FORMATTER, Record};
+use crate::{Config, Error, Event, Membership, NodeState, ProposeError, Timeline, observe};
+
+/// Makes the caller the only member of a stopped cluster of [`Level::LEGACY`], as node [`FORMATTER`].
+/// To the old program its epochs are one more cold start, until [`Membership::finish_upgrade`].
+pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
+    let deadline = runtime.now() + PATIENCE;
+    loop {
+        match check_stopped_and_whole(runtime, config).await {
+            Err(Error::DiskUnreachable { .. }) if runtime.now() < deadline => {
+                runtime.sleep(config.settings.beat_period).await;
+            }
+            outcome => break outcome?,
+        }
+    }
+    let joining = Membership::obtain(runtime, config, FORMATTER, None);
+    let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
+    let view = membership.view();
+    // The ballot may have carried an earlier attempt's last step, which no disk had shown.
+    if view.level != Level::LEGACY {
+        return Err(Error::NotLegacy);
+    }
+    if let Some(other) = view.members.iter().find(|it| it.node != FORMATTER) {
+        return Err(Error::StillRunning(other.node));
+    }
+    // Only this epoch has judged what the disks kept through their restart.
+    view.disks_away().next().map_or(Ok(()), |disk| Err(Error::DiskBehind(disk)))?;
+    Ok(membership)
+}
+
+async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<(), Error> {
+    let seen = observe(runtime, config).await?;
+    for (disk, header) in seen.disks {
+        if seen.view.as_ref().is_none_or(|view| view.disks.contains_key(&disk)) {
+            header.map_err(|source| Error::DiskUnreachable { disk, source })?;
+        }
+    }
+    let view = seen.view.filter(|view| seen.formatted && view.level == Level::LEGACY);
+    if let Some(disk) = view.ok_or(Error::NotLegacy)?.disks_away().next() {
+        return Err(Error::DiskBehind(disk));
+    }
+    let running = seen.nodes.iter().find(|(_, status)| status.state == NodeState::Member);
+    running.map_or(Ok(()), |(&node, _)| Err(Error::StillRunning(node)))
+}
+
+impl Membership {
+    /// Ends what [`join_to_upgrade`] began. One epoch brings this release's level, and `storage_root`.
+    pub async fn finish_upgrade(&self, storage_root: Bytes) -> Result<(), ProposeError> {
+        let finish = move |draft: &mut Record, evidence: &_| {
+            if draft.view.level != Level::LEGACY {
+                return Ok(());
+            }
+            // It would lack what the upgrade has written, and nothing would say which blocks those are.
+            if let Some(disk) = draft.view.disks_away().next() {
+                return Err(crate::Refusal::DiskChanged(disk));
+            }
+            draft.view.level = Level::CURRENT;
+            draft.view.timeline = Timeline::first(&draft.view);
+            draft.view.found_seats();
+            draft.note(Event::LevelRaised(Level::CURRENT));
+            let (expected, new) = (draft.view.storage_root.clone(), storage_root.clone());
+            crate::Change::SetStorageRoot { expected, new }.apply(draft, evidence)
+        };
+        self.agent().amend(finish).await?;
+        self.agent().end("the disks are upgraded");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use conclave_simulator::{Probe, World, simulate};
+    use conclave_types::NodeId;
+
+    use super::*;
+    use crate::format::{blank_disks, survey_every_disk};
+    use crate::testing::{Shape, install_checkers};
+
+    const ROOT: Bytes = Bytes::from_static(b"new");
+
+    async fn legacy_disks(world: &World) -> Config {
+        install_checkers(world);
+        let (shape, runtime) = (Shape::new(1, 3), world.runtime());
+        (1..=3).for_each(|disk| shape.start_disk(world, disk));
+        let config = shape.config();
+        let surveys = survey_every_disk(&runtime, &config).await.unwrap();
+        let mut genesis = Record::genesis(blank_disks(&config, &surveys));
+        genesis.view.level = Level::LEGACY;
+        let formatter = Membership::obtain(&runtime, &config, FORMATTER, Some(genesis)).await;
+        formatter.unwrap().finish_format().await.unwrap();
+        config
+    }
+
+    #[test]
+    fn an_upgrade_that_dies_at_any_step_of_its_last_epoch_is_finished_by_the_next() {
+        simulate(0..24, |world| async move {
+            let config = legacy_disks(&world).await;
+            let node = world.process("node1").boot();
+            let join = || crate::join(&node, &config, NodeId(1));
+            assert!(matches!(join().await, Err(Error::NeedsUpgrade)));
+
+            let upgrader = world.process("upgrader");
+            let first = join_to_upgrade(&upgrader.boot(), &config).await.unwrap();
+            assert_eq!(first.view().level, Level::LEGACY);
+            let steps = ["cluster: step prepared", "cluster: step decided", "cluster: step fenced"];
+            let (step, victim) = (steps[world.seed() as usize % 3], upgrader.clone());
+            world.observe(move |_, Probe(name)| {
+                if *name == step && victim.is_alive() {
+                    victim.kill();
+                }
+            });
+            _ = node.timeout(Duration::from_secs(1), first.finish_upgrade(ROOT)).await;
+            assert!(!upgrader.is_alive());
+
+            match join_to_upgrade(&world.process("again").boot(), &config).await {
+                Ok(second) => second.finish_upgrade(ROOT).await.unwrap(),
+                Err(error) => assert!(matches!(error, Error::NotLegacy), "{error}"),
+            }
+            let view = world.within(PATIENCE, join()).await.unwrap().view();
+            assert!(view.level == Level::CURRENT && view.storage_root == ROOT);
+            assert!(view.seats().iter().all(|seat| seat.online) && view.timeline.id != 0);
+        });
+    }
+}
