@@ -22,6 +22,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
 
+mod adopt;
 mod backup;
 mod disks;
 mod instances;

@@ -1,0 +1,32 @@
+//! The backups of every release are restored.
+
+use std::ffi::OsString;
+
+use conclave_fixtures::Fixture;
+use conclave_testbed::{Options, Testbed};
+
+use crate::{PROGRAM, assert_whole, launch_all};
+
+fn assert_restores(release: &'static str, recorded: &str, choice: &[&str]) {
+    let fixture = Fixture::unpack(release, "backup");
+    let cluster = Testbed::new(PROGRAM, Options { instances: 2, disks: 5, ..Options::default() });
+    for command in ["verify-backup", "restore"] {
+        let mut arguments: Vec<OsString> = vec![command.into(), fixture.path("backup").into()];
+        if fixture.path("key").exists() {
+            arguments.extend(["--key-file".into(), fixture.path("key").into()]);
+        }
+        cluster.succeed(arguments.into_iter().chain(choice.iter().map(OsString::from)));
+    }
+    launch_all(&cluster);
+    assert_whole(&cluster, &fixture, recorded);
+}
+
+#[test]
+fn an_encrypted_incremental_backup_of_20d960c_restores_whole() {
+    assert_restores("20d960c", "backup", &[]);
+}
+
+#[test]
+fn the_backup_of_20d960c_before_that_one_restores_whole() {
+    assert_restores("20d960c", "backup-1", &["--number=1"]);
+}
