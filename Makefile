@@ -1,9 +1,17 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build demo scorecard audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
+.PHONY: build deb try-installs check test-runner demo scorecard audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
+
+deb: build
+	@scripts/require.sh dpkg-dev dpkg-shlibdeps --version
+	rm -f dist/conclave_*.deb
+	scripts/deb.sh target/release/conclave dist
+
+try-installs: deb
+	scripts/try-installs.sh dist/conclave_*.deb
 
 demo: build
 	scripts/demo.sh
@@ -14,8 +22,16 @@ scorecard: build
 	cargo build --release --locked --package conclave-scorecard
 	target/release/conclave-scorecard $(FLAGS) $(AGAINST) target/release/conclave
 
-test: lint test-tools
-	cargo test --workspace --locked --no-fail-fast
+# .config/nextest.toml says which tests each profile has, and how long one may take.
+check: lint test-runner
+	cargo nextest run --workspace --locked --profile check \
+		--lib --test bench --test documents --test layering
+
+test: lint test-runner test-tools
+	status=0; cargo test --quiet --workspace --locked --doc || status=1; \
+	for profile in simulated real; do \
+		cargo nextest run --workspace --locked --profile $$profile || status=1; \
+	done; exit $$status
 
 # Every fault and trade, in about an hour, and then the planted bugs. `make test` runs a short form. It fails on any wait
 # beyond its bound, so it needs an idle machine, or FLAGS=--lenient.
@@ -77,6 +93,9 @@ lint: compiler
 
 compiler:
 	@scripts/require.sh build-essential cc --version
+
+test-runner: compiler
+	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 
 # PostgreSQL's own clients drive the tests, and its server is the judge of their answers.
 # Prometheus's own tool judges the metrics and the alerts.

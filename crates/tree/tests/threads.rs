@@ -64,7 +64,12 @@ fn rows_whose_writers_keep_meeting_on_a_leaf_are_parted() {
             for count in 0_u64.. {
                 forest.write(tree, &[(&[row], Some(&count.to_be_bytes()))]).await.unwrap();
                 let want = Want::new(tree, &[], Side::At, Mode::Shared);
-                if forest.read(want, |leaf| leaf.high().is_some()) == Some(true) {
+                let is_split = forest.read(want, |leaf| {
+                    // So that the others meet this latch, even on a single core.
+                    std::thread::yield_now();
+                    leaf.high().is_some()
+                });
+                if is_split == Some(true) {
                     return;
                 }
                 forest.pages().runtime().yield_now().await;
@@ -77,8 +82,5 @@ fn rows_whose_writers_keep_meeting_on_a_leaf_are_parted() {
         runtime.timeout(Duration::from_secs(300), try_join_all(tasks)).await.unwrap().unwrap();
         assert_eq!(forest.check(tree).await.unwrap().entries, u64::from(ROWS));
     };
-    // Threads that take turns on few cores would hardly ever meet.
-    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8) {
-        Runtime::run(6, test).unwrap();
-    }
+    Runtime::run(6, test).unwrap();
 }

@@ -18,9 +18,19 @@ pub struct Oracle {
     is_root: bool,
 }
 
+/// The release whose answers Conclave gives.
+const RELEASE: u32 = 15;
+
+/// In `POSTGRES_BIN`; or else of the nearest release that Debian has installed; or else on the path.
 fn program(name: &str) -> PathBuf {
-    PathBuf::from(std::env::var_os("POSTGRES_BIN").unwrap_or("/usr/lib/postgresql/15/bin".into()))
-        .join(name)
+    let installed = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+    let servers = installed.filter_map(|entry| {
+        let (release, programs) =
+            (entry.file_name().to_str()?.parse().ok()?, entry.path().join("bin"));
+        programs.join("initdb").exists().then(|| (RELEASE.abs_diff(release), programs))
+    });
+    let chosen = std::env::var_os("POSTGRES_BIN").map(PathBuf::from);
+    chosen.or(servers.min().map(|(_, programs)| programs)).unwrap_or_default().join(name)
 }
 
 impl Oracle {
@@ -46,10 +56,11 @@ impl Oracle {
     fn run(&self, name: &str, arguments: &[&str]) -> bool {
         let mut command = Command::new(program(name));
         command.args(arguments).current_dir(&self.directory).env_clear().env("PGDATA", "data");
+        command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         if self.is_root {
             command.uid(NOBODY).gid(NOBODY);
         }
-        let output = command.output().expect("PostgreSQL 15 is installed, or POSTGRES_BIN is set");
+        let output = command.output().expect("PostgreSQL is installed, or POSTGRES_BIN is set");
         eprint!("{}", String::from_utf8_lossy(&output.stderr));
         output.status.success()
     }
