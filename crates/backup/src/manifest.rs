@@ -53,7 +53,9 @@ impl Formats {
     };
 
     pub fn require_known(self) -> Result<()> {
-        require("changes", self.changes, Self::KNOWN.changes)?;
+        if !conclave_pages::export::FORMATS_READ.contains(&self.changes) {
+            require("changes", self.changes, Self::KNOWN.changes)?;
+        }
         require("runs", self.runs, Self::KNOWN.runs)?;
         require("trees", self.trees, Self::KNOWN.trees)
     }

@@ -57,6 +57,8 @@
 //! 10. **Marks are given up only when no copy of their sheet is away,** unless the operator has given that up.
 //!     A new edition would replace the sound one as it returns, so the writes of those pages wait. A sheet is
 //!     written before its pages exist, so zeros in its place are damage like any other.
+//! 11. **Of two commits that latch one page, at least one to change it, the later has the greater [`Position`],**
+//!     whichever logs they are in, and whoever has died between them. (`clock`)
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.
@@ -87,10 +89,11 @@ pub mod testing;
 mod witness;
 
 pub use age::Age;
+pub use cache::entry::{CommitHeader, Entry, Tag, entries};
 pub use cache::hold::Hold;
 pub use cache::latch::{Peek, ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
-pub use clock::Clock;
+pub use clock::{Clock, Position, Reading};
 pub use conclave_redo::{
     Flaws as RingFlaws, Lsn, Reservation, is_hedge_file, node_of_file as ring_of_file, provide_ring,
 };

@@ -171,6 +171,10 @@ bugs! {
     RetrievalTrimsAnyTombstone,
     /// A hub judges a batch by the manifests that it happens to have.
     ImportIgnoresPatches,
+    /// A commit's position lacks its generation.
+    PositionIsTimestampAlone,
+    /// Forwarded requests and their replies do not move the clock.
+    ForwardWithoutClock,
     /// What a draft is excused from noting goes for its workers too.
     ExcuseCoversWorkers,
     /// A load is kept for a later run although its statement returns rows.

@@ -146,7 +146,7 @@ impl BulkLoad {
             database.list_first_runs(tree.id(), &self.into_patch().await?).await?;
             return Ok(tree);
         }
-        let mut output = Output::to_leaves(&database, &tree);
+        let mut output = Output::to_leaves(&database, database.0.forest.builder(tree.id()));
         if self.bytes == 0 {
             output.push_all(&self.unsorted, &sorted(&database, &self.unsorted).await).await?;
         } else {
@@ -284,8 +284,8 @@ impl Output {
         Self { database: database.clone(), sink, last_key: KeyBuffer::new(), rows: 0 }
     }
 
-    pub fn to_leaves(database: &Database, tree: &FreshTree) -> Self {
-        Self::new(database, Sink::Leaves(database.0.forest.builder(tree.id())))
+    pub fn to_leaves(database: &Database, builder: Builder) -> Self {
+        Self::new(database, Sink::Leaves(builder))
     }
 
     /// A single file, that is never to be listed.

@@ -20,6 +20,7 @@
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
 //! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
+//! | `stream`, `retention` | reading commits back from the logs; the stored forms of ages and horizons |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
 //! | `hooks` | all that it knows of the layer that decides where it runs |
@@ -46,6 +47,8 @@
 //!    that a flush has copied it, a delete leaves a tombstone there, unless no run can hold the row.
 //!    Before-images hold what a row was, wherever it lay, so flushes and compactions are
 //!    invisible to snapshots, which pin no run. (`commit`, `scan`)
+//! 7. **Every change of a row is in its commit's record,** as a row or in an attachment, under a position that
+//!    orders it among all commits that it conflicts with. (`stream`, `commit::rows`)
 //!
 //! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
 
@@ -70,12 +73,14 @@ mod patch;
 mod proxy;
 mod queue;
 mod reads;
+mod retention;
 mod rows;
 mod sample;
 mod scan;
 mod scratch;
 mod settings;
 mod snapshot;
+mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
@@ -99,11 +104,13 @@ pub use hooks::Hooks;
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::Manifest;
 pub use patch::{FlushRequest, Patch, PatchReader};
+pub use retention::{RetentionHorizon, RowAge};
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
 pub use snapshot::Bequest;
+pub use stream::{Attachment, LoggedCommit, commits_of};
 pub use transaction::Transaction;
 pub use writes::Savepoint;
 

@@ -37,6 +37,11 @@ enum Payer {
 impl Share {
     pub const OF_SYSTEM: Self = Self { bytes: 0, payer: Payer::System };
 
+    /// 0 for an administrator, or the system.
+    pub fn role(&self) -> u32 {
+        if let Payer::Role(role) = self.payer { role } else { 0 }
+    }
+
     pub fn assign_to(&mut self, role: u32) {
         if self.bytes == 0 && matches!(self.payer, Payer::Administrator) {
             self.payer = Payer::Role(role);

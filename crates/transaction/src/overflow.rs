@@ -21,7 +21,8 @@ const PIECE_BYTES: usize = 976;
 /// What a piece's key adds to the row's key: two marks, the key's length and the piece's number.
 pub(crate) const PIECE_KEY_OVERHEAD: usize = 8;
 
-const _: () = assert!(conclave_tree::KEY_SIZE_MAX + PIECE_BYTES <= ENTRY_SIZE_MAX);
+const _: () =
+    assert!(conclave_tree::KEY_SIZE_MAX + PIECE_BYTES + crate::RowAge::SIZE <= ENTRY_SIZE_MAX);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Header {

@@ -15,7 +15,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use conclave_runs::{Levels, Listed, NewRun, Purpose, Rank, Scan};
+use conclave_runs::{Levels, Listed, NewRun, Purpose, Rank, RunMeta, Scan};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, codec, key_after};
@@ -25,7 +25,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::cold::TOMBSTONE;
 use crate::scan::end_of_batch;
-use crate::{Database, Error, RESERVED, Result, Rows};
+use crate::{Attachment, Database, Error, RESERVED, Result, Rows};
 
 /// In the root tree, it counts the commits with patches. In another, it begins each [`Mark`].
 pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
@@ -146,6 +146,12 @@ impl Patch {
     pub(crate) fn listed_at(&self, rank: Rank) -> impl Iterator<Item = Listed> {
         self.files.may_be_listed.store(true, Ordering::SeqCst);
         self.runs().iter().map(move |run| Listed { rank, meta: run.meta.clone() })
+    }
+
+    /// What the log says of listing it.
+    pub(crate) fn attachment(&self, tree: TreeId, replaced: Option<Vec<RunMeta>>) -> Vec<u8> {
+        let runs = self.runs().iter().map(|run| run.meta.clone()).collect();
+        codec::encode(&Attachment::Runs { tree, runs, replaced })
     }
 
     /// All its keys lie in this, if it has any.

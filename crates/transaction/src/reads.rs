@@ -67,7 +67,7 @@ pub(crate) struct ReadSet {
     segment_bytes: usize,
 }
 
-/// Finds what was read of a key. Few commits ask, so the reads are sorted only for those.
+/// Finds what was read of a key. The reads are sorted only if it is asked, and they are many.
 pub(crate) struct Lookup<'a> {
     reads: &'a ReadSet,
     points: OnceCell<Vec<(TreeId, &'a [u8], usize)>>,
@@ -283,18 +283,27 @@ impl ReadSet {
 }
 
 impl<'a> Lookup<'a> {
-    /// The value that was read for `key`. It finds any that was looked up, and most that were scanned.
-    pub fn value(&self, tree: TreeId, key: &[u8]) -> Option<Option<&'a [u8]>> {
+    fn point(&self, tree: TreeId, key: &[u8]) -> Option<usize> {
         let reads = self.reads;
+        let mut exact = (0..reads.points.len()).filter(|&at| !reads.points[at].is_any_value);
+        if reads.points.len() <= RUN_POINTS {
+            return exact
+                .find(|&at| reads.points[at].tree == tree && reads.point_rows.row(at).0 == key);
+        }
         let points = self.points.get_or_init(|| {
             let point = |at: usize| (reads.points[at].tree, reads.point_rows.row(at).0, at);
-            let exact = (0..reads.points.len()).filter(|&at| !reads.points[at].is_any_value);
             let mut points = Vec::from_iter(exact.map(point));
             points.sort_unstable();
             points
         });
-        if let Ok(found) = points.binary_search_by(|it| (it.0, it.1).cmp(&(tree, key))) {
-            return Some(reads.value(points[found].2));
+        points.binary_search_by(|it| (it.0, it.1).cmp(&(tree, key))).ok().map(|at| points[at].2)
+    }
+
+    /// The value that was read for `key`. It finds any that was looked up, and most that were scanned.
+    pub fn value(&self, tree: TreeId, key: &[u8]) -> Option<Option<&'a [u8]>> {
+        let reads = self.reads;
+        if let Some(point) = self.point(tree, key) {
+            return Some(reads.value(point));
         }
         let segments = self.segments.get_or_init(|| {
             let mut segments = Vec::from_iter(&reads.segments);

@@ -38,7 +38,8 @@ impl Database {
             return Ok(ScratchWriter { database, output, tree: None });
         }
         let tree = self.create_tree().await?;
-        Ok(ScratchWriter { database, output: Output::to_leaves(self, &tree), tree: Some(tree) })
+        let output = Output::to_leaves(self, self.0.forest.builder(tree.id()).for_scratch());
+        Ok(ScratchWriter { database, output, tree: Some(tree) })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Filling a tree from sorted rows.
 //!
 //! This is no second way to make a tree. Rows are appended to the last leaf a batch at a time; the
-//! ordinary split packs them into full pages and logs those as images. So the tree is whole after
+//! ordinary split packs them into full pages. So the tree is whole after
 //! every record, and one whose builder died can be destroyed like any other.
 
 use conclave_pages::{BODY_SIZE, Mode};
@@ -17,6 +17,7 @@ pub struct Builder {
     rows: Vec<[usize; 3]>,
     last_key: Option<Vec<u8>>,
     unposted_batches: usize,
+    is_scratch: bool,
 }
 
 /// Parents are brought up to date this often, so that they too fill in order.
@@ -25,11 +26,25 @@ const BATCHES_PER_POST: usize = 4;
 impl Forest {
     pub fn builder(&self, tree: TreeId) -> Builder {
         let (bytes, rows) = Default::default();
-        Builder { forest: self.clone(), tree, bytes, rows, last_key: None, unposted_batches: 0 }
+        Builder {
+            forest: self.clone(),
+            tree,
+            bytes,
+            rows,
+            last_key: None,
+            unposted_batches: 0,
+            is_scratch: false,
+        }
     }
 }
 
 impl Builder {
+    /// For a tree that will never be kept, so that readers of the log need not be shown its rows.
+    #[must_use]
+    pub fn for_scratch(self) -> Self {
+        Self { is_scratch: true, ..self }
+    }
+
     /// Adds a row, whose key must be above all before it.
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
         assert!(self.last_key.as_deref().is_none_or(|last| last < key), "keys must ascend");
@@ -59,7 +74,10 @@ impl Builder {
             Write { want: 0, key, value }
         };
         let writes: Vec<Write> = self.rows.iter().map(write).collect();
-        let append = |last: Latched, supplies: &mut Supplies| last.apply(&writes, &[], supplies);
+        let append = |last: Latched, supplies: &mut Supplies| match self.is_scratch {
+            true => last.apply_quietly(&writes, supplies),
+            false => last.apply(&writes, supplies),
+        };
         let mut wants = [Want::new(self.tree, &[], Side::Last, Mode::Exclusive)];
         self.forest.commit(&mut wants, append).await?;
         self.bytes.clear();

@@ -1,13 +1,15 @@
 //! What the redo log says about one page: a sequence of steps, each a tag and its operands.
 //!
 //! A change is only ever applied to the very version of the page that it was made for. So it can
-//! name entries by their index, and leave out whatever the page already holds.
+//! name entries by their index, and leave out whatever the page already holds. The steps that change
+//! a row say more than that: see `row`.
 
 use conclave_pages::{BODY_SIZE, Body, PageId};
 use conclave_types::codec;
 
 use crate::key::{Key, common_prefix_length};
 use crate::node::{self, Cell, Kind, Node, SLOT_SIZE, Shape, entry_size, put_length, take_length};
+use crate::row::{self, Effect, Row};
 use crate::{Marks, TreeId};
 
 /// Index, cell.
@@ -33,61 +35,132 @@ pub fn apply(body: &mut Body, change: &[u8]) {
 }
 
 fn try_apply(body: &mut Body, mut change: &[u8]) -> Option<()> {
-    while let [tag, operands @ ..] = change {
-        change = operands;
-        step(body, *tag, &mut change)?;
+    while !change.is_empty() {
+        Step::take(&mut change)?.apply(body)?;
     }
     Some(())
 }
 
-fn step(body: &mut Body, tag: u8, input: &mut &[u8]) -> Option<()> {
-    let existing = |input: &mut &[u8]| {
-        take_length(input).filter(|&index| Node::any(body).is_some_and(|node| index < node.count()))
-    };
-    match tag {
-        INSERT => add(body, take_length(input)?, take_cell(input)?),
-        REMOVE => existing(input).map(|index| node::remove(body, index)),
-        SPLICE => {
-            let (index, front, back) = (existing(input)?, take_length(input)?, take_length(input)?);
-            let (middle, node) = (take_bytes(input)?, Node::new(body));
-            let old = node.cell(index);
-            let size = node.size() - old.bytes.len() - SLOT_SIZE
-                + entry_size(old.suffix.len(), front + middle.len() + back);
-            (front + back <= old.value.len() && size <= BODY_SIZE)
-                .then(|| node::splice(body, index, front, back, middle))
+/// The rows among the steps of a change, or `None` if it is malformed.
+pub fn rows(mut change: &[u8]) -> Option<Vec<Row<'_>>> {
+    let mut rows = Vec::new();
+    while !change.is_empty() {
+        if let Step::Row(row, _) = Step::take(&mut change)? {
+            rows.push(row);
         }
-        TRUNCATE => {
-            let (kept, (high, right)) = (take_length(input)?, take::<(&[u8], u64)>(input)?);
-            let old = *body;
-            let old = Node::any(&old)?;
-            let shape = Shape { next: Some((high, PageId(right))), ..old.shape() };
-            let entries = old.entries().take(kept);
-            let is_within = entries.clone().all(|(key, _)| key.len() >= shape.prefix_length());
-            (is_within && shape.size(entries.clone()) <= BODY_SIZE)
-                .then(|| node::build(body, shape, entries))
+    }
+    Some(rows)
+}
+
+enum Step<'a> {
+    Insert(usize, Cell<'a>),
+    Remove(usize),
+    Splice { index: usize, front: usize, back: usize, middle: &'a [u8] },
+    Truncate { kept: usize, next: (&'a [u8], u64) },
+    Image { shape: EncodedShape<'a>, count: usize, cells: &'a [u8] },
+    Store(&'a [u8]),
+    Mark(Marks),
+    Row(Row<'a>, Effect),
+}
+
+impl<'a> Step<'a> {
+    #[inline]
+    fn take(input: &mut &'a [u8]) -> Option<Self> {
+        Some(match *input.split_off_first()? {
+            INSERT => Self::Insert(take_length(input)?, take_cell(input)?),
+            REMOVE => Self::Remove(take_length(input)?),
+            SPLICE => Self::Splice {
+                index: take_length(input)?,
+                front: take_length(input)?,
+                back: take_length(input)?,
+                middle: take_bytes(input)?,
+            },
+            TRUNCATE => Self::Truncate { kept: take_length(input)?, next: take(input)? },
+            IMAGE => {
+                let (shape, count, cells) = (take(input)?, take_length(input)?, *input);
+                (0..count).try_for_each(|_| take_cell(input).map(drop))?;
+                Self::Image { shape, count, cells }
+            }
+            STORE => Self::Store(take_bytes(input)?),
+            MARK => Self::Mark(take(input)?),
+            tag if row::TAGS.contains(&tag) => {
+                Row::decode(tag, input).map(|(row, effect)| Self::Row(row, effect))?
+            }
+            _ => return None,
+        })
+    }
+
+    #[inline]
+    fn apply(self, body: &mut Body) -> Option<()> {
+        match self {
+            Self::Insert(index, cell) => add(body, index, cell.suffix, cell.value),
+            Self::Remove(index) => remove_at(body, index),
+            Self::Splice { index, front, back, middle } => {
+                splice(body, index, (front, back), middle)
+            }
+            Self::Truncate { kept, next: (high, right) } => {
+                cut_off(body, kept, high, PageId(right))
+            }
+            Self::Image { shape: (tree, level, low, next, marks), count, mut cells } => {
+                let next = next.map(|(high, right)| (high, PageId(right)));
+                let shape = Shape { tree, level, low, next, marks };
+                (shape.size(std::iter::empty()) <= BODY_SIZE).then(|| node::format(body, shape))?;
+                (0..count).try_for_each(|index| {
+                    take_cell(&mut cells).and_then(|cell| add(body, index, cell.suffix, cell.value))
+                })
+            }
+            Self::Store(bytes) if bytes.first() == Some(&(Kind::Node as u8)) => None,
+            Self::Store(bytes) => {
+                body.fill(0);
+                body.get_mut(..bytes.len()).map(|start| start.copy_from_slice(bytes))
+            }
+            Self::Mark(marks) => Node::any(body).is_some().then(|| node::set_marks(body, marks)),
+            Self::Row(row, effect) => {
+                let leaf = Node::of(body, row.tree).filter(|node| node.level() == 0)?;
+                match (effect, row.key.get(leaf.prefix().len()..)?) {
+                    (Effect::None, _) => Some(()),
+                    (Effect::Insert(slot), suffix) => add(body, slot, suffix, row.value),
+                    (Effect::Replace(slot), _) => splice(body, slot, (0, 0), row.value),
+                    (Effect::Remove(slot), _) => remove_at(body, slot),
+                }
+            }
         }
-        IMAGE => {
-            let (tree, level, low, next, marks): EncodedShape = take(input)?;
-            let next = next.map(|(high, right)| (high, PageId(right)));
-            let shape = Shape { tree, level, low, next, marks };
-            (shape.size(std::iter::empty()) <= BODY_SIZE).then(|| node::format(body, shape))?;
-            (0..take_length(input)?).try_for_each(|index| add(body, index, take_cell(input)?))
-        }
-        STORE => {
-            let bytes =
-                take_bytes(input).filter(|bytes| bytes.first() != Some(&(Kind::Node as u8)))?;
-            body.fill(0);
-            body.get_mut(..bytes.len()).map(|start| start.copy_from_slice(bytes))
-        }
-        MARK => Node::any(body).and(take(input)).map(|marks| node::set_marks(body, marks)),
-        _ => None,
     }
 }
 
-fn add(body: &mut Body, index: usize, cell: Cell) -> Option<()> {
+fn remove_at(body: &mut Body, index: usize) -> Option<()> {
+    (index < Node::any(body)?.count()).then(|| node::remove(body, index))
+}
+
+fn splice(
+    body: &mut Body,
+    index: usize,
+    (front, back): (usize, usize),
+    middle: &[u8],
+) -> Option<()> {
+    let node = Node::any(body).filter(|node| index < node.count())?;
+    let old = node.cell(index);
+    let size = node.size() - old.bytes.len() - SLOT_SIZE
+        + entry_size(old.suffix.len(), front + middle.len() + back);
+    (front + back <= old.value.len() && size <= BODY_SIZE)
+        .then(|| node::splice(body, index, front, back, middle))
+}
+
+#[inline(never)] // It copies a page onto the stack.
+fn cut_off(body: &mut Body, kept: usize, high: &[u8], right: PageId) -> Option<()> {
+    let old = *body;
+    let old = Node::any(&old)?;
+    let shape = Shape { next: Some((high, right)), ..old.shape() };
+    let entries = old.entries().take(kept);
+    let is_within = entries.clone().all(|(key, _)| key.len() >= shape.prefix_length());
+    (is_within && shape.size(entries.clone()) <= BODY_SIZE)
+        .then(|| node::build(body, shape, entries))
+}
+
+fn add(body: &mut Body, index: usize, suffix: &[u8], value: &[u8]) -> Option<()> {
     let node = Node::any(body)?;
-    (index <= node.count() && node.size() + SLOT_SIZE + cell.bytes.len() <= BODY_SIZE)
-        .then(|| node::insert(body, index, cell))
+    (index <= node.count() && node.size() + entry_size(suffix.len(), value.len()) <= BODY_SIZE)
+        .then(|| node::insert(body, index, suffix, value))
 }
 
 pub(crate) fn insert(index: usize, suffix: &[u8], value: &[u8], output: &mut Vec<u8>) {
@@ -148,12 +221,12 @@ pub(crate) fn store(bytes: &[u8], output: &mut Vec<u8>) {
     put_bytes(bytes, output);
 }
 
-fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
+pub(crate) fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     put_length(bytes.len(), output);
     output.extend_from_slice(bytes);
 }
 
-fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_length(input)?;
     input.split_off(..length)
 }
@@ -164,7 +237,7 @@ fn take_cell<'a>(input: &mut &'a [u8]) -> Option<Cell<'a>> {
     Some(cell)
 }
 
-fn take<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
+pub(crate) fn take<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
     let (value, rest) = codec::decode_prefix(input).ok()?;
     *input = rest;
     Some(value)
@@ -192,6 +265,64 @@ mod tests {
         change
     }
 
+    /// They fit `sample(0)`.
+    fn sample_rows() -> [(Row<'static>, Effect); 4] {
+        use crate::Operation::{Delete, Insert, Put, Update};
+        let row = |operation, key: &'static [u8], value: &'static [u8], old| Row {
+            operation,
+            tree: TreeId::ROOT,
+            key,
+            value,
+            old,
+        };
+        [
+            (row(Insert, b"kaa", b"new", None), Effect::Insert(1)),
+            (row(Update, b"kb", b"v", Some(&b"value"[..])), Effect::Replace(2)),
+            (row(Delete, b"kbbb", b"", None), Effect::Remove(3)),
+            (row(Put, b"km", b"value", None), Effect::None),
+        ]
+    }
+
+    fn contents_after(change: &[u8]) -> String {
+        let mut leaf = [0; BODY_SIZE];
+        apply(&mut leaf, &[&sample(0), change].concat());
+        let entries = Node::new(&leaf).entries();
+        let entries =
+            entries.flat_map(|(key, value)| [&key.to_vec(), &b"="[..], value, b" "].concat());
+        String::from_utf8(entries.collect()).unwrap()
+    }
+
+    #[test]
+    fn golden_bytes_of_rows() {
+        let golden = b"\x41\x03\x00\x01\x03kaa\x03new\x56\x03\x00\x02\x02kb\x01v\x05value\
+                       \x4b\x03\x00\x03\x04kbbb\x00\x4c\x03\x00\x02km\x05value";
+        let mut change = Vec::new();
+        sample_rows().iter().for_each(|(row, effect)| row.encode(*effect, &mut change));
+        assert_eq!(change, golden);
+        assert_eq!(
+            rows(&[&sample(0), &golden[..]].concat()).unwrap(),
+            sample_rows().map(|it| it.0)
+        );
+        assert_eq!(contents_after(golden), "ka=value kaa=new kb=v kbbc=value km=value ");
+    }
+
+    /// The redo of format 1 has only these.
+    #[test]
+    fn golden_bytes_of_steps_without_rows() {
+        let golden =
+            b"\x01\x01\x02\x03aanew\x03\x02\x02\x02\x01g\x02\x03\x04\x04\x02kc\x04\x07\x02\x01";
+        let mut change = Vec::new();
+        insert(1, b"aa", b"new", &mut change);
+        update(2, b"value", b"vague", &mut change);
+        remove(3, &mut change);
+        truncate(4, b"kc", PageId(4), &mut change);
+        mark(Marks { copied: crate::Generation(2), trimmed: crate::Generation(1) }, &mut change);
+        assert_eq!(change, golden);
+        assert_eq!(rows(golden), Some(Vec::new()));
+        assert_eq!(contents_after(golden), "ka=value kaa=new kb=vague kbbc=value ");
+        assert!(sample(0).starts_with(b"\x05\x03\0\0\x02ka\x01\x02kz\x09\0\0\x05\x01\x05avalue"));
+    }
+
     /// Whatever passes for a node must find its own keys, and take a change.
     fn exercise(body: &[u8]) -> Option<()> {
         let node = Node::any(body).filter(|node| node.verify().is_ok())?;
@@ -207,10 +338,11 @@ mod tests {
         if node.level() == 0 && node.count() > 0 {
             let mut changed = body.to_vec();
             node::remove(&mut changed, 0);
-            node::insert(&mut changed, 0, node.cell(0));
+            node::insert(&mut changed, 0, node.cell(0).suffix, node.cell(0).value);
             let changed = Node::new(&changed);
             assert_eq!(changed.verify(), Ok(()));
-            assert!((0..node.count()).all(|at| changed.cell(at).bytes == node.cell(at).bytes));
+            assert!((0..node.count()).all(|at| changed.cell(at).suffix == node.cell(at).suffix
+                && changed.cell(at).value == node.cell(at).value));
         }
         Some(())
     }
@@ -235,18 +367,22 @@ mod tests {
     #[test]
     fn fuzz_changes_of_tree_pages() {
         let (mut leaf, mut edits, mut stored) = ([0; BODY_SIZE], Vec::new(), Vec::new());
+        let mut logged = Vec::new();
         apply(&mut leaf, &sample(0));
         insert(1, b"aa", b"new", &mut edits);
         update(2, b"value", b"vague, and longer", &mut edits);
         remove(3, &mut edits);
         truncate(3, b"kc", PageId(4), &mut edits);
+        sample_rows().iter().for_each(|(row, effect)| row.encode(*effect, &mut logged));
         store(b"\x02space", &mut stored);
         conclave_simulator::fuzz(
             "changes of tree pages",
-            &[&edits, &sample(1), &stored],
+            &[&edits, &sample(1), &stored, &logged],
             |input| {
                 let mut body = leaf;
+                let is_well_formed = rows(input).is_some();
                 try_apply(&mut body, input)?;
+                assert!(is_well_formed);
                 exercise(&body);
                 Some(input.to_vec())
             },

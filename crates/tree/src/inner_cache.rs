@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
 use crate::key::{Key, Place};
-use crate::node::{self, Bearing, Cell, Node, Shape, child_value, entry_size};
+use crate::node::{self, Bearing, Node, Shape, child_value, entry_size};
 use crate::{TreeId, Want};
 
 const WAYS: usize = 8;
@@ -251,18 +251,16 @@ impl InnerNodeCache {
         let mut size = 0;
         self.change_parent(boundary, |cached_node| {
             let (node, value) = (cached_node.node(), child_value(child));
-            let suffix = Key { prefix: &[], suffix: &boundary.fence[node.prefix().len()..] };
+            let suffix = &boundary.fence[node.prefix().len()..];
             size = node.size() + entry_size(suffix.len(), value.len());
             if size > CACHED_NODE_SIZE {
                 // Dropping a full cached node would lose the way to the start of the links as well.
                 return None;
             }
-            let mut cell = Vec::new();
-            Cell::encode(suffix, &value, &mut cell);
             Some(cached_node.changed(|body| {
                 let found = node.search(&boundary.fence);
                 let index = found.inspect(|&index| node::remove(body, index));
-                node::insert(body, index.unwrap_or_else(|index| index), Cell::parse(&cell));
+                node::insert(body, index.unwrap_or_else(|index| index), suffix, &value);
             }))
         });
         size > BODY_SIZE

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use conclave_pages::{Lsn, Mode, PageId, Reservation};
+use conclave_pages::{CommitHeader, Lsn, Mode, PageId, Reservation};
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
 use crate::key::{Key, Place, Side};
 use crate::latches::{Changes, Latches};
 use crate::node::{Node, Shape, child_value};
+use crate::row::{Describe, NoRows, PlainRows};
 use crate::spares::{Allowance, Spares};
 use crate::split::{Edit, Split, edit_in_place};
 use crate::upkeep::{Cause, UNDERFULL_SIZE};
@@ -24,6 +25,16 @@ pub struct Write<'a> {
     pub want: usize,
     pub key: &'a [u8],
     pub value: Option<&'a [u8]>,
+}
+
+/// What the log is to say of a commit, beyond what recovery needs.
+pub struct Logging<'a> {
+    pub header: CommitHeader,
+    pub rows: &'a dyn Describe,
+    /// They take effect before the rows.
+    pub attachments: &'a [Vec<u8>],
+    /// It is left out if it is empty.
+    pub note: &'a [u8],
 }
 
 /// What [`Latched::apply`] lacked. It changed nothing.
@@ -114,7 +125,7 @@ impl Forest {
             wants.push(Want::new(tree, key, Side::At, Mode::Exclusive));
             writes.push(Write { want, key, value });
         }
-        self.commit(&mut wants, |latched, supplies| latched.apply(&writes, &[], supplies)).await
+        self.commit(&mut wants, |latched, supplies| latched.apply(&writes, supplies)).await
     }
 
     /// Acquires, latches and provides until `attempt` succeeds.
@@ -153,26 +164,37 @@ impl Latched<'_> {
         Leaf { node: Node::new(body), page, version, logged_at }
     }
 
-    /// Makes `writes` and logs them in one record, with `note` unless that is empty. They may come
-    /// in any order; of two with the same key, the later counts. Returns the position to wait for.
-    pub fn apply(
+    /// Makes `writes` and logs them as the rows of one commit. They may come in any order; of two with
+    /// the same key, the later counts. Returns the position to wait for.
+    pub fn apply(self, writes: &[Write], supplies: &mut Supplies) -> Result<Lsn, Needs> {
+        let commit = self.plain_commit();
+        self.apply_as(&commit, writes, supplies, drop)
+    }
+
+    /// The same for entries that are no rows. They are logged for recovery alone.
+    pub(crate) fn apply_quietly(
         self,
         writes: &[Write],
-        note: &[u8],
         supplies: &mut Supplies,
     ) -> Result<Lsn, Needs> {
-        self.apply_and_tell(writes, note, supplies, drop)
+        self.apply_with(Changes::default(), writes, None, supplies, drop)
     }
 
     /// Like [`Latched::apply`], and gives `logged` its result while the leaves are still latched.
-    pub fn apply_and_tell(
+    pub fn apply_as(
         self,
+        commit: &Logging,
         writes: &[Write],
-        note: &[u8],
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
-        self.apply_with(Changes::with_capacity(512), writes, note, supplies, logged)
+        self.apply_with(Changes::with_capacity(512), writes, Some(commit), supplies, logged)
+    }
+
+    pub(crate) fn plain_commit(&self) -> Logging<'static> {
+        let pages = self.forest.pages();
+        let header = pages.commit_header(pages.clock().tick());
+        Logging { header, rows: &PlainRows, attachments: &[], note: &[] }
     }
 
     /// Like [`Latched::apply`], in a record that already holds `changes`.
@@ -180,20 +202,21 @@ impl Latched<'_> {
         mut self,
         mut changes: Changes,
         writes: &[Write],
-        note: &[u8],
+        commit: Option<&Logging>,
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
         let (forest, mut effects) = (self.forest, Effects::default());
         let (edits, groups) = self.group(writes);
-        let mut splits = Vec::new();
+        let (rows, mut splits) =
+            (commit.map_or::<&dyn Describe, _>(&NoRows, |it| it.rows), Vec::new());
         for (page, range) in groups {
             let (node, edits) = (Node::new(self.latches.body(page)), &edits[range]);
             let cut = self.cut_for_contention(page, node, edits);
-            let edit = || changes.add(page, |output| edit_in_place(node, edits, output));
+            let edit = || changes.add(page, |output| edit_in_place(node, edits, rows, output));
             match cut.is_none().then(edit).flatten() {
                 Some(size) => effects.note_size(node, size),
-                None => splits.push((page, Split::new(node, edits, cut))),
+                None => splits.push((page, Split::new(node, edits, rows, cut))),
             }
         }
 
@@ -215,13 +238,13 @@ impl Latched<'_> {
             effects.note_split(page, &split, new_pages, &mut changes);
         }
 
-        let log_bytes = changes.log_size(note);
+        let log_bytes = changes.log_size(commit);
         let reservation = forest.reserve(&mut supplies.reservation, log_bytes);
         let reservation = reservation.ok_or(Needs { spare_pages, log_bytes })?;
         if spare_pages > 0 {
             self.latches.extend(spares);
         }
-        let position = self.latches.commit(reservation, &changes, note, logged);
+        let position = self.latches.commit(reservation, &changes, commit, logged);
         supplies.spares.spend(spare_pages);
         effects.publish(forest);
         Ok(position)
@@ -234,11 +257,11 @@ impl Latched<'_> {
         supplies: &mut Supplies,
         before: impl FnOnce(&Self),
     ) -> Result<Lsn, Needs> {
-        let log_bytes = changes.log_size(&[]);
+        let log_bytes = changes.log_size(None);
         let reservation = self.forest.reserve(&mut supplies.reservation, log_bytes);
         let reservation = reservation.ok_or(Needs { spare_pages: 0, log_bytes })?;
         before(&self);
-        Ok(self.latches.commit(reservation, changes, &[], drop))
+        Ok(self.latches.commit(reservation, changes, None, drop))
     }
 
     /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they

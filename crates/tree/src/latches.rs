@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use conclave_pages::{
-    Body, Claim, Lsn, Mode, PageId, Pages, ReadLatch, Reservation, Version, WriteLatch, record_size,
+    Body, Claim, CommitHeader, Lsn, Mode, PageId, Pages, ReadLatch, Reservation, Tag, Version,
+    WriteLatch, record_size,
 };
 use smallvec::SmallVec;
 
 use crate::node::Kind;
 use crate::space::require_written;
-use crate::{Forest, Result};
+use crate::{Forest, Logging, Result};
 
 enum Latch<'a> {
     Read(ReadLatch<'a>),
@@ -74,25 +75,29 @@ impl<'a> Latches<'a> {
         matches!(&self.held[self.index_of(page)].1, Latch::Write(latch) if latch.take_contention())
     }
 
-    /// Makes `changes`, logs them together with `note` (unless it is empty), and lets go. Just before
+    /// Makes `changes`, logs them, as `commit` if they are one, and lets go. Just before
     /// that it tells `logged` where the record ends.
     pub fn commit(
         mut self,
         reservation: Reservation,
         changes: &Changes,
-        note: &[u8],
+        commit: Option<&Logging>,
         logged: impl FnOnce(Lsn),
     ) -> Lsn {
         let mut record = self.pages.record(reservation);
+        if let Some(Logging { header, attachments, note, .. }) = commit {
+            record.header(header);
+            attachments.iter().for_each(|bytes| record.tagged(Tag::ATTACHMENT, bytes));
+            if !note.is_empty() {
+                record.tagged(Tag::NOTE, note);
+            }
+        }
         for (page, span) in &changes.spans {
             let index = self.index_of(*page);
             let Latch::Write(latch) = &mut self.held[index].1 else {
                 panic!("page {page} was latched for reading, but written");
             };
             record.change(latch, &changes.bytes[span.clone()]);
-        }
-        if !note.is_empty() {
-            record.note(note);
         }
         let position = record.commit(self.held.iter_mut().filter_map(|(_, latch)| match latch {
             Latch::Read(_) => None,
@@ -133,8 +138,12 @@ impl Changes {
         result
     }
 
-    pub fn log_size(&self, note: &[u8]) -> usize {
-        record_size(self.spans.len() + 1, self.bytes.len() + note.len())
+    pub fn log_size(&self, commit: Option<&Logging>) -> usize {
+        let tagged = commit.map_or(0, |Logging { attachments, note, .. }| {
+            let bytes: usize = attachments.iter().map(Vec::len).sum();
+            record_size(attachments.len() + 2, CommitHeader::SIZE_MAX + bytes + note.len())
+        });
+        record_size(self.spans.len(), self.bytes.len()) + tagged
     }
 }
 
@@ -187,9 +196,9 @@ impl Forest {
                 if changes.spans.is_empty() {
                     return Ok(result);
                 }
-                let bytes = changes.log_size(&[]);
+                let bytes = changes.log_size(None);
                 if let Some(reservation) = self.reserve(&mut held, bytes) {
-                    latches.commit(reservation, &changes, &[], drop);
+                    latches.commit(reservation, &changes, None, drop);
                     return Ok(result);
                 }
                 bytes

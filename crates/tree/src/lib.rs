@@ -5,7 +5,7 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | `node`, `key`, `change` | the bytes of a page, and of its redo |
+//! | `node`, `key`, `change`, `row` | the bytes of a page, and of its redo |
 //! | `find`, `inner_cache`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
 //! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
@@ -57,6 +57,7 @@ mod muster;
 mod node;
 mod pursuit;
 mod registry;
+mod row;
 mod sample;
 mod space;
 mod spares;
@@ -74,16 +75,17 @@ use serde::{Deserialize, Serialize};
 
 pub use borrow::Fetch;
 pub use builder::Builder;
-pub use change::apply;
+pub use change::{apply, rows};
 pub use check::{ForestReport, TreeReport};
 pub use conclave_types::Direction;
 pub use find::Want;
 pub use key::{Key, Side};
-pub use latched::{Latched, Needs, Supplies, Write};
+pub use latched::{Latched, Logging, Needs, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy};
 pub use marks::{Generation, Marks, Step};
 pub use muster::Muster;
 pub use registry::TreeEntry;
+pub use row::{Describe, Edited, Operation, Row};
 pub use space::FORMAT;
 pub use spares::Allowance;
 
@@ -100,7 +102,10 @@ const _: () = {
     assert!(2 * node::entry_size(KEY_SIZE_MAX, size_of::<PageId>()) <= room);
 };
 
-/// Names a tree, and finds its root. No two trees ever have the same.
+/// A tree's number, by which pages, rows and logs name it. No two trees ever have the same.
+///
+/// It is made from the address of the tree's root, and so finds that. A copy of the tree in another cluster
+/// keeps the number, and the registry there names its root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TreeId {
     root: PageId,

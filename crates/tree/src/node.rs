@@ -407,17 +407,17 @@ pub(crate) fn build<'e>(
     entries: impl Iterator<Item = (Key<'e>, &'e [u8])>,
 ) {
     format(body, shape);
-    let mut cell = Vec::new();
+    let mut suffix = Vec::new();
     for (index, (key, value)) in entries.enumerate() {
-        cell.clear();
-        Cell::encode(shape.stored(index, key), value, &mut cell);
-        insert(body, index, Cell::parse(&cell));
+        suffix.clear();
+        shape.stored(index, key).append_to(&mut suffix);
+        insert(body, index, &suffix, value);
     }
 }
 
-/// Adds `cell`, which must fit, before the entry at `index`.
-pub(crate) fn insert(body: &mut [u8], index: usize, cell: Cell) {
-    let (count, length) = (get(body, COUNT), cell.bytes.len());
+/// Adds a cell, which must fit, before the entry at `index`.
+pub(crate) fn insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8]) {
+    let (count, length) = (get(body, COUNT), entry_size(suffix.len(), value.len()) - SLOT_SIZE);
     assert!(index <= count, "slot {index} is beyond a node of {count} entries");
     let slot = slots_start(body) + index * SLOT_SIZE;
     let slots_end = slots_start(body) + count * SLOT_SIZE;
@@ -426,10 +426,13 @@ pub(crate) fn insert(body: &mut [u8], index: usize, cell: Cell) {
         assert!(get(body, CELLS_START) >= slots_end + SLOT_SIZE + length, "a node overflowed");
     }
     let offset = get(body, CELLS_START) - length;
-    body[offset..offset + length].copy_from_slice(cell.bytes);
+    let cell = write_length(suffix.len(), &mut body[offset..offset + length]);
+    let (its_suffix, its_value) = write_length(value.len(), cell).split_at_mut(suffix.len());
+    its_suffix.copy_from_slice(suffix);
+    its_value.copy_from_slice(value);
     body.copy_within(slot..slots_end, slot + SLOT_SIZE);
     set(body, slot, offset);
-    body[slot + 2..slot + SLOT_SIZE].copy_from_slice(&head(cell.suffix));
+    body[slot + 2..slot + SLOT_SIZE].copy_from_slice(&head(suffix));
     set(body, COUNT, count + 1);
     set(body, CELLS_START, offset);
     set(body, CELLS_LIVE, get(body, CELLS_LIVE) + length);
@@ -457,12 +460,12 @@ pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, m
         body[end - middle.len()..end].copy_from_slice(middle);
         return;
     }
-    let value = [&old.value[..front], middle, &old.value[old.value.len() - back..]].concat();
-    let mut cell = Vec::with_capacity(entry_size(old.suffix.len(), value.len()));
-    Cell::encode(Key { prefix: &[], suffix: old.suffix }, &value, &mut cell);
+    let new =
+        [old.suffix, &old.value[..front], middle, &old.value[old.value.len() - back..]].concat();
+    let (suffix, value) = new.split_at(old.suffix.len());
     let after_insertion = get(body, AFTER_INSERTION);
     remove(body, index);
-    insert(body, index, Cell::parse(&cell));
+    insert(body, index, suffix, value);
     set(body, AFTER_INSERTION, after_insertion);
 }
 
@@ -510,9 +513,23 @@ pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
     if length < 0x80 {
         output.push(length as u8);
     } else {
-        assert!(length < 0x8000, "{length} is no length within a page");
-        output.extend_from_slice(&(length as u16 | 0x8000).to_be_bytes());
+        output.extend_from_slice(&long_length(length));
     }
+}
+
+/// The same at the start of `room`. Returns what is left of that.
+fn write_length(length: usize, room: &mut [u8]) -> &mut [u8] {
+    if length < 0x80 {
+        room[0] = length as u8;
+        return &mut room[1..];
+    }
+    room[..2].copy_from_slice(&long_length(length));
+    &mut room[2..]
+}
+
+fn long_length(length: usize) -> [u8; 2] {
+    assert!(length < 0x8000, "{length} is no length within a page");
+    (length as u16 | 0x8000).to_be_bytes()
 }
 
 pub(crate) fn take_length(input: &mut &[u8]) -> Option<usize> {

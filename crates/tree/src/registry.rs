@@ -1,11 +1,17 @@
 //! Making trees, and the list of them.
+//!
+//! A row of the registry has a [`TreeId`] for its key. Its value is the tree's creator, and then any
+//! number of [`Field`]s.
 
-use conclave_pages::{Mode, WriteLatch};
+use conclave_pages::{Mode, PageId, WriteLatch};
 use conclave_types::{Member, codec};
+use serde::{Deserialize, Serialize};
 
 use crate::latches::Changes;
 use crate::space::plant;
-use crate::{Allowance, Direction, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write};
+use crate::{
+    Allowance, Direction, Error, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write,
+};
 
 /// A tree that has been created, and not yet wholly destroyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +19,26 @@ pub struct TreeEntry {
     pub id: TreeId,
     /// Once this member is gone, a tree that nothing refers to will never be referred to.
     pub creator: Member,
+}
+
+/// What else a row of the registry can say. A release that cannot honour a field refuses the row.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Field {
+    /// The tree got its number in another cluster, and here its root is this page.
+    Root(PageId),
+}
+
+impl TreeEntry {
+    fn decode(key: &[u8], value: &[u8]) -> Result<Self> {
+        let malformed = |error| Error::Damaged(format!("the registry of trees has a {error}"));
+        let id = codec::decode(key).map_err(malformed)?;
+        let (creator, fields) = codec::decode_prefix(value).map_err(malformed)?;
+        if fields.is_empty() {
+            return Ok(Self { id, creator });
+        }
+        let (field, _) = codec::decode_prefix::<Field>(fields).map_err(malformed)?;
+        Err(Error::Damaged(format!("tree {id} needs a later release, as it has {field:?}")))
+    }
 }
 
 impl Forest {
@@ -39,7 +65,8 @@ impl Forest {
                 let mut changes = Changes::default();
                 plant(tree, &mut changes);
                 let writes = [Write { want: 0, key: &key, value: Some(&creator) }];
-                Some(latched.apply_with(changes, &writes, &[], &mut supplies, drop))
+                let commit = latched.plain_commit();
+                Some(latched.apply_with(changes, &writes, Some(&commit), &mut supplies, drop))
             });
             claim.release();
             match outcome {
@@ -69,10 +96,9 @@ impl Forest {
                 self.borrow_leaves(TreeId::REGISTRY, &from, None, Direction::Forward, count);
             for copy in copies.await? {
                 let leaf = copy.leaf();
-                trees.extend(leaf.range(&from, None).map(|(key, value)| TreeEntry {
-                    id: codec::decode(&key.to_vec()).expect("the registry's keys are ids"),
-                    creator: codec::decode(value).expect("the registry's values are members"),
-                }));
+                for (key, value) in leaf.range(&from, None) {
+                    trees.push(TreeEntry::decode(&key.to_vec(), value)?);
+                }
                 let Some(high) = leaf.high() else { return Ok(trees) };
                 from = high.to_vec();
             }
@@ -82,5 +108,25 @@ impl Forest {
     pub(crate) async fn unregister(&self, tree: TreeId) -> Result<()> {
         let position = self.write(TreeId::REGISTRY, &[(&codec::encode(&tree), None)]).await?;
         Ok(self.pages().durable(position).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_of_the_registry() {
+        let (key, value) = (b"\xac\x02\x07", b"\x02\x09");
+        let TreeEntry { id, creator } = TreeEntry::decode(key, value).unwrap();
+        assert_eq!(
+            (id, creator.to_string()),
+            (TreeId { root: PageId(300), birth: 7 }, "2.9".into())
+        );
+        assert_eq!(id.registration().1, key);
+        let with_root = codec::encode(&(creator, Field::Root(PageId(70))));
+        assert_eq!(with_root, b"\x02\x09\x00\x46");
+        let refusal = TreeEntry::decode(key, &with_root).unwrap_err().to_string();
+        assert!(refusal.contains("needs a later release"), "{refusal}");
     }
 }

@@ -5,6 +5,7 @@ use conclave_pages::{BODY_SIZE, Body, PageId};
 use crate::change;
 use crate::key::{Key, Place, common_prefix_length};
 use crate::node::{HEADER_SIZE, Node, Shape, entry_size};
+use crate::row::{Describe, Edited, Effect, Row};
 
 /// How full a run of ascending keys leaves its pages. The rest is for values that grow, and for
 /// keys that arrive a little out of order.
@@ -17,32 +18,43 @@ pub(crate) struct Edit<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+impl<'a> Edit<'a> {
+    /// The row that it changes in `node`, whose entry for its key is `old`.
+    fn row(&self, node: Node, old: Option<&'a [u8]>, rows: &'a dyn Describe) -> Option<Row<'a>> {
+        old.or(self.value)?;
+        let (tree, trimmed) = (node.tree(), node.marks().trimmed);
+        rows.describe(Edited { tree, trimmed, key: self.key, old, new: self.value })
+    }
+}
+
 /// Appends the change that makes `edits` within the node, and returns the node's size after it.
 /// If they would overflow it at any step, appends nothing.
-pub(crate) fn edit_in_place(node: Node, edits: &[Edit], output: &mut Vec<u8>) -> Option<usize> {
+pub(crate) fn edit_in_place(
+    node: Node,
+    edits: &[Edit],
+    rows: &dyn Describe,
+    output: &mut Vec<u8>,
+) -> Option<usize> {
     let start = output.len();
     let (mut size, mut inserted, mut removed) = (node.size(), 0, 0);
     for edit in edits {
-        let suffix = &edit.key[node.prefix().len()..];
-        let size_with = |value: &[u8]| entry_size(suffix.len(), value.len());
-        match (node.search(edit.key), edit.value) {
-            (Err(_), None) => {}
-            (Err(index), Some(value)) => {
-                change::insert(index + inserted - removed, suffix, value, output);
-                size += size_with(value);
-                inserted += 1;
-            }
-            (Ok(index), None) => {
-                change::remove(index + inserted - removed, output);
-                size -= size_with(node.cell(index).value);
-                removed += 1;
-            }
-            (Ok(index), Some(value)) => {
-                let old = node.cell(index).value;
-                change::update(index + inserted - removed, old, value, output);
-                size = size + size_with(value) - size_with(old);
-            }
+        let (suffix, found) = (&edit.key[node.prefix().len()..], node.search(edit.key));
+        let (Ok(index) | Err(index)) = found;
+        let (slot, old) = (index + inserted - removed, found.ok().map(|at| node.cell(at).value));
+        match (edit.row(node, old, rows), old, edit.value) {
+            (_, None, None) => continue,
+            (Some(row), None, Some(_)) => row.encode(Effect::Insert(slot), output),
+            (Some(row), Some(_), None) => row.encode(Effect::Remove(slot), output),
+            (Some(row), Some(_), Some(_)) => row.encode(Effect::Replace(slot), output),
+            (None, None, Some(new)) => change::insert(slot, suffix, new, output),
+            (None, Some(_), None) => change::remove(slot, output),
+            (None, Some(old), Some(new)) => change::update(slot, old, new, output),
         }
+        let size_of =
+            |value: Option<&[u8]>| value.map_or(0, |it| entry_size(suffix.len(), it.len()));
+        size = size + size_of(edit.value) - size_of(old);
+        inserted += usize::from(old.is_none());
+        removed += usize::from(edit.value.is_none());
         if size > BODY_SIZE {
             output.truncate(start);
             return None;
@@ -55,6 +67,7 @@ pub(crate) fn edit_in_place(node: Node, edits: &[Edit], output: &mut Vec<u8>) ->
 pub(crate) struct Split<'a> {
     node: Node<'a>,
     edits: &'a [Edit<'a>],
+    rows: &'a dyn Describe,
     /// Suffixes (after the old node's prefix) and values.
     entries: Vec<(&'a [u8], &'a [u8])>,
     /// The size of the first so many entries.
@@ -65,13 +78,19 @@ pub(crate) struct Split<'a> {
 
 impl<'a> Split<'a> {
     /// Cuts the node as its size demands, and also before the entry at `first_cut`, if given.
-    pub fn new(node: Node<'a>, edits: &'a [Edit<'a>], first_cut: Option<usize>) -> Self {
+    pub fn new(
+        node: Node<'a>,
+        edits: &'a [Edit<'a>],
+        rows: &'a dyn Describe,
+        first_cut: Option<usize>,
+    ) -> Self {
         let (entries, run_end) = edited_entries(node, edits);
         let mut sums = vec![0];
         for (index, (suffix, value)) in entries.iter().enumerate() {
             sums.push(sums[index] + entry_size(suffix.len(), value.len()));
         }
-        let mut split = Self { node, edits, entries, sums, pieces: vec![(0, node.low().to_vec())] };
+        let mut split =
+            Self { node, edits, rows, entries, sums, pieces: vec![(0, node.low().to_vec())] };
         let (mut start, mut first_cut) =
             (0, first_cut.filter(|&cut| split.size(0, cut) <= BODY_SIZE));
         while first_cut.is_some() || split.size(start, split.entries.len()) > BODY_SIZE {
@@ -103,12 +122,31 @@ impl<'a> Split<'a> {
     }
 
     /// Appends a change that makes any page hold `piece`. `pages` are the homes of all pieces.
+    ///
+    /// The image leaves out the rows that the edits change. They follow as steps, so none is logged twice.
     pub fn image(&self, piece: usize, pages: &[PageId], output: &mut Vec<u8>) {
         let end = self.pieces.get(piece + 1).map_or(self.entries.len(), |(start, _)| *start);
-        let prefix = self.node.prefix();
-        let entries = self.entries[self.pieces[piece].0..end].iter();
-        let entries = entries.map(|&(suffix, value)| (Key { prefix, suffix }, value));
-        change::image(self.shape(piece, pages), entries, output);
+        let (node, shape, prefix) = (self.node, self.shape(piece, pages), self.node.prefix());
+        let entries = &self.entries[self.pieces[piece].0..end];
+        let edits_below = |fence| self.edits.partition_point(|edit| edit.key < fence);
+        let last = shape.next.map_or(self.edits.len(), |(high, _)| edits_below(high));
+        let steps =
+            Vec::from_iter(self.edits[edits_below(shape.low)..last].iter().filter_map(|edit| {
+                let old = node.search(edit.key).ok().map(|index| node.cell(index).value);
+                let row = edit.row(node, old, self.rows)?;
+                Some((
+                    row,
+                    entries.binary_search_by_key(&&edit.key[prefix.len()..], |it| it.0).ok(),
+                ))
+            }));
+        let mut slots = steps.iter().filter_map(|&(_, slot)| slot).peekable();
+        let mut moved = Vec::with_capacity(entries.len());
+        moved.extend((0..entries.len()).filter(|at| slots.next_if_eq(at).is_none()));
+        let entry = |&at: &usize| (Key { prefix, suffix: entries[at].0 }, entries[at].1);
+        change::image(shape, moved.iter().map(entry), output);
+        for (row, slot) in &steps {
+            row.encode(slot.map_or(Effect::None, Effect::Insert), output);
+        }
     }
 
     /// Appends a change that turns the old node into the first piece, as briefly as it can.
@@ -131,7 +169,7 @@ impl<'a> Split<'a> {
         let mut truncated: Body = self.node.body().try_into().expect("only pages are split");
         change::apply(&mut truncated, &output[start..]);
         let staying = self.edits.partition_point(|edit| edit.key < &high[..]);
-        edit_in_place(Node::new(&truncated), &self.edits[..staying], output)
+        edit_in_place(Node::new(&truncated), &self.edits[..staying], self.rows, output)
     }
 
     fn shape(&self, piece: usize, pages: &[PageId]) -> Shape<'_> {
@@ -230,6 +268,7 @@ mod tests {
 
     use super::*;
     use crate::key::Place;
+    use crate::row::{NoRows, PlainRows};
     use crate::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, TreeId, node};
 
     type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
@@ -255,14 +294,21 @@ mod tests {
             let edits = batch.iter().map(|(key, value)| Edit { key, value: value.as_deref() });
             let edits: Vec<Edit> = edits.filter(|edit| node.covers(Place::at(edit.key))).collect();
             let mut changes = vec![Vec::new()];
-            let size = edit_in_place(node, &edits, &mut changes[0]);
+            let size = edit_in_place(node, &edits, &PlainRows, &mut changes[0]);
             if size.is_none() {
-                let split = Split::new(node, &edits, None);
+                let split = Split::new(node, &edits, &PlainRows, None);
                 let pages = vec![PageId(9); split.piece_count()];
                 changes.resize(pages.len(), Vec::new());
                 split.shrink(&pages, &mut changes[0]);
                 (1..pages.len()).for_each(|piece| split.image(piece, &pages, &mut changes[piece]));
             }
+            let logged = changes.iter().flat_map(|change| change::rows(change).unwrap());
+            let effective =
+                edits.iter().filter(|it| it.value.is_some() || node.search(it.key).is_ok());
+            let logged = logged.map(|row| {
+                (row.key, (row.operation != crate::Operation::Delete).then_some(row.value))
+            });
+            assert!(logged.eq(effective.map(|it| (it.key, it.value))), "each row is logged once");
             for change in changes {
                 let mut body = old;
                 change::apply(&mut body, &change);
@@ -314,7 +360,7 @@ mod tests {
     }
 
     #[test]
-    fn an_update_logs_only_the_bytes_that_changed() {
+    fn an_update_that_is_no_row_logs_only_the_bytes_that_changed() {
         let mut value = vec![5; 200];
         let leaves = apply_batch(empty_level(), &Batch::from([(vec![1], Some(value.clone()))]));
         value[100] = 6;
@@ -322,6 +368,7 @@ mod tests {
         edit_in_place(
             Node::new(&leaves[0]),
             &[Edit { key: &[1], value: Some(&value) }],
+            &NoRows,
             &mut change,
         );
         assert_eq!(change.len(), 6);

@@ -206,7 +206,7 @@ fn add_entries(latched: Latched, fences: &[&[u8]], supplies: &mut Supplies) -> R
     }
     let writes =
         entries.iter().map(|(want, key, child)| Write { want: *want, key, value: Some(child) });
-    latched.apply(&writes.collect::<Vec<_>>(), &[], supplies).map(drop)
+    latched.apply_quietly(&writes.collect::<Vec<_>>(), supplies).map(drop)
 }
 
 fn merge_wants(boundary: &Boundary) -> [Want<'_>; 3] {

@@ -3,12 +3,13 @@
 use conclave_redo::{Lsn, Reservation};
 
 use crate::cache::BufferCache;
+use crate::cache::entry::{CommitHeader, Tag};
 use crate::cache::latch::WriteLatch;
 use crate::cache::{entry, image};
 use crate::error::Error;
 use crate::event::Event;
 
-/// Enough log space for a record of `entries` changes and notes, which have `bytes` bytes in all.
+/// Enough log space for a record of so many `entries`, which have `bytes` bytes in all.
 pub const fn record_size(entries: usize, bytes: usize) -> usize {
     entries * entry::OVERHEAD_MAX + bytes
 }
@@ -55,9 +56,14 @@ impl Record<'_> {
         }
     }
 
-    /// Adds bytes that change no page, for [`Pages::notes_of`](crate::Pages::notes_of).
-    pub fn note(&mut self, note: &[u8]) {
-        entry::append_note(&mut self.entries, note);
+    /// Begins a commit, to which all that is added next belongs.
+    pub fn header(&mut self, header: &CommitHeader) {
+        entry::append_header(&mut self.entries, header);
+    }
+
+    /// Adds bytes that change no page.
+    pub fn tagged(&mut self, tag: Tag, bytes: &[u8]) {
+        entry::append_tagged(&mut self.entries, tag, bytes);
     }
 
     /// Appends the record to the log, and returns the position to wait for. `latches` must include

@@ -78,7 +78,7 @@ impl Instance {
     fn dispatch(self: &Arc<Self>, sender: Member, envelope: Envelope, image: &[u8]) {
         let from = sender.node;
         let Envelope { generation, clock, message } = envelope;
-        self.post.clock.advance(clock);
+        self.post.clock.observe(clock);
         match message {
             Message::ToDirectory(page, it) => self.locks.tell_directory(generation, from, page, it),
             Message::ToPartition(partition, it) => {

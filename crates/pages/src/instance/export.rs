@@ -8,7 +8,7 @@ use conclave_redo::{Lsn, Redo};
 use conclave_storage::{DiskGroup, File, Priority};
 use conclave_types::BLOCK_SIZE;
 
-pub use crate::cache::entry::{Change, FORMAT, changes};
+pub use crate::cache::entry::{Change, FORMAT, FORMATS_READ, changes};
 use crate::cache::{entry, image};
 use crate::error::Error;
 use crate::file::{self, join_neighbours, marks_of};

@@ -58,6 +58,8 @@ impl Instance {
 
     pub(super) fn adopt(self: &Arc<Self>, roster: &Arc<Roster>) {
         let generation = roster.generation;
+        // Before any lock moves: see `clock`.
+        self.post.clock.enter(generation);
         tracing::debug!(%generation, "adopting a generation");
         self.context.observe(|| Event::Adopted { generation, members: roster.members.clone() });
         self.recovery.adopt(generation);

@@ -12,22 +12,24 @@ mod handover;
 mod impasse;
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use conclave_cluster::Membership;
 use conclave_redo::{Lsn, Redo, Reservation};
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, Purpose};
 use conclave_types::BLOCK_SIZE;
 use conclave_types::Member;
 
 use self::dispatch::Gate;
 use crate::age::Age;
+use crate::cache::entry::CommitHeader;
 use crate::cache::hold::Hold;
 use crate::cache::latch::{Peek, ReadLatch, WriteLatch};
 use crate::cache::record::Record;
 use crate::cache::{BufferCache, Frames};
 use crate::checkpoint::Checkpointer;
-use crate::clock::Clock;
+use crate::clock::{Clock, Position};
 use crate::context::Context;
 use crate::disk::{Evictor, Loader, PageWriter};
 use crate::error::Error;
@@ -181,6 +183,16 @@ impl Pages {
 
     pub fn clock(&self) -> &Clock {
         &self.0.post.clock
+    }
+
+    /// The header of a commit that holds its latches, under which it has ticked the clock to `timestamp`.
+    pub fn commit_header(&self, timestamp: u64) -> CommitHeader {
+        let mut position = Position { generation: self.clock().generation(), timestamp, index: 0 };
+        if self.runtime().planted(Bug::PositionIsTimestampAlone) {
+            position = Position { timestamp, ..Position::default() };
+        }
+        let time = self.runtime().wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        CommitHeader { position, unix_micros: time.as_micros() as u64, role: 0, origin: 0 }
     }
 
     pub fn group(&self) -> &DiskGroup {

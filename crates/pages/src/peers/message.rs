@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::age::Age;
 use crate::cache::Round;
 use crate::cache::image;
-use crate::clock::Clock;
+use crate::clock::{Clock, Reading};
 use crate::page::{Body, Mode, PageId, Version};
 use crate::peers::report::{Cover, Progress, Stage, Usage};
 use crate::peers::roster::{Partition, Roster};
@@ -18,7 +18,7 @@ use crate::peers::roster::{Partition, Roster};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub generation: Epoch,
-    pub clock: u64,
+    pub clock: Reading,
     pub message: Message,
 }
 
@@ -205,7 +205,7 @@ impl Post {
     }
 
     fn envelope(&self, generation: Epoch, message: Message) -> Envelope {
-        Envelope { generation, clock: self.clock.now(), message }
+        Envelope { generation, clock: self.clock.reading(), message }
     }
 }
 

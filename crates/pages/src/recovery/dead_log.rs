@@ -7,7 +7,7 @@ use conclave_redo::{Life, LogSpan, Lsn};
 use conclave_types::Member;
 use futures::{StreamExt, stream};
 
-use crate::cache::entry::{self, Entry};
+use crate::cache::entry::{self, Entry, Tag};
 use crate::error::Error;
 use crate::recovery::Recovery;
 
@@ -49,7 +49,7 @@ impl Recovery {
                 continue;
             }
             for entry in records?.iter().flat_map(|(_, record)| entry::entries(record)) {
-                if let Entry::Note(note) = entry {
+                if let Entry::Tagged(Tag::NOTE, note) = entry {
                     notes.found.push(note.to_vec());
                 }
             }

@@ -244,7 +244,7 @@ fn a_dead_members_notes_can_be_read_though_its_log_is_retired() {
                 let mut ends = Vec::new();
                 for note in [b"a", b"b", b"c"] {
                     let mut record = pages.record(pages.reserve(record_size(1, 1)).await.unwrap());
-                    record.note(note);
+                    record.tagged(conclave_pages::Tag::NOTE, note);
                     ends.push(record.commit([]));
                 }
                 pages.durable(ends[2]).await.unwrap();
@@ -271,7 +271,7 @@ fn a_search_for_notes_says_how_much_of_the_log_was_overwritten() {
             let mut written = Vec::new();
             for number in 0..200u8 {
                 let mut record = pages.record(pages.reserve(record_size(1, 1)).await.unwrap());
-                record.note(&[number]);
+                record.tagged(conclave_pages::Tag::NOTE, &[number]);
                 written.push((pages.durable_position(), vec![number]));
                 pages.durable(record.commit([])).await.unwrap();
             }

@@ -7,6 +7,7 @@
 
 mod blame;
 pub(crate) mod inbox;
+mod note;
 mod pressure;
 pub(crate) mod replies;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
-use conclave_pages::{Age, Lsn, Pages};
+use conclave_pages::{Age, Lsn, Pages, Reading};
 use conclave_profile::{Profiler, Stopwatch};
 use conclave_runtime::{Instant, Runtime};
 use conclave_transaction::{Error, Result};
@@ -29,6 +30,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use self::inbox::{Inbox, SHORT_QUEUE};
+use self::note::Note;
 pub use self::pressure::Pressure;
 use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
 
@@ -43,11 +45,8 @@ pub struct RequestId {
 impl RequestId {
     /// What the commit's redo record says of it.
     pub(crate) fn note(self, reply: &[u8]) -> SmallVec<[u8; 64]> {
-        let mut name = [0; 32];
-        let name = postcard::to_slice(&(self.origin, self.number), &mut name).expect("it fits");
-        let mut note = SmallVec::from_slice(name);
-        note.extend_from_slice(reply);
-        note
+        Note { origin: self.origin, request: self.number, call: 0, earlier: Vec::new() }
+            .with_answer(reply)
     }
 }
 
@@ -61,17 +60,20 @@ pub struct Forwarded {
     pub stopwatch: Stopwatch,
 }
 
-/// Followed by the bytes of the request or the reply.
+/// Followed by the bytes of the request or the reply. Both carry the clock, so that a connection's
+/// commits have rising positions wherever each was made.
 #[derive(Serialize, Deserialize)]
 enum Header {
     /// `weight` is that of the origin's stopwatch.
     Request {
         number: u64,
         weight: u32,
+        clock: Reading,
     },
     Reply {
         number: u64,
         durable: Lsn,
+        clock: Reading,
     },
     /// It only read, and a failure has kept its answer from leaving.
     Blocked {
@@ -168,7 +170,7 @@ impl Forwarder {
             number
         };
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            let header = Header::Request { number, weight };
+            let header = Header::Request { number, weight, clock: self.pages.clock().reading() };
             codec::encode_into(&header, buffer);
             buffer.extend_from_slice(request);
         });
@@ -222,14 +224,16 @@ impl Forwarder {
         self.membership.mesh().serve(Channel::Forward, move |from, message| {
             let Some(forwarder) = weak.upgrade() else { return };
             match codec::decode_prefix(message).expect("a member sends only these") {
-                (Header::Reply { number, durable }, reply) => {
+                (Header::Reply { number, durable, clock }, reply) => {
+                    forwarder.observe(clock);
                     forwarder.receive_reply(from, number, durable, reply);
                 }
                 (Header::Blocked { number }, _) => {
                     let entry = forwarder.state.lock().unanswered.remove(&number);
                     drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
                 }
-                (Header::Request { number, weight }, request) => {
+                (Header::Request { number, weight, clock }, request) => {
+                    forwarder.observe(clock);
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
@@ -238,6 +242,12 @@ impl Forwarder {
                 }
             }
         });
+    }
+
+    fn observe(&self, clock: Reading) {
+        if !self.runtime.planted(conclave_runtime::Bug::ForwardWithoutClock) {
+            self.pages.clock().observe(clock);
+        }
     }
 
     fn enqueue(&self, forwarded: Forwarded) {
@@ -249,7 +259,8 @@ impl Forwarder {
     }
 
     pub fn send_reply(&self, id: RequestId, reply: &[u8]) {
-        let header = Header::Reply { number: id.number, durable: self.pages.durable_position() };
+        let (durable, clock) = (self.pages.durable_position(), self.pages.clock().reading());
+        let header = Header::Reply { number: id.number, durable, clock };
         self.answer(id, &header, reply);
     }
 
@@ -306,6 +317,8 @@ impl Forwarder {
 
     async fn look_up_outcomes(self: Arc<Self>, hub: Member, since: Lsn) {
         assert!(self.membership.view().has_evicted(hub), "invariant 1: only a sealed log is final");
+        // No reply brings the hub's clock, and the page cache may not have adopted this view yet.
+        self.pages.clock().enter(self.membership.view().duties_since);
         let notes = self.pages.notes_of(hub, since).await.ok().flatten();
         let mut state = self.state.lock();
         let mut orphans: HashMap<u64, Unanswered> =
@@ -316,7 +329,7 @@ impl Forwarder {
         };
         let mut committed = HashSet::default();
         for note in notes.found {
-            let ((origin, number), reply): ((Member, u64), _) =
+            let (Note { origin, request: number, .. }, reply) =
                 codec::decode_prefix(&note).expect("every note is an id and a reply");
             if origin != self.membership.me()
                 || self.runtime.planted(conclave_runtime::Bug::OverlookDeadHubsCommits)

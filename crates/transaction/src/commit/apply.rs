@@ -1,10 +1,11 @@
 //! Applying a proposal whose reads stand, under its latches.
 
-use conclave_pages::Lsn;
+use conclave_pages::{CommitHeader, Lsn};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Supplies, TreeId, Write};
+use conclave_tree::{Generation, Latched, Leaf, Logging, Supplies, TreeId, Write};
 use smallvec::SmallVec;
 
+use super::rows::RowsOf;
 use super::{Committer, LARGE_COMMIT_BYTES, Obstacle, Proposal};
 use crate::cold::{Entry, TOMBSTONE};
 use crate::growth::Growth;
@@ -49,7 +50,13 @@ impl Committer<'_> {
         }
         let rows = proposal.writes.iter().map(|write| (write.tree, write.key));
         let logged = |end| shared.committing.last_writes.note(rows, end);
-        let end = latched.apply_and_tell(&writes, &request.note, supplies, logged);
+        let commit = Logging {
+            header: CommitHeader { role: request.role, ..shared.pages.commit_header(timestamp.0) },
+            rows: &RowsOf::new(proposal),
+            attachments: &proposal.attachments,
+            note: &request.note,
+        };
+        let end = latched.apply_as(&commit, &writes, supplies, logged);
         end.inspect(|_| shared.meters.growth.add(&growth)).map_err(Obstacle::Supplies)
     }
 

@@ -6,7 +6,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `proposal` | the value |
-//! | `locks`, `apply` | what is done under the latches, once the reads stand |
+//! | `locks`, `apply`, `rows` | what is done under the latches, once the reads stand |
 //! | `large` | large proposals take turns |
 //! | `release`, `proof`, `last_writes` | the wait before anyone is told |
 
@@ -17,6 +17,7 @@ mod locks;
 mod proof;
 mod proposal;
 mod release;
+mod rows;
 
 use conclave_tree::{Generation, Needs, Supplies, TreeId};
 

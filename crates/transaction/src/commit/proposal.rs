@@ -25,6 +25,10 @@ pub(crate) struct Proposal {
     pub writes: WriteSet,
     /// The runs that its writes list above those of each tree, oldest first.
     pub patched: Vec<(TreeId, Patch)>,
+    /// What the log says of those, or of a fresh tree's first runs. Each is an encoded [`crate::Attachment`].
+    pub attachments: Vec<Vec<u8>>,
+    /// The tree in which its writes only bring rows back from the runs.
+    pub retrieves: Option<TreeId>,
     /// The trees that its writes keep.
     pub attached: Vec<FreshTree>,
     pub dropped_a_tree: bool,
@@ -42,6 +46,8 @@ pub(crate) struct Proposal {
 #[derive(Default)]
 pub(crate) struct Request {
     pub age: Age,
+    /// 0 for an administrator, or the system.
+    pub role: u32,
     /// The other member whose client it belongs to, if it was forwarded.
     pub origin: Option<Member>,
     /// What that member is to find in the redo record, should this one die.

@@ -5,6 +5,7 @@
 //! when a newer one is needed, and so does a run that has been deleted. Notices of edits only spare
 //! that delay.
 
+mod format;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -228,7 +229,7 @@ impl Database {
         runs: &[NewRun],
     ) -> Result<bool> {
         let ignores_rivals = self.0.runtime.planted(Bug::FlushIgnoresRivals);
-        self.publish(tree, |manifest| {
+        self.publish(tree, None, |manifest| {
             let rank = manifest.levels.next_rank();
             let added = runs.iter().map(|run| Listed { rank, meta: run.meta.clone() }).collect();
             let is_next = manifest.generation().next() == flush || ignores_rivals;
@@ -249,7 +250,7 @@ impl Database {
         let is_moved = |run: RunId| edit.removed.iter().any(|&(_, removed)| removed == run);
         let is_safe = |run: RunId| run.maker == self.me() || is_moved(run);
         assert!(edit.added.iter().all(|it| is_safe(it.meta.id)), "only its maker lists a new run");
-        self.publish(tree, |manifest| {
+        self.publish(tree, None, |manifest| {
             manifest.levels.admits(edit, target).then(|| (manifest.generation(), edit.clone()))
         })
         .await
@@ -259,7 +260,11 @@ impl Database {
     pub(crate) async fn publish_first(&self, tree: TreeId, patch: &Patch) -> Result<bool> {
         let edit = Edit { added: patch.listed_at(Rank::BOTTOM).collect(), ..Edit::default() };
         let is_first = |manifest: &Manifest| manifest.header == Header::default();
-        self.publish(tree, |it| is_first(it).then(|| (it.generation().next(), edit.clone()))).await
+        let attachment = Some(patch.attachment(tree, Some(Vec::new())));
+        self.publish(tree, attachment, |it| {
+            is_first(it).then(|| (it.generation().next(), edit.clone()))
+        })
+        .await
     }
 
     /// Cuts a range out of the runs as generation `retrieval`. Its leaves must have been marked with that,
@@ -270,7 +275,7 @@ impl Database {
         retrieval: Generation,
         excision: &Excision,
     ) -> Result<bool> {
-        self.publish(tree, |manifest| {
+        self.publish(tree, None, |manifest| {
             let is_next = manifest.generation().next() == retrieval;
             (is_next && manifest.levels.admits_excision(excision))
                 .then(|| (retrieval, excision.edit.clone()))
@@ -282,10 +287,13 @@ impl Database {
     async fn publish(
         &self,
         tree: TreeId,
+        attachment: Option<Vec<u8>>,
         decide: impl Fn(&Manifest) -> Option<(Generation, Edit)>,
     ) -> Result<bool> {
-        let notice =
-            transact!(self, |transaction| ManifestRows(&mut transaction).edit(tree, &decide).await);
+        let notice = transact!(self, |transaction| {
+            transaction.attempt.proposal.attachments.extend(attachment.clone());
+            ManifestRows(&mut transaction).edit(tree, &decide).await
+        });
         let Some(notice) = notice else { return Ok(false) };
         self.0.runtime.probe("transaction: an edit of a manifest was committed");
         self.announce(News::Edited(notice)).await;

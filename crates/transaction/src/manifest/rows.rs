@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_runs::{Edit, Listed, Rank, RunId};
+use conclave_runs::{Edit, Listed, Rank};
 use conclave_runtime::Bug;
 use conclave_tree::{Generation, TreeId};
 use conclave_types::codec;
-use serde::Deserialize;
 
+use super::format::{self, header_key, run_key};
 use super::{Header, Manifest, News, Notice};
 use crate::memory::Share;
 use crate::rows::end_of_prefix;
@@ -19,19 +19,6 @@ const ROWS_REMOVED_AT_ONCE: usize = 16;
 
 /// Reads and changes manifests within a transaction.
 pub(crate) struct ManifestRows<'a>(pub &'a mut Transaction);
-
-/// The header's key begins those of the runs.
-fn header_key(tree: TreeId) -> Vec<u8> {
-    codec::encode(&(b'm', tree))
-}
-
-fn run_key(tree: TreeId, run: RunId) -> Vec<u8> {
-    codec::encode(&(b'm', tree, run))
-}
-
-fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
-    codec::decode_prefix(bytes).map_err(|_| Error::Corrupt("a manifest is malformed".to_owned()))
-}
 
 impl ManifestRows<'_> {
     pub async fn read(&mut self, tree: TreeId) -> Result<Arc<Manifest>> {
@@ -49,7 +36,7 @@ impl ManifestRows<'_> {
 
     async fn header(&mut self, tree: TreeId) -> Result<Header> {
         let header = self.0.get(TreeId::MANIFESTS, &header_key(tree), Intent::Read).await?;
-        Ok(header.map(decode).transpose()?.map_or(Header::default(), |(header, _)| header))
+        Ok(header.map(format::header).transpose()?.unwrap_or_default())
     }
 
     /// The runs that are listed under `header`, which has just been read.
@@ -73,7 +60,7 @@ impl ManifestRows<'_> {
                 break;
             }
             for (_, value) in rows.iter().filter(|(its_key, _)| *its_key != key) {
-                runs.push(decode(value)?.0);
+                runs.push(format::listed(value)?);
             }
         }
         reader.rewind();
@@ -92,7 +79,7 @@ impl ManifestRows<'_> {
                 Cursor::over(TreeId::MANIFESTS, rest.clone(), Direction::Forward, Intent::Read);
             let rows = self.0.scan(&mut cursor, 1).await?;
             let Some((key, _)) = rows.get(0) else { return Ok(all) };
-            let ((_, tree), _): ((u8, TreeId), _) = decode(key)?;
+            let tree = format::tree_of(key)?;
             all.insert(tree, self.read(tree).await?);
             rest.low = end_of_prefix(&header_key(tree));
         }
@@ -124,6 +111,8 @@ impl ManifestRows<'_> {
     /// Lists the patches of `tree`, oldest first, above all its runs. A transaction does this once.
     pub async fn list_patches(&mut self, tree: TreeId, patches: &[&Patch]) -> Result<()> {
         let manifest = self.read(tree).await?;
+        let attachments = patches.iter().map(|patch| patch.attachment(tree, None));
+        self.0.attempt.proposal.attachments.extend(attachments);
         let ranks = (manifest.levels.next_rank().0..).map(Rank);
         let added = patches.iter().zip(ranks).flat_map(|(patch, rank)| patch.listed_at(rank));
         let edit = Edit { added: added.collect(), ..Edit::default() };

@@ -168,6 +168,7 @@ impl Transaction {
         let proposal = &mut self.attempt.proposal;
         (proposal.goal, proposal.request.age, proposal.request.origin) =
             (goal, self.age, self.origin);
+        proposal.request.role = self.memory.role();
         // Whoever gives up must keep no room in the log.
         let mut this = scopeguard::guard(self, |this| this.attempt.proposal.withdraw());
         let this = &mut **this;

@@ -253,6 +253,11 @@ impl Transaction {
         if ManifestRows(self).read(tree).await?.generation() != generation {
             return Ok(false);
         }
+        assert!(
+            !self.attempt.proposal.writes.touches(tree),
+            "invariant 7: a retrieval changes no row"
+        );
+        self.attempt.proposal.retrieves = Some(tree);
         for (key, stored) in rows {
             self.promote_row((tree, key), generation, stored).await?;
         }

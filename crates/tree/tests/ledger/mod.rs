@@ -102,7 +102,7 @@ impl Ledger {
                 ];
                 let writes =
                     writes.map(|(want, key, value)| Write { want, key, value: Some(value) });
-                latched.apply(&writes, &[], &mut supplies)
+                latched.apply(&writes, &mut supplies)
             });
             match outcome {
                 Some(Ok(position)) => return position,

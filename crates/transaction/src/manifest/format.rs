@@ -1,0 +1,121 @@
+//! The bytes of a manifest's rows.
+//!
+//! ```text
+//! 'm', tree        header, any number of header fields
+//! 'm', tree, run   rank and description of the run, any number of run fields
+//! ```
+//!
+//! A field may change what the runs mean, so a release that cannot honour one refuses the manifest.
+
+use std::fmt::Debug;
+
+use conclave_runs::{Listed, RunId};
+use conclave_tree::{Generation, TreeId};
+use conclave_types::{KeyRange, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Header;
+use crate::{Error, Result, RowAge};
+
+#[derive(Debug, Serialize, Deserialize)]
+enum HeaderField {
+    /// The keys that each generation after `since` covered, in order. It shows whether a flush has
+    /// had a rival in its own range.
+    Ranges { since: Generation, covered: Vec<KeyRange> },
+    /// Merges may have dropped the rows below this horizon.
+    Applied(RowAge),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum RunField {
+    /// Only these ascending ranges of the run count. Parts of a merge have taken the rest.
+    Remaining(Vec<KeyRange>),
+    /// For some rising ages, how many of its entries are no newer.
+    Ages(Vec<(RowAge, u64)>),
+}
+
+/// The header's key begins those of the runs.
+pub(super) fn header_key(tree: TreeId) -> Vec<u8> {
+    codec::encode(&(b'm', tree))
+}
+
+pub(super) fn run_key(tree: TreeId, run: RunId) -> Vec<u8> {
+    codec::encode(&(b'm', tree, run))
+}
+
+pub(super) fn tree_of(key: &[u8]) -> Result<TreeId> {
+    prefix::<(u8, TreeId)>(key).map(|((_, tree), _)| tree)
+}
+
+pub(super) fn header(value: &[u8]) -> Result<Header> {
+    without_fields::<_, HeaderField>(value)
+}
+
+pub(super) fn listed(value: &[u8]) -> Result<Listed> {
+    without_fields::<_, RunField>(value)
+}
+
+fn without_fields<T: DeserializeOwned, Field: DeserializeOwned + Debug>(bytes: &[u8]) -> Result<T> {
+    let (value, fields) = prefix(bytes)?;
+    if fields.is_empty() {
+        return Ok(value);
+    }
+    let (field, _) = prefix::<Field>(fields)?;
+    Err(Error::Corrupt(format!("a manifest needs a later release, as it has {field:?}")))
+}
+
+fn prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    codec::decode_prefix(bytes).map_err(|_| Error::Corrupt("a manifest is malformed".to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::Revision;
+
+    const HEADER: &[u8] = b"\x09\x05\x02";
+    const LISTED: &[u8] = b"\x40\x02\x03\x04\x01a\x01z\x06\x01\x07\x08\x05\x0a\x0b";
+
+    #[test]
+    fn golden_bytes_of_a_manifest() {
+        let expected =
+            Header { revision: Revision(9), generation: Generation(5), floor: Generation(2) };
+        assert_eq!((header(HEADER), &codec::encode(&expected)[..]), (Ok(expected), HEADER));
+        let run = listed(LISTED).unwrap();
+        assert_eq!(
+            (run.rank.0, &run.meta.keys, run.meta.blocks),
+            (64, &KeyRange::new(b"a", b"z"), 8)
+        );
+        assert_eq!(codec::encode(&run), LISTED);
+        let key = b"m\x09\x01\x02\x03\x04";
+        let tree = tree_of(key).unwrap();
+        assert_eq!(
+            (header_key(tree), run_key(tree, run.meta.id)),
+            (key[..3].to_vec(), key.to_vec())
+        );
+    }
+
+    #[test]
+    fn golden_bytes_of_fields_which_are_refused() {
+        let ranges = || vec![KeyRange::new(b"a", b"c")];
+        let is_refusal = |error: Error| error.to_string().contains("needs a later release");
+        for (field, golden) in [
+            (
+                HeaderField::Ranges { since: Generation(4), covered: ranges() },
+                &b"\0\x04\x01\x01a\x01c"[..],
+            ),
+            (HeaderField::Applied(RowAge(-2)), b"\x01\x03"),
+        ] {
+            assert_eq!(codec::encode(&field), golden);
+            assert!(header(&[HEADER, golden].concat()).is_err_and(is_refusal));
+        }
+        for (field, golden) in [
+            (RunField::Remaining(ranges()), &b"\0\x01\x01a\x01c"[..]),
+            (RunField::Ages(vec![(RowAge(3), 9)]), b"\x01\x01\x06\x09"),
+        ] {
+            assert_eq!(codec::encode(&field), golden);
+            assert!(listed(&[LISTED, golden].concat()).is_err_and(is_refusal));
+        }
+    }
+}
