@@ -40,7 +40,7 @@ pub mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use conclave_sql::ChangeStage;
+pub use conclave_session::ChangeStage;
 pub use departure::{DepartureSettings, Stop};
 pub use deployment::{Deployment, ServerIdentity};
 pub use directory::{Directory, DirectoryError};

@@ -10,7 +10,7 @@ use conclave_pages::{EmptyCache, Pages};
 use conclave_profile::Profiler;
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
-use conclave_sql::Engine;
+use conclave_session::Engine;
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
 use conclave_tree::Forest;
@@ -58,7 +58,7 @@ impl Stack {
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
-        let engine = Engine::start(runtime.clone(), router.clone(), settings.sql);
+        let engine = conclave_session::start(runtime.clone(), router.clone(), settings.sql);
         let backups = conclave_backup::Service::start(&database, Arc::new(Drafts(engine.clone())));
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_runtime::Instant;
-use conclave_sql::ChangeStage;
+use conclave_session::ChangeStage;
 use conclave_value::SqlError;
 use parking_lot::Mutex;
 

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use conclave_runtime::{Runtime, Stream};
-use conclave_sql::{Engine, Request, Session};
+use conclave_session::{Engine, Request, Session};
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 

@@ -1,7 +1,7 @@
 //! From the bodies of a client's messages to requests.
 
 use bytes::{Buf, Bytes};
-use conclave_sql::{Bind, CopyInput, Format, Formats, Request, Target};
+use conclave_session::{Bind, CopyInput, Format, Formats, Request, Target};
 use conclave_value::{Result, SqlError, SqlState};
 
 pub(crate) fn violation(message: impl Into<String>) -> SqlError {

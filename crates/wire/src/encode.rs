@@ -1,7 +1,7 @@
 //! From responses to bytes.
 
 use bytes::BufMut;
-use conclave_sql::{Field, Format, Formats, Response, Severity, TransactionStatus};
+use conclave_session::{Field, Format, Formats, Response, Severity, TransactionStatus};
 use conclave_value::SqlError;
 
 /// Writes a tag, a length, and what `body` adds.

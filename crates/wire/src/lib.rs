@@ -1,5 +1,5 @@
 //! The PostgreSQL protocol, version 3.0: connections, logins and the framing of messages. What the
-//! messages mean is the business of [`conclave_sql::Session`].
+//! messages mean is the business of [`conclave_session::Session`].
 //!
 //! # Invariants
 //!

@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use conclave_runtime::{Runtime, Stream};
-use conclave_sql::{Client, Login, Session, TransactionStatus, User};
+use conclave_session::{Client, Login, Session, TransactionStatus, User};
 use conclave_value::{SqlError, SqlState, client_text};
 
 use crate::decode::{Body, violation};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Listener, Runtime, Scope};
-use conclave_sql::{Canceller, Engine, Login, Session};
+use conclave_session::{Canceller, Engine, Login, Session};
 use conclave_transport::{Lobby, Secret};
 use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;

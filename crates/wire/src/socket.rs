@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::{Instant, Runtime, Stream};
-use conclave_sql::{
+use conclave_session::{
     Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Response,
     TransactionStatus,
 };

@@ -13,7 +13,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime};
-use conclave_sql::Pace;
+use conclave_session::Pace;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 

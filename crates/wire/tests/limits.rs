@@ -8,7 +8,6 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use conclave_routing::Router;
 use conclave_runtime::{Runtime, Stream};
 use conclave_simulator::{World, simulate};
-use conclave_sql::Engine;
 use conclave_transaction::testing;
 use conclave_wire::{Config, Server, Settings};
 use ring::{digest, hmac, pbkdf2};
@@ -19,7 +18,7 @@ const STALL: Duration = Duration::from_secs(5);
 
 /// Returns also a runtime for clients.
 async fn start(world: &World) -> (Server, Runtime) {
-    start_with(world, 1000, conclave_sql::Settings::default().client_memory_bytes).await
+    start_with(world, 1000, conclave_session::Settings::default().client_memory_bytes).await
 }
 
 async fn start_with(
@@ -48,8 +47,8 @@ async fn start_changed(
     change: impl FnOnce(&mut Settings),
 ) -> (Server, Runtime) {
     let open = move |runtime, database| async move {
-        let settings = conclave_sql::Settings { client_memory_bytes, ..Default::default() };
-        Engine::start(runtime, Router::small(&database), settings)
+        let settings = conclave_session::Settings { client_memory_bytes, ..Default::default() };
+        conclave_session::start(runtime, Router::small(&database), settings)
     };
     let life = testing::start(world, 1, conclave_transaction::Settings::small(), open)
         .await
@@ -331,7 +330,7 @@ fn parse_beside_the_texts_of(roles: [&'static str; 2]) {
             (settings.batch_bytes_max, settings.message_bytes_max) = (1000, LARGEST);
             settings.large_messages_bytes_max = 2 * LARGEST;
         };
-        let memory = conclave_sql::Settings::default().client_memory_bytes;
+        let memory = conclave_session::Settings::default().client_memory_bytes;
         let (_server, runtime) = start_changed(&world, memory, change).await;
         let create = format!(
             "create user bank password 'secret'; create user other password 'secret'; \

@@ -20,8 +20,8 @@ use std::time::Duration;
 
 pub use conclave_profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_runtime::{Runtime, Watched};
-use conclave_sql::Busy;
-pub use conclave_sql::{Pid, Report};
+use conclave_session::Busy;
+pub use conclave_session::{Pid, Report};
 use conclave_transport::Credentials;
 use conclave_types::{Member, NodeId};
 use conclave_wire::{Failure, Gauges};

@@ -346,7 +346,7 @@ fn a_report_is_not_refused_while_it_passes_many_leaves_of_newer_rows() {
             (reply.error, reply.results.concat().concat()),
             (None, vec![10000, 11000, 12000])
         );
-        let limit = conclave_sql::Settings::default().request_limit;
+        let limit = conclave_session::Settings::default().request_limit;
         assert!(world.runtime().now() - began > limit, "it was too quick to show anything");
         assert_eq!(ask(&mut reader, "SET statement_timeout = 1000").await.error, None);
         let reply = world.within(limit, ask(&mut reader, read)).await;

@@ -1,0 +1,341 @@
+//! What every session of the cluster is doing, and cancelling or ending one from another.
+//!
+//! A session notes the start and the end of each request in a record of its own, whose lock nobody
+//! else takes unless somebody is looking. Everything else is worked out by the one who looks: it
+//! asks each member for its records and its row queues (`survey`).
+
+mod deadlock;
+mod progress;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use conclave_plan::catalog::Oid;
+use conclave_plan::protocol::{TransactionStatus, User};
+use conclave_runtime::Instant;
+use conclave_types::{Member, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub use self::deadlock::{Cycle, find_cycle};
+pub use self::progress::{Meter, Progress, Stage};
+pub use self::survey::{
+    Signal, blocking_pids, end_stocks, rest_of, send_signal, serve, surplus_of, survey, waiter_for,
+};
+use crate::{Canceller, Engine};
+
+/// Of a statement's text, as in PostgreSQL.
+const TEXT_BYTES_MAX: usize = 1024;
+/// A pid's leading digits are the number of its instance.
+const PIDS_PER_NODE: u64 = 10_000_000;
+const NODES_TOLD_APART: u64 = i32::MAX as u64 / PIDS_PER_NODE;
+
+/// Names a session in the whole cluster, as a process id does in PostgreSQL.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Pid(pub i32);
+
+/// What a session waits for, beyond the work of its own request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Blockage {
+    Row,
+    /// For the table that has a hold with this token.
+    Table(u64),
+    /// If it is for its turn, only earlier waiters are in its way.
+    Advisory {
+        is_for_turn: bool,
+    },
+    Sleep,
+    /// For the client to read results, or to send the data of a `COPY`.
+    Client,
+}
+
+/// Who waits for a held table, from the least urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Waiter {
+    Query,
+    /// Whatever else may go on to write.
+    Writer,
+}
+
+/// One session at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub pid: Pid,
+    pub node: NodeId,
+    pub user: Arc<str>,
+    /// Which role of that name has logged in. Absent for the administrator.
+    pub role: Option<Oid>,
+    pub database: String,
+    pub application: String,
+    /// Its address and port.
+    pub client: String,
+    /// Absent while a request runs.
+    pub idle: Option<TransactionStatus>,
+    /// The statement that is running, or that ran last.
+    pub statement: String,
+    pub blockage: Option<Blockage>,
+    pub blocked_by: Vec<Pid>,
+    pub progress: Progress,
+    /// The token of the holds that its transaction has on tables.
+    pub hold: Option<u64>,
+    // How long ago each began.
+    pub session_age: Duration,
+    pub transaction_age: Option<Duration>,
+    pub statement_age: Duration,
+    pub state_age: Duration,
+}
+
+/// One session's record.
+pub struct Activity {
+    user: User,
+    database: String,
+    canceller: Canceller,
+    state: Mutex<State>,
+    pub meter: Arc<Meter>,
+}
+
+#[derive(Default)]
+struct State {
+    pid: Pid,
+    role: Option<Oid>,
+    application: String,
+    client: String,
+    is_running: bool,
+    status: TransactionStatus,
+    statement: Vec<u8>,
+    blockage: Option<Blockage>,
+    /// Those in its way, if it waits for an advisory lock.
+    rivals: Vec<Pid>,
+    is_barred_query: bool,
+    /// Counts its waits.
+    waits: u64,
+    hold: Option<u64>,
+    connected_at: Instant,
+    transaction_at: Instant,
+    statement_at: Instant,
+    changed_at: Instant,
+}
+
+impl Activity {
+    pub fn new(user: &User, database: &str, canceller: &Canceller) -> Arc<Self> {
+        let (user, database, canceller) = (user.clone(), database.to_owned(), canceller.clone());
+        Arc::new(Self { user, database, canceller, state: Mutex::default(), meter: Arc::default() })
+    }
+
+    pub fn identify_role(&self, oid: Oid) {
+        self.state.lock().role = Some(oid);
+    }
+
+    pub fn describe_client(&self, application: &str, address: Option<&str>) {
+        let mut state = self.state.lock();
+        application[..application.floor_char_boundary(63)].clone_into(&mut state.application);
+        address.inspect(|address| (*address).clone_into(&mut state.client));
+    }
+
+    pub(crate) fn client_host(&self) -> Option<String> {
+        Some(self.state.lock().client.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned())
+    }
+
+    /// Without a text, the last statement goes on being shown.
+    pub fn begin(&self, text: Option<&[u8]>, now: Instant) {
+        let state = &mut *self.state.lock();
+        if let Some(text) = text {
+            text[..text.len().min(TEXT_BYTES_MAX)].clone_into(&mut state.statement);
+        }
+        if state.status == TransactionStatus::Idle {
+            (state.transaction_at, state.hold) = (now, None);
+        }
+        self.meter.reset();
+        (state.is_running, state.statement_at, state.changed_at) = (true, now, now);
+    }
+
+    pub fn end(&self, status: TransactionStatus, now: Instant) {
+        let state = &mut *self.state.lock();
+        (state.is_running, state.status, state.changed_at) = (false, status, now);
+    }
+
+    pub fn note_hold(&self, token: Option<u64>) {
+        self.state.lock().hold = token;
+    }
+
+    /// Within a wait for an advisory lock.
+    pub(crate) fn note_rivals(&self, rivals: &[Pid], is_for_turn: bool) {
+        let mut state = self.state.lock();
+        state.blockage = Some(Blockage::Advisory { is_for_turn });
+        rivals.clone_into(&mut state.rivals);
+    }
+
+    /// Until the result is dropped. An outer wait is the reason for an inner one, and so stays.
+    pub fn wait(&self, blockage: Blockage) -> impl Drop + use<'_> {
+        let mut state = self.state.lock();
+        let outer = state.blockage;
+        state.blockage = outer.or(Some(blockage));
+        if outer.is_none() {
+            state.waits += 1;
+            state.rivals.clear();
+        }
+        scopeguard::guard((), move |()| self.state.lock().blockage = outer)
+    }
+
+    /// Says that what waits for a table is a plain query, until the result is dropped.
+    pub fn note_barred_query(&self) -> impl Drop + use<'_> {
+        self.state.lock().is_barred_query = true;
+        scopeguard::guard((), move |()| self.state.lock().is_barred_query = false)
+    }
+
+    fn waiter_for(&self, token: u64) -> Option<Waiter> {
+        let state = self.state.lock();
+        let waiter = if state.is_barred_query { Waiter::Query } else { Waiter::Writer };
+        (state.blockage == Some(Blockage::Table(token))).then_some(waiter)
+    }
+
+    /// Whether it waits for another session or for its client.
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.state.lock().blockage.is_some_and(|it| it != Blockage::Sleep)
+    }
+
+    fn report(&self, node: NodeId, now: Instant) -> Report {
+        let state = self.state.lock();
+        let is_in_transaction = state.is_running || state.status != TransactionStatus::Idle;
+        let statement = state.statement.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+        Report {
+            pid: state.pid,
+            node,
+            user: self.user.name.clone(),
+            role: state.role,
+            database: self.database.clone(),
+            application: state.application.clone(),
+            client: state.client.clone(),
+            idle: (!state.is_running).then_some(state.status),
+            statement: statement.replace('\0', ""),
+            blockage: state.blockage,
+            blocked_by: state.blockage.map(|_| state.rivals.clone()).unwrap_or_default(),
+            progress: self.meter.read(),
+            hold: state.hold.filter(|_| is_in_transaction),
+            session_age: now.duration_since(state.connected_at),
+            transaction_age: is_in_transaction.then(|| now.duration_since(state.transaction_at)),
+            statement_age: now.duration_since(state.statement_at),
+            state_age: now.duration_since(state.changed_at),
+        }
+    }
+}
+
+/// The sessions of one incarnation.
+#[derive(Default)]
+pub struct Sessions {
+    listed: Mutex<Listed>,
+    /// One survey at a time, so that no client can fill the links with them.
+    asking: tokio::sync::Mutex<()>,
+    last_survey: deadlock::LastSurvey,
+}
+
+#[derive(Default)]
+struct Listed {
+    by_pid: BTreeMap<Pid, Weak<Activity>>,
+    count: u64,
+}
+
+/// A session's place in the list of one incarnation, until this is dropped.
+pub struct Listing {
+    sessions: Arc<Sessions>,
+    pub pid: Pid,
+}
+
+impl Listing {
+    /// A session that has outlived an incarnation keeps its pid.
+    pub fn new(engine: &Engine, activity: &Arc<Activity>) -> Self {
+        let (sessions, me) = (engine.sessions().clone(), engine.database().me());
+        let (mut listed, mut state) = (sessions.listed.lock(), activity.state.lock());
+        if state.pid == Pid::default() {
+            let now = engine.runtime().now();
+            (state.connected_at, state.statement_at, state.changed_at) = (now, now, now);
+        }
+        while state.pid == Pid::default() || listed.by_pid.contains_key(&state.pid) {
+            listed.count += 1;
+            state.pid = pid_of(me, listed.count);
+        }
+        listed.by_pid.insert(state.pid, Arc::downgrade(activity));
+        let pid = state.pid;
+        drop(listed);
+        Self { sessions, pid }
+    }
+
+    pub fn is_in(&self, engine: &Engine) -> bool {
+        Arc::ptr_eq(&self.sessions, engine.sessions())
+    }
+}
+
+/// Each incarnation starts far from the last, some of whose sessions are yet to be listed again.
+fn pid_of(member: Member, count: u64) -> Pid {
+    let own = (member.incarnation.0.wrapping_mul(1_000_003).wrapping_add(count)) % PIDS_PER_NODE;
+    Pid((u64::from(member.node.0) % NODES_TOLD_APART * PIDS_PER_NODE + own) as i32)
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.sessions.listed.lock().by_pid.remove(&self.pid);
+    }
+}
+
+impl Engine {
+    /// This instance's sessions. Only [`survey`] can tell who blocks them.
+    pub fn reports(&self) -> Vec<Report> {
+        let listed: Vec<_> = self.sessions().listed.lock().by_pid.values().cloned().collect();
+        let (node, now) = (self.database().me().node, self.runtime().now());
+        listed.iter().filter_map(Weak::upgrade).map(|it| it.report(node, now)).collect()
+    }
+
+    /// Each session that waits in a row queue that this instance keeps, with the row's holder.
+    pub fn row_waits(&self) -> Vec<(Pid, Pid)> {
+        let pid = |session: u32| Pid(session.cast_signed());
+        self.database().row_waits().into_iter().map(|(a, b)| (pid(a), pid(b))).collect()
+    }
+}
+
+impl Report {
+    pub fn memory_bytes(&self) -> usize {
+        let texts = [&self.database, &self.application, &self.client, &self.statement];
+        size_of::<Self>()
+            + size_of_val(&*self.blocked_by)
+            + texts.map(String::len).iter().sum::<usize>()
+    }
+
+    /// Fills in who blocks whom, from the reports and the row queues of all instances.
+    pub fn connect(reports: &mut [Self], row_waits: &[(Pid, Pid)]) {
+        let holders: BTreeMap<_, _> =
+            reports.iter().filter_map(|it| Some((it.hold?, it.pid))).collect();
+        let row_waits: BTreeMap<_, _> = row_waits.iter().copied().collect();
+        for report in reports.iter_mut().filter(|report| report.idle.is_none()) {
+            if let Some(&holder) = row_waits.get(&report.pid) {
+                (report.blockage, report.blocked_by) = (Some(Blockage::Row), vec![holder]);
+            } else if let Some(Blockage::Table(token)) = report.blockage {
+                report.blocked_by.extend(holders.get(&token));
+            }
+        }
+    }
+
+    /// As `pg_stat_activity` has it.
+    pub fn state(&self) -> &'static str {
+        match self.idle {
+            None => "active",
+            Some(TransactionStatus::Idle) => "idle",
+            Some(TransactionStatus::Open) => "idle in transaction",
+            Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
+        }
+    }
+
+    /// Its type and its name, in PostgreSQL's words.
+    pub fn wait_event(&self) -> Option<(&'static str, &'static str)> {
+        Some(match self.blockage.or(self.idle.map(|_| Blockage::Client))? {
+            Blockage::Row => ("Lock", "transactionid"),
+            Blockage::Table(_) => ("Lock", "relation"),
+            Blockage::Advisory { .. } => ("Lock", "advisory"),
+            Blockage::Sleep => ("Timeout", "PgSleep"),
+            Blockage::Client => ("Client", "ClientRead"),
+        })
+    }
+}

@@ -1,0 +1,326 @@
+//! Asking all members about their sessions, and to give up their stocks of a sequence.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use conclave_mesh::Channel;
+use conclave_plan::catalog::{Oid, Rights};
+use conclave_plan::stop::{Flow, fail};
+use conclave_transaction::{Error, TreeId};
+use conclave_types::{Epoch, Member, codec};
+use conclave_value::Value;
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::deadlock::Waits;
+use super::{Pid, Report, Waiter};
+use crate::Engine;
+use crate::executor::{Executor, interruptible};
+use crate::sequence::surplus::RunEnd;
+
+/// For questions that can do without the answer of a member that is paused or cut off.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A client is never shown a part of the cluster as the whole, so it waits for such a member's eviction.
+const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
+/// A statement that asks about each session in turn makes do with one survey for this long.
+const FRESHNESS: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Signal {
+    Cancel,
+    Terminate,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Report,
+    Waits,
+    /// The sender is a role, or else an administrator. With no signal, it only asks whether it could send one.
+    Signal {
+        pid: Pid,
+        signal: Option<Signal>,
+        sender: Option<Oid>,
+    },
+    /// Who waits for the holds with this token.
+    IsAwaited(u64),
+    /// How long this role has yet to rest after its holds.
+    Rest(Oid),
+    /// That of the sequence with this tree.
+    EndStock(TreeId),
+    /// For what it has not used of the run with which this row ends.
+    Surplus(RunEnd),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Report(Vec<Report>, Vec<(Pid, Pid)>),
+    Waits(Waits),
+    NoSuchSession,
+    Denied,
+    Signalled,
+    Awaited(Option<Waiter>),
+    Rest(Duration),
+    /// With the epoch in which the members last changed, as far as it knows.
+    StockEnded(Epoch),
+    /// The last value before those that it has given up.
+    Surplus(Option<i64>),
+}
+
+/// Answers the other members, for as long as `engine` gives one.
+pub fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + Sync + 'static) {
+    own.database().membership().mesh().serve_calls(Channel::Sessions, move |_, question| {
+        let engine = engine();
+        async move {
+            let question = codec::decode(&question).expect("members speak one protocol");
+            if let (Some(engine), Question::Surplus(end)) = (&engine, &question) {
+                _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(end)).await;
+            }
+            codec::encode(&engine.map_or(Answer::NoSuchSession, |it| answer(&it, &question)))
+        }
+    });
+}
+
+fn answer(engine: &Engine, question: &Question) -> Answer {
+    if let Question::IsAwaited(token) = *question {
+        let listed = Vec::from_iter(engine.sessions().listed.lock().by_pid.values().cloned());
+        let waiters = listed.iter().filter_map(|it| it.upgrade()?.waiter_for(token));
+        return Answer::Awaited(waiters.max());
+    }
+    if let Question::Rest(role) = *question {
+        return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
+    }
+    if let Question::EndStock(tree) = *question {
+        engine.stocks().end(tree);
+        return Answer::StockEnded(engine.database().membership().view().members_since);
+    }
+    if let Question::Surplus(end) = question {
+        return Answer::Surplus(engine.stocks().give_up(end));
+    }
+    if let Question::Waits = question {
+        return Answer::Waits(Waits::of(engine));
+    }
+    let Question::Signal { pid, signal, sender } = question else {
+        return Answer::Report(engine.reports(), engine.row_waits());
+    };
+    let target = engine.sessions().listed.lock().by_pid.get(pid).and_then(Weak::upgrade);
+    let Some(target) = target else { return Answer::NoSuchSession };
+    match (sender, signal) {
+        (Some(role), _) if target.state.lock().role != Some(*role) => {
+            return Answer::Denied;
+        }
+        (_, None) => {}
+        (_, Some(Signal::Cancel)) => target.canceller.cancel(),
+        (_, Some(Signal::Terminate)) => target.canceller.terminate(),
+    }
+    Answer::Signalled
+}
+
+/// Thousands may be before it, which is no sign of a failure.
+async fn take_turn<'a>(executor: &mut Executor<'a>) -> Flow<tokio::sync::MutexGuard<'a, ()>> {
+    let (engine, identity) = (executor.engine, executor.identity()?);
+    let mut turn =
+        pin!(identity.deadline.suspended(engine.runtime(), engine.sessions().asking.lock()));
+    loop {
+        match interruptible(engine, identity, Some(executor.next_look()), &mut turn).await {
+            Some(turn) => return Ok(turn),
+            None => executor.check_interrupts()?,
+        }
+    }
+}
+
+/// A member's answer, or none once it has left the cluster, and its sessions with it.
+async fn ask_member(engine: &Engine, member: Member, question: &Question) -> Option<Answer> {
+    let membership = engine.database().membership();
+    if member == membership.me() {
+        return Some(answer(engine, question));
+    }
+    let mesh = membership.mesh();
+    mesh.room(member, Channel::Sessions).await;
+    if let Ok(reply) = mesh.call(member, Channel::Sessions, &codec::encode(question)).await {
+        return Some(codec::decode(&reply).expect("members speak one protocol"));
+    }
+    // The links also end if it is this instance that goes, and the others' sessions then live on.
+    let mut view = membership.view();
+    while view.members.contains(&member) || !view.members.contains(&membership.me()) {
+        let Ok(next) = membership.view_after(view.epoch).await else { return pending().await };
+        view = next;
+    }
+    None
+}
+
+/// The answers of all members. An error stands for one that neither answers nor leaves in time.
+async fn ask_all(executor: &mut Executor<'_>, question: &Question) -> Flow<Vec<Flow<Answer>>> {
+    let (engine, identity) = (executor.engine, executor.identity()?);
+    let ask = async |&member: &Member| {
+        let asking = ask_member(engine, member, question);
+        let Ok(answer) = engine.runtime().timeout(EVICTION_PATIENCE, asking).await else {
+            let node = member.node;
+            fail!(CANNOT_CONNECT_NOW, "instance {node} does not say what its sessions are doing");
+        };
+        Ok(answer)
+    };
+    // An administrator never waits behind the roles.
+    let _turn = if engine.role().is_some() { Some(take_turn(executor).await?) } else { None };
+    let view = engine.database().membership().view();
+    let asking = join_all(view.members.iter().map(ask));
+    let mut asking = pin!(identity.deadline.suspended(engine.runtime(), asking));
+    loop {
+        match interruptible(engine, identity, Some(executor.next_look()), &mut asking).await {
+            Some(answers) => return Ok(answers.into_iter().filter_map(Flow::transpose).collect()),
+            None => executor.check_interrupts()?,
+        }
+    }
+}
+
+/// The most urgent of the cluster's sessions that wait for the holds with this token.
+pub async fn waiter_for(engine: &Engine, token: u64) -> Option<Waiter> {
+    let (membership, question) =
+        (engine.database().membership(), codec::encode(&Question::IsAwaited(token)));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let calls = view.members.iter().map(|&member| mesh.call(member, Channel::Sessions, &question));
+    let replies = join_all(calls.map(|call| engine.runtime().timeout(PATIENCE, call))).await;
+    let waiter = |reply: &[u8]| match codec::decode(reply) {
+        Ok(Answer::Awaited(waiter)) => waiter,
+        _ => None,
+    };
+    replies.into_iter().flatten().flatten().filter_map(|reply| waiter(&reply)).max()
+}
+
+/// The answers of the members that give one soon.
+async fn ask_briefly(engine: &Engine, question: &Question) -> impl Iterator<Item = Answer> + use<> {
+    let (membership, encoded) = (engine.database().membership(), codec::encode(question));
+    let (view, mesh) = (membership.view(), membership.mesh());
+    let ask = async |&member| {
+        if member == membership.me() {
+            return Some(answer(engine, question));
+        }
+        mesh.room(member, Channel::Sessions).now_or_never()?;
+        let reply = mesh.call(member, Channel::Sessions, &encoded);
+        codec::decode(&engine.runtime().timeout(PATIENCE / 4, reply).await.ok()?.ok()?).ok()
+    };
+    join_all(view.members.iter().map(ask)).await.into_iter().flatten()
+}
+
+/// Who waits for whom, on the members that answer soon. A cycle through another is found later.
+pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
+    let waits = |answer| if let Answer::Waits(waits) = answer { Some(waits) } else { None };
+    ask_briefly(engine, &Question::Waits).await.filter_map(waits).collect()
+}
+
+/// How long the role has yet to rest, whichever member it has had its holds on.
+pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
+    let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
+    ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
+}
+
+/// Has whoever holds this run give up the rest of it. Returns the last value before those, if any member that answers
+/// soon has some.
+pub async fn surplus_of(engine: &Engine, end: RunEnd) -> Option<i64> {
+    _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(&end)).await;
+    let is_shorter = |kept: &i64| *kept != end.last;
+    if let Some(kept) = engine.stocks().give_up(&end) {
+        return Some(kept).filter(is_shorter);
+    }
+    let kept = |answer| if let Answer::Surplus(kept) = answer { kept } else { None };
+    ask_briefly(engine, &Question::Surplus(end)).await.filter_map(kept).find(is_shorter)
+}
+
+/// Once this returns, no member gives a value that it had taken from the sequence before the call. It waits
+/// for a silent member until that is evicted, or the request has been blocked for too long.
+pub async fn end_stocks(engine: &Engine, sequence: TreeId) -> Flow<()> {
+    let (membership, question) = (engine.database().membership(), Question::EndStock(sequence));
+    let (mesh, encoded) = (membership.mesh(), codec::encode(&question));
+    let ask = async |member| {
+        if member == membership.me() {
+            return Some(answer(engine, &question));
+        }
+        mesh.room(member, Channel::Sessions).await;
+        let reply = mesh.call(member, Channel::Sessions, &encoded).await.ok()?;
+        Some(codec::decode(&reply).expect("members speak one protocol"))
+    };
+    let mut view = membership.view();
+    loop {
+        // One that has joined can have had the sequence's row only through a member that knows of it.
+        let is_ahead = |it: &Answer| matches!(it, Answer::StockEnded(at) if *at > view.epoch);
+        let answers = join_all(view.members.iter().copied().map(ask)).await;
+        if !answers.iter().flatten().any(is_ahead) {
+            return Ok(());
+        }
+        view = membership.view_after(view.epoch).await.map_err(|_| Error::Unavailable)?;
+    }
+}
+
+/// All sessions of the cluster.
+pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
+    let (now, statement) = (executor.engine.runtime().now(), executor.work.statement);
+    if let Some(reports) = executor.work.tape.signals.survey_of(statement) {
+        executor.survey = Some((statement, now, reports));
+    }
+    if let Some((made_for, at, reports)) = &executor.survey
+        && *made_for == statement
+        && now.duration_since(*at) < FRESHNESS
+    {
+        return Ok(reports.clone());
+    }
+    let (mut reports, mut row_waits) = (Vec::new(), Vec::new());
+    for answer in ask_all(executor, &Question::Report).await? {
+        if let Answer::Report(own_reports, own_waits) = answer? {
+            reports.extend(own_reports);
+            row_waits.extend(own_waits);
+        }
+    }
+    executor.survey = None;
+    let bytes = reports.iter().map(Report::memory_bytes).sum();
+    executor.survey_charge.resize_for_role(bytes, executor.engine)?;
+    Report::connect(&mut reports, &row_waits);
+    reports.sort_by_key(|report| report.pid);
+    let made = (statement, executor.engine.runtime().now(), reports.into());
+    Ok(executor.survey.insert(made).2.clone())
+}
+
+pub async fn blocking_pids(executor: &mut Executor<'_>, pid: Pid) -> Flow<Value> {
+    let reports = survey(executor).await?;
+    let found = reports.binary_search_by_key(&pid, |report| report.pid);
+    let blockers = found.map_or(&[][..], |position| &reports[position].blocked_by);
+    Ok(Value::list(blockers.iter().map(|pid| Value::Int(pid.0.into()))))
+}
+
+/// Returns whether there is such a session. A role may signal only its own sessions.
+pub async fn send_signal(
+    executor: &mut Executor<'_>,
+    pid: Pid,
+    signal: Option<Signal>,
+) -> Flow<bool> {
+    let sender = match executor.rights() {
+        Rights::None => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to signal a session"),
+        Rights::Of(role) => Some(role.oid),
+        Rights::All => None,
+    };
+    let question = Question::Signal { pid, signal, sender };
+    let mut outcome = Ok(false);
+    for answer in ask_all(executor, &question).await? {
+        match answer {
+            Ok(Answer::Signalled) => return Ok(true),
+            Ok(Answer::Denied) => fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be a superuser, or the role whose session is being signalled"
+            ),
+            Ok(_) => {}
+            Err(silence) => outcome = Err(silence),
+        }
+    }
+    outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!(Question, Answer);
+    }
+}

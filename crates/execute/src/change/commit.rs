@@ -1,0 +1,294 @@
+//! Commits a draft: it catches up, holds its tables for one last round, and hands its writes to an
+//! ordinary transaction that also ends the holds.
+//!
+//! Its place in history is the cut of its last snapshot, at which its holds were committed already. If it
+//! holds every table that it has read, those stand still, and its place is the commit itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::catalog::{
+    Absence, Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold,
+    write_change,
+};
+use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_transaction::{Transaction, TreeId};
+use conclave_types::codec;
+
+use super::Changer;
+use crate::activity::Stage;
+use crate::executor::Executor;
+use crate::large::newcomers::{altered_names, bar, note_names};
+use crate::sequence::renewal::Renewals;
+
+/// If writers are quicker than the rounds, they have to wait for a long one in the end.
+const ROUNDS_MAX: usize = 16;
+/// So many in a row that each took longer than the last show that, and each further one would add to the wait.
+const GROWING_ROUNDS_MAX: usize = 3;
+
+/// A draft that has its place in history.
+pub struct Settled {
+    base: Arc<Catalog>,
+    changes: Vec<Change>,
+    held: Vec<TreeId>,
+    /// Whom those holds must still keep out at the commit.
+    excludes: Exclusion,
+    /// The altered names that it has not barred, and that nobody may miss.
+    unbarred: Vec<Absence>,
+    renewals: Renewals,
+}
+
+impl Changer<'_, '_> {
+    pub async fn settle_draft(&mut self) -> Flow<Settled> {
+        let renewals = Renewals::prepare(self.executor).await?;
+        let work = &mut *self.executor.work;
+        let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
+        let changes = work.catalog.changes_since(&base, &keys);
+        work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
+        let needs_reads = !changes.iter().all(|it| is_covered(&base, it, &work.draft().targets));
+        if needs_reads {
+            let read = work.tables_only_read();
+            match work.restricted_role() {
+                None => work.draft().targets.extend(read),
+                Some(_) => work.draft().guarded = read,
+            }
+        }
+        let (mut held, mut read) =
+            (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
+        read.retain(|tree| !work.draft().guarded.contains(tree));
+        held.extend(&work.draft().guarded);
+        let flush = work.transaction.flush_beneath_patches();
+        self.executor.enter_stage(Stage::CatchingUp);
+        self.executor.await_workers(flush).await??;
+        let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
+        let mut unbarred = self.unbarred(&base, &names, &read);
+        let is_unmissed = self.is_unmissed(&base, &unbarred).await?;
+        if !is_unmissed || !held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+            unbarred.clear();
+        }
+        held.extend(names.iter().filter(|it| !unbarred.contains(it)).copied().map(bar));
+        if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+            self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
+        } else {
+            if !is_unmissed {
+                self.executor.work.draft().newcomers.escalate(&names);
+            }
+            let outcome = self.catch_up_and_hold(&held, &read).await;
+            // Writers need wait for the next run only if they are what has ended this one.
+            if outcome.is_err() && !self.executor.work.transaction.is_stale() {
+                self.executor.release_late_holds();
+            } else if matches!(outcome, Err(Stop::Conflict))
+                && needs_reads
+                && self.executor.work.draft().has_lost_often()
+            {
+                // Only the client may decide that the writers of a table which it only reads are to wait.
+                let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
+                return Err(Stop::Lost(not_serializable(detail)));
+            }
+            outcome?;
+            self.executor.engine.runtime().probe("sql: a draft caught up");
+        }
+        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred, renewals })
+    }
+
+    /// Those of the names that it had not barred at its snapshot.
+    fn unbarred(&self, base: &Catalog, names: &[Absence], only_read: &[TreeId]) -> Vec<Absence> {
+        let is_barred = |name| self.suffices(base.hold_on(bar(name)), only_read);
+        names.iter().copied().filter(|&name| !is_barred(name)).collect()
+    }
+
+    /// Whether nobody can have been told since the snapshot that there is no such name.
+    async fn is_unmissed(&mut self, base: &Catalog, names: &[Absence]) -> Flow<bool> {
+        if names.is_empty() || !self.executor.work.draft().newcomers.are_unmissed(base, names) {
+            return Ok(names.is_empty());
+        }
+        let latest = self.executor.engine.current_catalog().await?;
+        Ok(self.executor.work.draft().newcomers.are_unmissed(&latest, names))
+    }
+
+    /// For an open draft whose answers are about to leave. If it has lost its place at its snapshot only because its
+    /// names were missed, and cannot catch up, it runs again now. At its commit that would give other answers.
+    pub async fn run_again_if_missed(&mut self) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        let (read, draft) = (work.tables_only_read(), work.draft());
+        let (base, keys, targets) =
+            (draft.base.clone(), draft.changed.clone(), draft.targets.clone());
+        let changes = work.catalog.changes_since(&base, &keys);
+        let is_held = |&tree: &TreeId| self.suffices(base.hold_on(tree), &read);
+        if read.is_empty()
+            || !targets.iter().all(is_held)
+            || !changes.iter().all(|it| is_covered(&base, it, &targets))
+        {
+            return Ok(());
+        }
+        let names = altered_names(&changes);
+        if self.is_unmissed(&base, &self.unbarred(&base, &names, &read)).await? {
+            return Ok(());
+        }
+        let work = &mut *self.executor.work;
+        let outcome = work.transaction.require_current_reads().await;
+        Ok(outcome.inspect_err(|_| work.draft().newcomers.escalate(&names))?)
+    }
+
+    fn suffices(&self, hold: Option<Hold>, only_read: &[TreeId]) -> bool {
+        hold.is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
+    }
+
+    async fn catch_up_and_hold(&mut self, held: &[TreeId], read: &[TreeId]) -> Flow<()> {
+        let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
+        loop {
+            let (mut shortest, mut in_vain) = (Duration::MAX, 0);
+            let (mut previous, mut growing) = (Duration::MAX, 0);
+            for round in 1..=ROUNDS_MAX {
+                let began = runtime.now();
+                self.catch_up().await?;
+                let took = runtime.now() - began;
+                tracing::debug!(round, ?took, "a draft has caught up");
+                in_vain += usize::from(took > shortest / 8 * 7);
+                shortest = shortest.min(took);
+                (growing, previous) = (if took > previous { growing + 1 } else { 0 }, took);
+                // Between machines a round has a cost that no further one would lower.
+                if took <= settings.last_round
+                    || (in_vain >= 2 && took <= 4 * settings.last_round)
+                    || (growing >= GROWING_ROUNDS_MAX && took > 2 * shortest)
+                {
+                    break;
+                }
+            }
+            let mut obstacle = self.executor.try_hold(held, exclusion(read)).await?;
+            if obstacle.is_none() {
+                self.catch_up().await?;
+                obstacle = self.bar_on(read).await?;
+            }
+            let Some(obstacle) = obstacle else { return Ok(()) };
+            self.executor.release_late_holds();
+            self.executor.release_guarded_tables_midway().await?;
+            match self.executor.wait_out(obstacle).await {
+                Ok(()) | Err(Stop::Conflict) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+    }
+
+    /// Another draft that is before this one in history, and whose writes are still to come.
+    async fn bar_on(&mut self, tables: &[TreeId]) -> Flow<Option<Hold>> {
+        for &tree in tables {
+            let hold = read_hold(&mut self.executor.work.transaction, tree).await?;
+            if let Some(hold) = hold.filter(|&hold| self.executor.bars(hold)) {
+                return Ok(Some(hold));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn exclusion(only_read: &[TreeId]) -> Exclusion {
+    if only_read.is_empty() { Exclusion::Writers } else { Exclusion::Readers }
+}
+
+/// Whoever deletes from these would not know to look for children.
+fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
+    let keys = |object: &Option<Object>| match object {
+        Some(Object::Table(table)) => table.foreign_keys.clone(),
+        _ => Vec::new(),
+    };
+    let (old, mut new) = (keys(&change.old), keys(&change.new));
+    new.retain(|key| {
+        !old.iter().any(|it| {
+            (&it.parent, &it.columns, &it.parent_columns)
+                == (&key.parent, &key.columns, &key.parent_columns)
+        })
+    });
+    new.iter().filter_map(|key| Some(base.table(&key.parent).ok()?.tree)).collect()
+}
+
+/// Whether nobody can act on what the change replaces, between the draft's place and its commit.
+fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
+    match (&change.key, &change.old) {
+        (ObjectKey::Relation(_), None) => true,
+        (ObjectKey::Comment(oid, _), None) => base.owner_of(*oid).is_none(),
+        (_, Some(Object::Table(table))) => held.contains(&table.tree),
+        // No statement can see a password.
+        (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))
+            if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)),
+        _ => false,
+    }
+}
+
+impl Settled {
+    pub async fn commit(self, executor: &mut Executor<'_>) -> Flow<()> {
+        let mut transaction = executor.engine.database().begin();
+        transaction.time_with(executor.work.transaction.stopwatch().clone());
+        loop {
+            match self.attempt(executor, &mut transaction).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {
+                    executor.release_late_holds();
+                    return Err(Stop::Conflict);
+                }
+                Err(Stop::Conflict) => transaction.restart().await?,
+                Err(stop) => return Err(stop),
+            }
+        }
+    }
+
+    /// Returns false if the draft has to run again.
+    async fn attempt(
+        &self,
+        executor: &mut Executor<'_>,
+        transaction: &mut Transaction,
+    ) -> Flow<bool> {
+        transaction.expect_writes();
+        let mut catalog = executor.engine.read_catalog(transaction).await?;
+        let mut own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
+        let barred = own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.tree);
+        let barred = Vec::from_iter(barred.filter(|tree| self.held.contains(tree)));
+        let newcomers = &executor.work.draft().newcomers;
+        own.extend(catalog.holds().filter(|hold| newcomers.owns(hold)));
+        if !self.unbarred.is_empty() && !newcomers.are_unmissed(&catalog, &self.unbarred) {
+            return Ok(false);
+        }
+        let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
+        let floor = &mut executor.work.draft().oid_floor;
+        let has_oids = coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
+        if !has_oids {
+            *floor = catalog.oid_floor_after(&self.base);
+        }
+        let is_held = |&tree| own.iter().any(|it| it.tree == tree && it.excludes >= self.excludes);
+        if !has_oids
+            || !self.held.iter().all(is_held)
+            || !executor.catalog().lookups_stand(&self.base, &catalog)
+        {
+            executor.engine.runtime().probe("sql: the catalog changed under a draft");
+            return Ok(false);
+        }
+        // Its place may be after that of a draft which has begun since its snapshot.
+        let mut absences = executor.catalog().absences();
+        absences.extend(executor.catalog().lookups_held_in(&catalog));
+        absences.sort_unstable();
+        absences.dedup();
+        if executor.bar_in(&catalog, &absences).is_some() {
+            return Ok(false);
+        }
+        for remark in executor.remarks_due_in(&catalog, &absences) {
+            catalog =
+                write_change(transaction, &catalog, Edit::Put(Object::Hold(remark))).await?.into();
+        }
+        if !executor.work.check_guards(Some(transaction)).await? {
+            return Ok(false);
+        }
+        transaction.adopt(&executor.work.transaction).await?;
+        catalog = catalog.after_oids_of(executor.catalog()).into();
+        // All that is old is taken out first, so that no name or oid ever has two owners.
+        let going = self.changes.iter().filter_map(|it| it.old.clone());
+        let going = going.chain(own.into_iter().map(Object::Hold)).map(Edit::Remove);
+        for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
+            catalog = write_change(transaction, &catalog, edit).await?.into();
+        }
+        catalog = self.renewals.write(transaction, catalog).await?;
+        note_names(transaction, &barred, &self.unbarred, catalog.version).await?;
+        let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
+        assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
+        Ok(transaction.commit().await.map(|()| true)?)
+    }
+}

@@ -1,0 +1,53 @@
+//! Changes rows: inserts, updates and deletes, their constraints, bulk loads, and the commits of drafts.
+
+mod commit;
+mod interleave;
+mod load;
+mod modify;
+mod parents;
+mod patch;
+mod rebuild;
+mod reference;
+mod reuse;
+mod rewrite;
+mod trigger;
+mod watch;
+mod write;
+
+use conclave_types::HashSet;
+
+pub use self::load::copy_format;
+use self::reference::Pending;
+use self::trigger::Firing;
+pub use self::write::check_row;
+use crate::executor::Executor;
+
+/// Makes the changes of one statement.
+pub struct Changer<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+    /// What is left to do about foreign keys.
+    pending: Pending,
+    /// The columns that an update assigns to, if its table has triggers.
+    assigned: Vec<usize>,
+    firing: Firing,
+    /// The keys of the rows that an upsert of several has written.
+    upserted: Option<HashSet<Vec<u8>>>,
+    /// Another part of the statement changes the same table.
+    shares_table: bool,
+    /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
+    is_batch: bool,
+}
+
+impl<'e, 'a> Changer<'e, 'a> {
+    pub fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self {
+            executor,
+            pending: Pending::default(),
+            assigned: Vec::new(),
+            firing: Firing::default(),
+            upserted: None,
+            shares_table: false,
+            is_batch: false,
+        }
+    }
+}

@@ -1,0 +1,590 @@
+//! Inserts, updates and deletes.
+//!
+//! A statement must not see its own changes, so they are all worked out before any is made. Only
+//! if a function or a trigger could tell is each made at once, as in PostgreSQL.
+
+use conclave_plan::catalog::{Path, Table, encode_columns};
+use conclave_plan::memory::Charge;
+use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Uses};
+use conclave_plan::protocol::Outcome;
+use conclave_plan::stop::{Flow, fail, unsupported};
+use conclave_transaction::{AccessSet, Intent, Savepoint};
+use conclave_types::{HashMap, HashSet};
+use conclave_value::Value;
+
+use super::Changer;
+use super::write::encode_entry;
+use crate::executor::{Frame, RowStore};
+use crate::large::draft::Concern;
+use crate::query::{Cursor, Returned};
+
+/// How many rows' pages are fetched together.
+const WAVE: usize = 256;
+
+/// How far the source of a statement's changes has been read.
+#[derive(Default)]
+pub(super) struct Changes {
+    cursor: Cursor,
+    /// The keys of the rows that a joined source has found, and whether each has had its change.
+    found: HashMap<Vec<u8>, bool>,
+    charge: Charge,
+}
+
+impl Changes {
+    /// A trigger has called the change in the frame off, so the join's next match gets its turn.
+    pub(super) fn release(&mut self, modify: &Modify, frame: &Frame) {
+        if modify.is_joined() {
+            let mut key = Vec::new();
+            modify.table.encode_key(modify.before_image(&frame.slots), &mut key);
+            self.found.insert(key, false);
+        }
+    }
+}
+
+impl Changer<'_, '_> {
+    /// For a source of one row at most, there is nothing to keep apart.
+    pub(crate) async fn modify_one(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<Outcome> {
+        self.executor.refuse_if_read_only(modify.name())?;
+        self.begin_writing(&modify.table).await?;
+        if !Cursor::Fresh.next_inline(&modify.source, self.executor, frame).await? {
+            return Ok(modify.outcome(0));
+        }
+        self.work_out(modify, frame).await?;
+        frame.verifies = frame.is_disturbed;
+        let is_changed = self.apply(modify, frame).await?;
+        if is_changed && !modify.returning.is_empty() {
+            self.executor.add_row(&modify.returning, frame, rows).await?;
+        }
+        if !self.pending.is_empty() {
+            Box::pin(self.settle_references()).await?;
+        }
+        Ok(modify.outcome(is_changed.into()))
+    }
+
+    /// Runs a change of many rows, or any statement that has changes in its `WITH` clause.
+    pub(crate) async fn modify_many(
+        &mut self,
+        plan: &Plan,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+        enough: usize,
+    ) -> Flow<Outcome> {
+        // A function or another part of a `WITH` may change a row after it was found.
+        frame.verifies = frame.is_disturbed || !plan.preludes.is_empty();
+        self.firing.as_of = frame.as_of;
+        if self.must_interleave(plan) {
+            return Box::pin(self.interleave(plan, frame, rows, enough)).await;
+        }
+        for prelude in &plan.preludes {
+            let mut returned = RowStore::default();
+            if !prelude.is_postponed {
+                self.change_with_triggers(plan, prelude, frame, Some(&mut returned)).await?;
+            }
+            frame.preludes.push(Returned::complete(returned));
+        }
+        let outcome = match &plan.body {
+            Body::Query(query) => {
+                Outcome::counted("SELECT", self.executor.collect(query, frame, rows, enough).await?)
+            }
+            Body::Modify(modify) => {
+                let returned = Some(rows).filter(|_| !modify.returning.is_empty());
+                modify.outcome(self.change_with_triggers(plan, modify, frame, returned).await?)
+            }
+            _ => unreachable!("nothing else changes rows"),
+        };
+        // PostgreSQL runs these last, and the last of them first.
+        for prelude in plan.preludes.iter().rev().filter(|it| it.is_postponed) {
+            let mut unread = RowStore::default();
+            let returned = Some(&mut unread).filter(|_| !prelude.returning.is_empty());
+            self.change_with_triggers(plan, prelude, frame, returned).await?;
+        }
+        self.settle_references().await?;
+        Ok(outcome)
+    }
+
+    async fn change_with_triggers(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        if modify.table.triggers.is_empty() {
+            return self.change_rows(plan, modify, frame, returned).await;
+        }
+        let (table, events) = (&modify.table, self.begin_events(modify));
+        for event in events {
+            Box::pin(self.fire_for_statement(table, event, true)).await?;
+        }
+        // A trigger may change a row after it was found.
+        frame.verifies = true;
+        let count = Box::pin(self.change_rows(plan, modify, frame, returned)).await?;
+        for event in events.iter().rev() {
+            Box::pin(self.fire_for_statement(table, event, false)).await?;
+        }
+        Ok(count)
+    }
+
+    async fn change_rows(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        if let Node::CopyIn(copy) = &modify.source {
+            self.announce_copy(copy, &modify.table).await?;
+        }
+        self.executor.refuse_if_read_only(modify.name())?;
+        self.executor.await_access(&modify.table).await?;
+        self.upserted = modify.is_upsert().then(HashSet::default);
+        self.shares_table = modify.shares_table(plan);
+        if modify.is_interleaved(&plan.uses)
+            || self.session_shows_order(modify, &plan.uses)
+            || self.executor.may_watch(&plan.uses.routines, &modify.table)
+        {
+            return self.apply_each(modify, frame, returned).await;
+        }
+        let condition =
+            self.executor.work.is_draft().then(|| self.condition_of(plan, modify, frame));
+        let Some(condition) = condition.flatten() else {
+            return self.change_staged(plan, modify, frame, returned).await;
+        };
+        self.executor.work.transaction.excuse(&Vec::from_iter(modify.table.trees()));
+        let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
+        self.executor.watch(&modify.table, &outcome, |_| Concern::Condition(condition.into()));
+        outcome
+    }
+
+    /// As `RETURNING currval(…)` does, if all rows are worked out before the first is changed.
+    fn session_shows_order(&self, modify: &Modify, uses: &Uses) -> bool {
+        let has_two_parties = uses.routines.len() > 1 || uses.minds_order() || uses.reads_session;
+        modify.late_parts().any(Expression::has_task)
+            && (uses.minds_own_order()
+                || uses.draws_twice()
+                || (has_two_parties && self.executor.may_mind_order(&uses.routines)))
+    }
+
+    async fn change_staged(
+        &mut self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &mut Frame,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        match Box::pin(self.stage_or_load(plan, modify, frame, returned.as_deref_mut())).await? {
+            Staged::Rows(staged) => self.apply_all(modify, &staged, frame, returned).await,
+            Staged::Loaded(count) => Ok(count),
+        }
+    }
+
+    /// Works out changes until the source ends, or until they are beyond `limit`.
+    pub(super) async fn stage(
+        &mut self,
+        modify: &Modify,
+        changes: &mut Changes,
+        frame: &mut Frame,
+        limit: Staging,
+    ) -> Flow<RowStore> {
+        let mut staged = RowStore::default();
+        while limit.admits(&staged) && self.next_change(modify, changes, frame).await? {
+            staged.push(frame.save(&modify.carried), self.executor.engine)?;
+        }
+        Ok(staged)
+    }
+
+    /// Puts the next change into the frame, if there is one.
+    pub(super) async fn next_change(
+        &mut self,
+        modify: &Modify,
+        changes: &mut Changes,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        while changes.cursor.next(&modify.source, self.executor, frame).await? {
+            if modify.is_joined() {
+                let mut key = Vec::new();
+                modify.table.encode_key(modify.before_image(&frame.slots), &mut key);
+                let bytes = 2 * size_of_val(&key) + key.capacity();
+                match changes.found.insert(key, true) {
+                    Some(true) => continue,
+                    Some(false) => {}
+                    None => changes.charge.add(bytes, self.executor.engine)?,
+                }
+            }
+            self.work_out(modify, frame).await?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Puts the row as it will be into its slots.
+    async fn work_out(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
+        match &modify.action {
+            Action::Insert { values, .. } => {
+                for (slot, value) in (modify.new..).zip(values) {
+                    frame.slots[slot] = match value.copy(&frame.slots) {
+                        Some(copy) => copy,
+                        None => self.executor.value(value, frame).await?,
+                    };
+                }
+                if modify.table.key.is_empty() {
+                    let key = self.executor.engine.database().unique_key();
+                    frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
+                }
+            }
+            Action::Update { assignments, .. } => {
+                for column in 0..modify.table.width() {
+                    frame.slots[modify.new + column] = frame.slots[modify.old + column].clone();
+                }
+                for (column, value) in assignments {
+                    frame.slots[modify.new + column] = self.executor.value(value, frame).await?;
+                }
+            }
+            Action::Delete { .. } => return Ok(()),
+        }
+        // A trigger may yet change what they are made from, and `apply` sees to that.
+        if !modify.table.generated.is_empty()
+            && !modify.table.triggers.iter().any(|it| it.is_enabled)
+        {
+            self.generate(&modify.table, &mut frame.slots[modify.new..])?;
+        }
+        Ok(())
+    }
+
+    async fn apply_each(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        self.begin_writing(&modify.table).await?;
+        let (mut changes, mut count) = (Changes::default(), 0);
+        while self.next_change(modify, &mut changes, frame).await? {
+            self.executor.tick().await?;
+            self.executor.count_written(1);
+            match self.apply_and_return(modify, frame, &mut returned).await? {
+                0 => changes.release(modify, frame),
+                changed => count += changed,
+            }
+        }
+        Ok(count)
+    }
+
+    /// Returns how many rows were changed: one or none.
+    async fn apply_and_return(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        returned: &mut Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        let is_changed = self.apply(modify, frame).await?;
+        if is_changed && let Some(rows) = returned {
+            self.executor.add_row(&modify.returning, frame, rows).await?;
+        }
+        Ok(is_changed.into())
+    }
+
+    async fn apply_all(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        frame: &mut Frame,
+        mut returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        self.begin_writing(&modify.table).await?;
+        self.is_batch = matches!(modify.action, Action::Insert { on_conflict: None, .. })
+            && staged.len() >= self.executor.engine.settings().batch_rows
+            && modify.table.triggers.is_empty()
+            && !modify.table.foreign_keys.iter().any(|key| key.deferral.is_deferrable)
+            && self.executor.origin.is_some()
+            && self.executor.work.transaction.may_assume();
+        let (mut count, fetches) =
+            (0, matches!(modify.action, Action::Insert { .. }) && !self.is_batch);
+        for position in 0..staged.len() {
+            self.executor.tick().await?;
+            if position % WAVE == 0 && self.executor.work.is_draft() {
+                Box::pin(self.read_ahead(modify, staged, position, frame)).await?;
+            } else if position % WAVE == 0 && fetches {
+                self.prefetch_inserts(modify, staged, position).await?;
+            }
+            frame.restore(
+                modify.carried.iter().copied(),
+                staged.get(position).expect("it is there"),
+            );
+            self.executor.count_written(1);
+            count += self.apply_and_return(modify, frame, &mut returned).await?;
+        }
+        Ok(count)
+    }
+
+    /// On a snapshot, reads together the unique keys that the next changes will look up.
+    async fn read_ahead(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        first: usize,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        let table = &modify.table;
+        let is_read = |&path: &Path| match modify.action {
+            Action::Insert { .. } => true,
+            Action::Update { .. } => frame.verifies || modify.changes_a_unique_key(),
+            Action::Delete { .. } => frame.verifies || path != Path::Primary,
+        };
+        for path in Vec::from_iter(table.unique_paths().filter(is_read)) {
+            let mut keys = Vec::new();
+            for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
+                frame.restore(modify.carried.iter().copied(), row);
+                let old = (!modify.is_insert()).then(|| modify.before_image(&frame.slots));
+                let new = (!matches!(modify.action, Action::Delete { .. }))
+                    .then(|| modify.new_row(&frame.slots));
+                for row in old.into_iter().chain(new) {
+                    encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
+                    keys.push(self.executor.work.key.clone());
+                }
+            }
+            let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+            self.executor.work.transaction.read_ahead(table.tree_of(path), &keys).await?;
+        }
+        Ok(())
+    }
+
+    async fn prefetch_inserts(
+        &mut self,
+        modify: &Modify,
+        staged: &RowStore,
+        first: usize,
+    ) -> Flow<()> {
+        let (table, mut access_set) = (&modify.table, AccessSet::default());
+        for row in (first..first + WAVE).map_while(|position| staged.get(position)) {
+            for path in table.unique_paths() {
+                encode_columns(table.columns_of(path), row, &mut self.executor.work.key);
+                access_set.add_key(table.tree_of(path), &self.executor.work.key, Intent::Write);
+            }
+        }
+        self.executor.work.transaction.warm_runs(&access_set).await;
+        Ok(self.executor.work.transaction.prefetch(&access_set).await?)
+    }
+
+    /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
+    pub(super) async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
+        let has_triggers = !modify.table.triggers.is_empty();
+        if has_triggers
+            && matches!(modify.action, Action::Insert { .. })
+            && !Box::pin(self.fire_before_in(modify, (false, true), frame)).await?
+        {
+            return Ok(false);
+        }
+        let (has_old, has_new) = match &modify.action {
+            Action::Insert { on_conflict: None, .. } => (false, true),
+            Action::Insert { on_conflict: Some(clause), .. } => {
+                match Box::pin(self.resolve_conflict(modify, clause, frame)).await? {
+                    Some(is_update) => (is_update, true),
+                    None => return Ok(false),
+                }
+            }
+            Action::Update { .. } => (true, true),
+            Action::Delete { .. } => (true, false),
+        };
+        // An upsert has found its row as it is now.
+        let mut found_at = frame.as_of.filter(|_| !modify.is_insert());
+        if has_old && modify.triggers().any(|it| it.is_before && it.is_for_each_row) {
+            // No trigger is shown a row that has been replaced, even if it would call the change off.
+            Box::pin(self.verify_found(modify, frame, found_at)).await?;
+            found_at.get_or_insert_with(|| self.executor.work.transaction.savepoint());
+        }
+        if has_triggers
+            && has_old
+            && !Box::pin(self.fire_before_in(modify, (true, has_new), frame)).await?
+        {
+            return Ok(false);
+        }
+        if has_old && frame.verifies {
+            Box::pin(self.verify_found(modify, frame, found_at)).await?;
+        }
+        let (old, new) = (
+            has_old.then(|| modify.before_image(&frame.slots)),
+            has_new.then(|| modify.new_row(&frame.slots)),
+        );
+        self.write_row(&modify.table, old, new).await?;
+        if let (Some(upserted), Some(new)) = (&mut self.upserted, new) {
+            modify.table.encode_key(new, &mut self.executor.work.key);
+            upserted.insert(self.executor.work.key.clone());
+        }
+        Ok(true)
+    }
+
+    async fn verify_found(
+        &mut self,
+        modify: &Modify,
+        frame: &Frame,
+        found_at: Option<Savepoint>,
+    ) -> Flow<()> {
+        self.verify_unchanged(&modify.table, modify.before_image(&frame.slots), found_at).await
+    }
+
+    pub(super) async fn verify_unchanged(
+        &mut self,
+        table: &Table,
+        old: &[Value],
+        found_at: Option<Savepoint>,
+    ) -> Flow<()> {
+        let (mut key, mut current) = (Vec::new(), old.to_vec());
+        table.encode_key(old, &mut key);
+        self.verify_unwritten(table, &key, found_at)?;
+        let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
+        let is_there = value
+            .map(|value| table.decode(&key, value, |_| true, &mut current))
+            .transpose()?
+            .is_some();
+        if !is_there || !old.iter().zip(&current).all(|(old, current)| old.is_identical(current)) {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// A row has been changed even if it was given the values that it had.
+    fn verify_unwritten(&self, table: &Table, key: &[u8], since: Option<Savepoint>) -> Flow<()> {
+        let transaction = &self.executor.work.transaction;
+        if since.is_some_and(|point| transaction.has_written_since(table.tree, key, point)) {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// An upsert finds a row as it is now, and so must ask whether another part of `WITH` made it so.
+    async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
+        self.verify_unwritten(table, key, frame.as_of)?;
+        let mut read = async |as_of| -> Flow<_> {
+            let row = self.executor.get(table, table.tree, key, Intent::Write, as_of).await?;
+            Ok(row.map(Vec::from))
+        };
+        if read(None).await? != read(frame.as_of).await? {
+            unsupported!("changing a row twice in one statement");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the insert has become an update, or nothing if it is to be skipped.
+    async fn resolve_conflict(
+        &mut self,
+        modify: &Modify,
+        clause: &OnConflict,
+        frame: &mut Frame,
+    ) -> Flow<Option<bool>> {
+        self.check_row(&modify.table, modify.new_row(&frame.slots))?;
+        let Some(key) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
+            return Ok(Some(false));
+        };
+        let Some(assignments) = &clause.assignments else { return Ok(None) };
+        // So it is if a function or a trigger of this statement has written the row.
+        let is_written = |start| {
+            self.executor.work.transaction.has_written_since(modify.table.tree, &key, start)
+        };
+        if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key))
+            || (!self.shares_table && frame.as_of.is_some_and(is_written))
+        {
+            fail!(
+                CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+            );
+        }
+        if self.shares_table {
+            self.verify_untouched(&modify.table, &key, frame).await?;
+        }
+        if !self.executor.all_hold(clause.filter.as_slice(), frame).await? {
+            return Ok(None);
+        }
+        let row = self
+            .assigned_row(modify.before_image(&frame.slots).to_vec(), assignments, frame)
+            .await?;
+        frame.restore(modify.new.., &row);
+        self.generate(&modify.table, &mut frame.slots[modify.new..])?;
+        Ok(Some(true))
+    }
+
+    async fn assigned_row(
+        &mut self,
+        mut row: Vec<Value>,
+        assignments: &[(usize, Expression)],
+        frame: &mut Frame,
+    ) -> Flow<Vec<Value>> {
+        for (column, value) in assignments {
+            row[*column] = self.executor.value(value, frame).await?;
+        }
+        Ok(row)
+    }
+
+    /// Reads the row that is in the new one's way into the old one's slots, and returns its key.
+    async fn read_obstacle(
+        &mut self,
+        modify: &Modify,
+        arbiters: &[Path],
+        frame: &mut Frame,
+    ) -> Flow<Option<Vec<u8>>> {
+        let (table, mut key) = (&modify.table, Vec::new());
+        for &path in arbiters {
+            // A key with a null in it is never found: its entries go on with the row's key.
+            match table.index(path).filter(|index| !index.is_plain()) {
+                None => {
+                    encode_columns(table.columns_of(path), modify.new_row(&frame.slots), &mut key)
+                }
+                Some(index) => {
+                    let (interrupts, row) =
+                        (self.executor.interrupts(), modify.new_row(&frame.slots));
+                    if encode_entry(interrupts, index, (row, &[0]), &mut key)? != Some(&[0]) {
+                        continue;
+                    }
+                }
+            }
+            if path != Path::Primary {
+                let Some(row_key) = self
+                    .executor
+                    .get(table, table.tree_of(path), &key, Intent::Write, None)
+                    .await?
+                else {
+                    continue;
+                };
+                key = row_key.to_vec();
+            }
+            if let Some(value) =
+                self.executor.get(table, table.tree, &key, Intent::Write, None).await?
+            {
+                table.decode(
+                    &key,
+                    value,
+                    |_| true,
+                    &mut frame.slots[modify.old..][..table.width()],
+                )?;
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// How many changes may be made one by one.
+#[derive(Clone, Copy)]
+pub(super) struct Staging {
+    pub bytes_max: usize,
+    pub rows_max: usize,
+}
+
+impl Staging {
+    pub const UNLIMITED: Self = Self { bytes_max: usize::MAX, rows_max: usize::MAX };
+
+    pub fn admits(self, staged: &RowStore) -> bool {
+        staged.bytes() <= self.bytes_max && staged.len() <= self.rows_max
+    }
+}
+
+pub(super) enum Staged {
+    Rows(RowStore),
+    /// There were too many to stage, and this many have been loaded in bulk.
+    Loaded(u64),
+}

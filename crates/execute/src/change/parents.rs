@@ -1,0 +1,122 @@
+//! Checks the foreign keys of many rows at a time, on a draft's snapshot.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{ForeignKey, Table, encode_columns};
+use conclave_plan::stop::Flow;
+use conclave_transaction::{Intent, KEY_LENGTH_MAX, TreeId};
+use conclave_value::Value;
+
+use crate::executor::Executor;
+use crate::spill::{KeyTable, Lease, Record, hash, pack, unpack};
+
+const KEYS_AT_ONCE: usize = 16_384;
+/// The more keys are sorted together, the fewer times each of the parent's leaves is copied.
+const PARTS_OF_OPERATOR_MEMORY: usize = 4;
+
+type Columns = smallvec::SmallVec<[usize; 4]>;
+
+/// The keys that some rows refer to.
+pub(super) struct Parents {
+    columns: Columns,
+    tree: TreeId,
+    /// Otherwise they are known to have existed, and only the draft can have deleted them.
+    are_new: bool,
+    /// With their values.
+    sought: KeyTable,
+    lease: Lease,
+    bytes_max: usize,
+    buffers: [Vec<u8>; 2],
+}
+
+impl Parents {
+    pub fn new(executor: &Executor, key: &ForeignKey, parent: &Arc<Table>, are_new: bool) -> Self {
+        let path =
+            parent.unique_path_on(&key.parent_columns).expect("a referenced key cannot be dropped");
+        let (columns, tree, pool) = (key.columns[..].into(), parent.tree_of(path), executor.pool());
+        let (lease, bytes_max) = (pool.lease(), pool.limit() / PARTS_OF_OPERATOR_MEMORY);
+        let (sought, buffers) = Default::default();
+        Self { columns, tree, are_new, sought, lease, bytes_max, buffers }
+    }
+
+    pub fn add(&mut self, row: &[Value]) -> Flow<()> {
+        self.add_from(&self.columns.clone(), row)
+    }
+
+    pub(crate) fn add_values(&mut self, values: &[Value]) -> Flow<()> {
+        self.add_from(&Columns::from_iter(0..values.len()), values)
+    }
+
+    fn add_from(&mut self, columns: &[usize], row: &[Value]) -> Flow<()> {
+        let [key, payload] = &mut self.buffers;
+        encode_columns(columns, row, key);
+        let has_null = columns.iter().any(|&column| row[column].is_null());
+        if !has_null && self.sought.find(hash(key), key).is_none() {
+            payload.clear();
+            pack(columns, row, payload);
+            self.sought.insert(hash(key), Record { key, payload });
+            self.lease.resize(self.sought.memory_bytes())?;
+        }
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        // It may double with the next key.
+        2 * self.sought.memory_bytes() >= self.bytes_max
+    }
+
+    /// The values of a key that has no row. It forgets the keys so far.
+    pub(crate) async fn find_missing(
+        &mut self,
+        executor: &mut Executor<'_>,
+    ) -> Flow<Option<Vec<Value>>> {
+        let sought = std::mem::take(&mut self.sought);
+        let mut keys = Vec::from_iter(sought.iter().map(|record| record.key));
+        let is_many = keys.len() > KEYS_AT_ONCE;
+        let sort = async { keys.sort_unstable() };
+        if is_many {
+            executor.engine.runtime().aside(sort).await
+        } else {
+            sort.await
+        }
+        if self.are_new {
+            executor.work.transaction.rely_on_rows_of(self.tree);
+        }
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            if let Some(key) = self.first_missing(executor, keys).await? {
+                let record = sought.get(sought.find(hash(key), key).expect("it came from there"));
+                let mut values = vec![Value::Null; self.columns.len()];
+                unpack(&Vec::from_iter(0..values.len()), record.payload, &mut values);
+                return Ok(Some(values));
+            }
+            if is_many {
+                executor.pause().await?;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn first_missing<'k>(
+        &self,
+        executor: &mut Executor<'_>,
+        keys: &[&'k [u8]],
+    ) -> Flow<Option<&'k [u8]>> {
+        let transaction = &mut executor.work.transaction;
+        if !self.are_new {
+            for key in keys {
+                if transaction.own_entry(self.tree, key).await? == Some(None) {
+                    return Ok(Some(key));
+                }
+            }
+            return Ok(None);
+        }
+        let short = Vec::from_iter(keys.iter().copied().filter(|key| key.len() <= KEY_LENGTH_MAX));
+        let found = transaction.look_up_all(self.tree, &short).await?;
+        let missing = keys.iter().copied().find(|key| found.find(key).is_none());
+        if let Some(key) = missing.filter(|key| key.len() <= KEY_LENGTH_MAX) {
+            // The transaction may go on from the error, and then rests on the row's absence.
+            transaction.get(self.tree, key, Intent::Read).await?;
+        }
+        Ok(missing)
+    }
+}

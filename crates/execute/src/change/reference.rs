@@ -1,0 +1,646 @@
+//! Foreign keys. They are checked, and their actions taken, at the end of each statement.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use conclave_plan::bind::Binder;
+use conclave_plan::catalog::{Catalog, Column, ForeignKey, Object, Path, Referrer, Table};
+use conclave_plan::plan::{Access, Choices, Expression, Scan};
+use conclave_plan::stop::{Flow, Stop, error};
+use conclave_syntax::ast::{Privilege, ReferentialAction};
+use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, prefix_end};
+use conclave_value::{Cast, Coercion, Type, Value, key};
+
+use super::Changer;
+use super::parents::Parents;
+use super::patch::Unchecked;
+use super::write::differ;
+use crate::executor::{Deferred, Duty, Frame, Principal};
+use crate::large::draft::Concern;
+use crate::query::TableReader;
+
+/// What follows a statement's changes, in their order: for each row its keys and its triggers.
+#[derive(Default)]
+pub(super) struct Pending {
+    events: VecDeque<(Referrer, Event)>,
+    /// How many events have been taken from the front.
+    settled: usize,
+    /// Each with the number of events that were noted before it.
+    duties: VecDeque<(usize, Duty)>,
+}
+
+enum Event {
+    /// A child row now refers to these values.
+    Refers(Vec<Value>),
+    /// A parent row no longer has the first values. It has the second, unless it was deleted.
+    Leaves(Vec<Value>, Option<Vec<Value>>),
+    /// Either, for all the rows of a patch. Its key is not deferred, and takes no action.
+    Patched(Unchecked),
+}
+
+enum Next {
+    Duty(Duty),
+    Event(Referrer, Event),
+}
+
+impl Event {
+    /// What the commit is to check in its place, if it is put off.
+    fn deferred(&self, key: &ForeignKey, deferred: &Deferred) -> Option<Duty> {
+        let (values, action) = match self {
+            _ if !deferred.defers(key.oid, key.deferral) => return None,
+            Self::Patched(_) => return None,
+            Self::Refers(values) => (values, ReferentialAction::NoAction),
+            Self::Leaves(values, Some(_)) => (values, key.on_update),
+            Self::Leaves(values, None) => (values, key.on_delete),
+        };
+        let is_of_parent = matches!(self, Self::Leaves(..));
+        (action == ReferentialAction::NoAction).then(|| Duty {
+            oid: key.oid,
+            values: values.clone(),
+            is_of_parent,
+        })
+    }
+}
+
+fn pick(columns: &[usize], row: &[Value]) -> Vec<Value> {
+    columns.iter().map(|&column| row[column].clone()).collect()
+}
+
+/// A key with a null in it refers to nothing, and nothing refers to it.
+pub(super) fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
+    Some(pick(columns, row)).filter(|values| !values.iter().any(Value::is_null))
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.duties.is_empty()
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        let noted = self.settled + self.events.len();
+        self.duties.extend(later.duties.into_iter().map(|(at, duty)| (noted + at, duty)));
+        self.events.append(&mut later.events);
+    }
+
+    pub fn add(&mut self, duty: Duty) {
+        self.duties.push_back((self.settled + self.events.len(), duty));
+    }
+
+    pub(crate) fn add_patch(&mut self, referrer: Referrer, unchecked: Unchecked) {
+        self.events.push_back((referrer, Event::Patched(unchecked)));
+    }
+
+    /// For a trigger that fires once, after the last change.
+    pub(crate) fn move_to_end(&mut self, duty: Duty) {
+        let is_same = |(_, it): &(_, Duty)| it.oid == duty.oid && it.values == duty.values;
+        self.duties.iter().rposition(is_same).and_then(|position| self.duties.remove(position));
+        self.add(duty);
+    }
+
+    fn take_due(&mut self) -> Vec<Duty> {
+        let count = self.duties.iter().take_while(|(at, _)| *at <= self.settled).count();
+        self.duties.drain(..count).map(|(_, duty)| duty).collect()
+    }
+
+    fn next(&mut self) -> Option<Next> {
+        if let Some((_, duty)) = self.duties.pop_front_if(|(at, _)| *at <= self.settled) {
+            return Some(Next::Duty(duty));
+        }
+        let (referrer, event) = self.events.pop_front()?;
+        self.settled += 1;
+        Some(Next::Event(referrer, event))
+    }
+
+    pub fn note(
+        &mut self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) {
+        let changes = |columns| old.zip(new).is_none_or(|(old, new)| differ(columns, old, new));
+        if let Some(old) = old {
+            for referrer in catalog.referrers(table) {
+                let columns = &referrer.key().parent_columns;
+                // Its children follow even a change that equality cannot see, as from 1.0 to 1.00.
+                let stays =
+                    new.is_some_and(|new| columns.iter().all(|&at| old[at].is_identical(&new[at])));
+                if !stays && let Some(values) = pick_whole(columns, old) {
+                    self.events.push_back((
+                        referrer.clone(),
+                        Event::Leaves(values, new.map(|new| pick(columns, new))),
+                    ));
+                }
+            }
+        }
+        for (position, key) in table.foreign_keys.iter().enumerate() {
+            if let Some(values) =
+                new.filter(|_| changes(&key.columns)).and_then(|new| pick_whole(&key.columns, new))
+            {
+                self.events.push_back((
+                    Referrer { child: table.clone(), position },
+                    Event::Refers(values),
+                ));
+            }
+        }
+    }
+}
+
+impl Changer<'_, '_> {
+    pub(super) async fn settle_references(&mut self) -> Flow<()> {
+        if self.executor.work.is_draft() {
+            Box::pin(self.find_many_parents()).await?;
+        }
+        if self.pending.duties.iter().any(|(_, duty)| self.defers_trigger(duty)) {
+            self.defer_first();
+        }
+        let mut is_disturbed = false;
+        while !self.pending.is_empty() {
+            let due = self.pending.take_due();
+            if !due.is_empty() {
+                Box::pin(self.fire_after(due)).await?;
+                is_disturbed = true;
+            }
+            if let Some((referrer, event)) = self.pending.events.pop_front() {
+                self.pending.settled += 1;
+                self.executor.tick().await?;
+                let may_act = matches!(event, Event::Leaves(..));
+                self.settle_event(&referrer, event, is_disturbed).await?;
+                is_disturbed |= may_act;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the statement defers comes before what is deferred by the triggers that it fires at once.
+    fn defer_first(&mut self) {
+        let mut all = std::mem::take(&mut self.pending);
+        while let Some(next) = all.next() {
+            match next {
+                Next::Duty(duty) if self.defers_trigger(&duty) => {
+                    self.executor.work.deferred.add(duty)
+                }
+                Next::Duty(duty) => self.pending.add(duty),
+                Next::Event(referrer, event) => {
+                    match event.deferred(referrer.key(), &self.executor.work.deferred) {
+                        Some(duty) => self.executor.work.deferred.add(duty),
+                        None => self.pending.events.push_back((referrer, event)),
+                    }
+                }
+            }
+        }
+    }
+
+    async fn fire_after(&mut self, due: Vec<Duty>) -> Flow<()> {
+        // The events that are left go by their tables' definitions as they were.
+        let is_midway = usize::from(!self.pending.events.is_empty());
+        self.executor.open_statements += is_midway;
+        let outcome = self.discharge_all(due, false).await;
+        self.executor.open_statements -= is_midway;
+        outcome
+    }
+
+    async fn settle_event(
+        &mut self,
+        referrer: &Referrer,
+        event: Event,
+        is_disturbed: bool,
+    ) -> Flow<()> {
+        let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
+        match event {
+            Event::Patched(unchecked) => {
+                Box::pin(self.check_patched(referrer, unchecked, is_disturbed)).await?;
+                Box::pin(self.find_many_parents()).await?
+            }
+            _ if let Some(duty) = event.deferred(key, deferred) => deferred.add(duty),
+            // A trigger or a cascade may have taken the row away again.
+            Event::Refers(values) if is_disturbed => {
+                Box::pin(self.verify_key(&referrer.child, key, &values)).await?
+            }
+            Event::Refers(values) => self.require_parent(&referrer.child, key, &values).await?,
+            Event::Leaves(old, new) => {
+                let action = if new.is_some() { key.on_update } else { key.on_delete };
+                self.follow_as_owner(referrer, action, &old, new).await?;
+                // The default may be the very key that is gone.
+                if action == ReferentialAction::SetDefault {
+                    let check =
+                        self.follow_parent(referrer, ReferentialAction::NoAction, &old, None);
+                    Box::pin(check).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For a key whose check was put off: if it still has children, it must have a parent.
+    pub(super) async fn verify_key(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Flow<()> {
+        if self.has_parent(key, values, false).await? {
+            return Ok(());
+        }
+        self.executor.admit_reader(child)?;
+        let mut reader = children_of(child, key, values);
+        while let Some(row) = reader.next(self.executor).await? {
+            if pick(&key.columns, row) == values {
+                return self.require_parent(child, key, values).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn parent_of(&mut self, key: &ForeignKey) -> Flow<Arc<Table>> {
+        let parent = self.executor.catalog().table(&key.parent)?.clone();
+        self.executor.admit_reader(&parent).map(|()| parent)
+    }
+
+    /// On a snapshot each look-up takes long, so those that come first in the queue are done together. A
+    /// few around the first missing parent are left in it, so that a draft blames the row that others do.
+    async fn find_many_parents(&mut self) -> Flow<()> {
+        const FEW: usize = 128;
+        let is_plain = |it: &&(Referrer, Event)| {
+            matches!(it.1, Event::Refers(_)) && !it.0.key().deferral.is_deferrable
+        };
+        let mut left = self.pending.events.iter().take_while(is_plain).count();
+        let mut count = left;
+        while count > 0 {
+            if self.have_parents(count).await? {
+                self.pending.events.drain(..count);
+                self.pending.settled += count;
+                left -= count;
+                count = count.min(left);
+            } else {
+                count = if count > FEW { count / 2 } else { 0 };
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether so many of the first rows in the queue do.
+    async fn have_parents(&mut self, count: usize) -> Flow<bool> {
+        let mut all = Vec::<(Referrer, Parents)>::new();
+        for at in 0..count {
+            let referrer = self.pending.events[at].0.clone();
+            let is_same = |it: &(Referrer, _)| {
+                Arc::ptr_eq(&it.0.child, &referrer.child) && it.0.position == referrer.position
+            };
+            let position = all.iter().position(is_same).unwrap_or(all.len());
+            if position == all.len() {
+                let parent = self.parent_of(referrer.key())?;
+                let parents = Parents::new(self.executor, referrer.key(), &parent, true);
+                all.push((referrer, parents));
+            }
+            let Event::Refers(values) = &self.pending.events[at].1 else {
+                unreachable!("it is plain")
+            };
+            all[position].1.add_values(values)?;
+        }
+        for (_, mut parents) in all {
+            if parents.find_missing(self.executor).await?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn has_parent(
+        &mut self,
+        foreign_key: &ForeignKey,
+        values: &[Value],
+        assumes: bool,
+    ) -> Flow<bool> {
+        let parent = self.parent_of(foreign_key)?;
+        let path = parent
+            .unique_path_on(&foreign_key.parent_columns)
+            .expect("a referenced key cannot be dropped");
+        let mut sought = Vec::new();
+        values.iter().for_each(|value| key::encode(value, &mut sought));
+        if assumes && sought.len() <= KEY_LENGTH_MAX {
+            return Ok(self.executor.work.transaction.assume_exists(
+                parent.tree_of(path),
+                &sought,
+                true,
+            )?);
+        }
+        Ok(self
+            .executor
+            .get(&parent, parent.tree_of(path), &sought, Intent::Read, None)
+            .await?
+            .is_some())
+    }
+
+    async fn require_parent(
+        &mut self,
+        child: &Table,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Flow<()> {
+        if self.has_parent(key, values, self.is_batch).await? {
+            return Ok(());
+        }
+        Err(self.lacks_parent(child, key, values))
+    }
+
+    pub(super) fn lacks_parent(&self, child: &Table, key: &ForeignKey, values: &[Value]) -> Stop {
+        let (table, name) = (&child.name, &key.name);
+        let described = child.describe_key(&key.columns, values, &self.executor.work.context);
+        let error = error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
+        );
+        let detail = format!("Key {described} is not present in table \"{}\".", key.parent);
+        child.blame(name, error.with_detail(detail)).into()
+    }
+
+    /// Checks every row of a table against one of its foreign keys. Outside a draft, each table must be
+    /// small or fresh.
+    pub(crate) async fn verify_references(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+    ) -> Flow<()> {
+        const REMEMBERED_MAX: usize = 100_000;
+        if self.executor.work.is_draft() {
+            let Some(values) = self.find_orphan(child, key, None).await? else { return Ok(()) };
+            // Before it became a draft it may have blamed a small table's first orphan.
+            if !self.is_small(child).await? {
+                return Err(self.lacks_parent(child, key, &values));
+            }
+        }
+        let (mut reader, mut verified) =
+            (TableReader::whole(child), conclave_types::HashSet::default());
+        let was_loading = self.executor.set_loading(true);
+        while let Some(row) = reader.next(self.executor).await? {
+            if let Some(values) =
+                pick_whole(&key.columns, row).filter(|values| !verified.contains(values))
+            {
+                self.require_parent(child, key, &values).await?;
+                if verified.len() == REMEMBERED_MAX {
+                    verified.clear();
+                }
+                verified.insert(values);
+            }
+        }
+        self.executor.set_loading(was_loading);
+        Ok(())
+    }
+
+    /// For a draft, which then watches the table: the values of a row that has no parent. Either the key is
+    /// new, or parents have been `deleted` by a patch of the tree that it refers to.
+    pub(super) async fn find_orphan(
+        &mut self,
+        child: &Arc<Table>,
+        key: &ForeignKey,
+        deleted: Option<&Patch>,
+    ) -> Flow<Option<Vec<Value>>> {
+        self.executor.admit_reader(child)?;
+        let (parent, is_new) = (self.parent_of(key)?, deleted.is_none());
+        let parents = Parents::new(self.executor, key, &parent, is_new);
+        let path = child.plain_paths().find(|&it| child.columns_of(it).starts_with(&key.columns));
+        self.executor.work.transaction.excuse(&Vec::from_iter(child.trees()));
+        let outcome = match path.zip(deleted) {
+            Some((path, deleted)) => self.search_index((child, path), key, deleted, parents).await,
+            None => self.search_table(child, parents).await,
+        };
+        self.executor.watch(child, &outcome, |_| Concern::Parent {
+            key: key.clone(),
+            parent,
+            is_new,
+        });
+        if matches!(outcome, Ok(Some(_))) {
+            self.executor.work.transaction.read_whole(child.tree);
+        }
+        outcome
+    }
+
+    async fn search_table(
+        &mut self,
+        child: &Arc<Table>,
+        mut parents: Parents,
+    ) -> Flow<Option<Vec<Value>>> {
+        let mut reader = TableReader::whole(child);
+        while let Some(row) = reader.next(self.executor).await? {
+            parents.add(row)?;
+            if parents.is_full()
+                && let Some(values) = parents.find_missing(self.executor).await?
+            {
+                return Ok(Some(values));
+            }
+        }
+        parents.find_missing(self.executor).await
+    }
+
+    /// Reads only the entries of `path` that lie among the deleted keys, with which they begin.
+    async fn search_index(
+        &mut self,
+        (child, path): (&Table, Path),
+        key: &ForeignKey,
+        deleted: &Patch,
+        mut parents: Parents,
+    ) -> Flow<Option<Vec<Value>>> {
+        let Some(keys) = deleted.keys() else { return Ok(None) };
+        self.executor.engine.runtime().probe("sql: looked for orphans in an index");
+        let high = keys.high.strip_suffix(&[0]).and_then(prefix_end);
+        let tree = child.tree_of(path);
+        let mut cursor =
+            Cursor::new(tree, &keys.low, high.as_deref(), Direction::Forward, Intent::Read);
+        loop {
+            let entries = self.executor.work.transaction.scan(&mut cursor, usize::MAX).await?;
+            for (mut rest, _) in entries.iter() {
+                let decode = |&at: &usize| key::decode(child.columns[at].declared.base, &mut rest);
+                parents
+                    .add_values(&key.columns.iter().map(decode).collect::<Result<Vec<_>, _>>()?)?;
+            }
+            let orphan = parents.find_missing(self.executor).await?;
+            if orphan.is_some() || entries.is_empty() {
+                return Ok(orphan);
+            }
+            self.executor.pause().await?;
+        }
+    }
+
+    /// In PostgreSQL that is the work of a trigger, which has the rights of the child's owner. The
+    /// triggers that fire before its changes, and all conditions, can tell both.
+    async fn follow_as_owner(
+        &mut self,
+        referrer: &Referrer,
+        action: ReferentialAction,
+        old: &[Value],
+        new: Option<Vec<Value>>,
+    ) -> Flow<()> {
+        let owner = Principal::Owner(referrer.child.grants.owner().map(Arc::from));
+        let outer = std::mem::replace(&mut self.executor.authority.principal, owner);
+        self.executor.trigger_depth += 1;
+        let outcome = match self.authorize_action(&referrer.child, action, new.is_some()) {
+            Ok(()) => self.follow_parent(referrer, action, old, new).await,
+            refusal => refusal,
+        };
+        self.executor.trigger_depth -= 1;
+        self.executor.authority.principal = outer;
+        outcome
+    }
+
+    /// An owner that has given up the right to change its table cannot do so by a cascade either.
+    fn authorize_action(
+        &self,
+        child: &Arc<Table>,
+        action: ReferentialAction,
+        is_update: bool,
+    ) -> Flow<()> {
+        let privilege = match action {
+            ReferentialAction::NoAction | ReferentialAction::Restrict => return Ok(()),
+            ReferentialAction::Cascade if !is_update => Privilege::Delete,
+            _ => Privilege::Update,
+        };
+        self.executor.authorize(&Object::Table(child.clone()), privilege)
+    }
+
+    async fn follow_parent(
+        &mut self,
+        referrer: &Referrer,
+        action: ReferentialAction,
+        old: &[Value],
+        new: Option<Vec<Value>>,
+    ) -> Flow<()> {
+        let (child, key) = (&referrer.child, referrer.key());
+        self.executor.admit_reader(child)?;
+        if action == ReferentialAction::NoAction && self.has_parent(key, old, false).await? {
+            return Ok(());
+        }
+        let only_refuses =
+            matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        let is_deletion = action == ReferentialAction::Cascade && new.is_none();
+        let event = if is_deletion { "DELETE" } else { "UPDATE" };
+        let has_triggers = !child.triggers.is_empty() && !only_refuses;
+        if has_triggers {
+            self.assigned.clone_from(&key.columns);
+            // A cascade is a statement of its own, which sees all that came before it.
+            self.firing.as_of = Some(self.executor.work.transaction.savepoint());
+            Box::pin(self.fire_for_statement(child, event, true)).await?;
+        }
+        let (mut reader, mut children) =
+            (children_of(child, key, old), crate::executor::RowStore::default());
+        while let Some(row) = reader.next(self.executor).await? {
+            if pick(&key.columns, row) != old {
+                continue;
+            }
+            if only_refuses {
+                return Err(self.still_referenced(referrer, old)?.into());
+            }
+            children.push(row.iter().cloned(), self.executor.engine)?;
+        }
+        let mut replacement = if action == ReferentialAction::Cascade {
+            new
+        } else {
+            Some(vec![Value::Null; old.len()])
+        };
+        for position in 0..children.len() {
+            let row = children.get(position).expect("it is there");
+            if action == ReferentialAction::SetDefault {
+                replacement = Some(Box::pin(self.defaults_of(child, &key.columns)).await?);
+            }
+            let changed = replacement
+                .as_ref()
+                .map(|values| self.with_values(child, row, &key.columns, values));
+            self.begin_writing(child).await?;
+            let mut changed = changed.transpose()?;
+            if has_triggers {
+                // The trigger of an earlier row may have changed it, and so may its own.
+                Box::pin(self.verify_unchanged(child, row, None)).await?;
+                let goes_on =
+                    Box::pin(self.fire_before(child, Some(row), changed.as_deref_mut())).await?;
+                // A trigger may keep the row from following, but not make an orphan of it.
+                if !goes_on || changed.as_ref().is_some_and(|it| pick(&key.columns, it) == old) {
+                    self.pending.events.push_back((referrer.clone(), Event::Refers(old.to_vec())));
+                }
+                if !goes_on {
+                    continue;
+                }
+                Box::pin(self.verify_unchanged(child, row, None)).await?;
+            }
+            changed.as_deref_mut().map(|row| self.generate(child, row)).transpose()?;
+            self.write_row(child, Some(row), changed.as_deref()).await?;
+        }
+        if has_triggers {
+            Box::pin(self.fire_for_statement(child, event, false)).await?;
+        }
+        Ok(())
+    }
+
+    async fn defaults_of(&mut self, table: &Table, columns: &[usize]) -> Flow<Vec<Value>> {
+        let (defaults, (slot_count, _)) = {
+            let mut binder = Binder::new(self.executor.catalog(), Vec::new());
+            let defaults = columns.iter().map(|&column| binder.default_of(&table.columns[column]));
+            (defaults.collect::<Result<Vec<_>, _>>()?, binder.finish())
+        };
+        let mut frame = Frame::new(&[], slot_count);
+        frame.reads_tables = true;
+        self.executor.values(&defaults, &mut frame).await
+    }
+
+    /// The row with a parent's values in `columns`, which may be narrower than the parent's.
+    fn with_values(
+        &self,
+        table: &Table,
+        row: &[Value],
+        columns: &[usize],
+        values: &[Value],
+    ) -> Flow<Vec<Value>> {
+        let mut row = row.to_vec();
+        for (&column, value) in columns.iter().zip(values) {
+            row[column] = self.fitted(&table.columns[column], value)?;
+        }
+        Ok(row)
+    }
+
+    /// A value of the column's type or of one akin to it, as an assignment to the column would leave it.
+    pub(super) fn fitted(&self, column: &Column, value: &Value) -> Flow<Value> {
+        let (catalog, context) = (self.executor.catalog(), &self.executor.work.context);
+        let declared = catalog.underlying(column.declared);
+        let widest = if declared.base.is_integer() { Type::Int8 } else { declared.base };
+        let cast = Cast::find(widest, declared, Coercion::Assignment).expect("the types are akin");
+        let value = cast.apply(value.clone(), context)?;
+        for domain in catalog.domains_of(column.declared) {
+            domain.check(&value, context)?;
+        }
+        Ok(value)
+    }
+
+    pub(super) fn still_referenced(
+        &self,
+        referrer: &Referrer,
+        values: &[Value],
+    ) -> Flow<conclave_value::SqlError> {
+        let ForeignKey { name, parent, parent_columns, .. } = referrer.key();
+        let child = &referrer.child.name;
+        let described = self.executor.catalog().table(parent)?.describe_key(
+            parent_columns,
+            values,
+            &self.executor.work.context,
+        );
+        let error = error!(
+            FOREIGN_KEY_VIOLATION,
+            "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on table \"{child}\""
+        );
+        let detail = format!("Key {described} is still referenced from table \"{child}\".");
+        Ok(referrer.child.blame(name, error.with_detail(detail)))
+    }
+}
+
+/// Reads at least the rows that refer to `values`, by the key that narrows them down most.
+fn children_of(child: &Arc<Table>, key: &ForeignKey, values: &[Value]) -> TableReader {
+    let access_by = |path| {
+        let known = child.columns_of(path).iter().map_while(|column| {
+            let value = &values[key.columns.iter().position(|own| own == column)?];
+            Some(Choices::One(Expression::constant(value.clone(), child.columns[*column].declared)))
+        });
+        Access { equal: known.collect(), ..Access::whole(path) }
+    };
+    let accesses = child.plain_paths().map(access_by);
+    let access =
+        accesses.min_by_key(|access| std::cmp::Reverse(access.equal.len())).expect("it has a path");
+    TableReader::new(Scan { access, intent: Intent::Write, ..Scan::new(child.clone(), 0) })
+}

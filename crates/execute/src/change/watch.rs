@@ -1,0 +1,197 @@
+//! One round of a draft's catching up: what its watches make of the rows that have changed.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Table, encode_columns};
+use conclave_plan::plan::{Choices, Modify, Node, Plan, Scan};
+use conclave_plan::stop::{Flow, Stop};
+use conclave_runtime::Bug;
+use conclave_transaction::{Changed, Changes, Error, Round, Rows};
+use conclave_value::{Context, Value, key};
+
+use super::Changer;
+use super::parents::Parents;
+use super::write::check_row;
+use crate::executor::Frame;
+use crate::large::draft::{Concern, Condition, Watch};
+
+impl Changer<'_, '_> {
+    pub(super) async fn catch_up(&mut self) -> Flow<()> {
+        let round = self.executor.work.transaction.next_round().await?;
+        let watches = std::mem::take(&mut self.executor.work.draft().watches);
+        for watch in &watches {
+            let is_blind = self.executor.engine.runtime().planted(Bug::DraftIgnoresChanges);
+            if !self.executor.work.is_fresh(watch.table.tree)
+                && !self.stands_as_then(watch, &round).await?
+                && !is_blind
+            {
+                self.executor.engine.runtime().probe("sql: a change concerned a watch");
+                return Err(self.executor.work.transaction.declare_stale().into());
+            }
+        }
+        self.executor.work.draft().watches = watches;
+        Ok(())
+    }
+
+    /// Late rows are treated as their statement would have treated them, whatever has been set since.
+    async fn stands_as_then(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {
+        let present = self.executor.adopt_circumstances(watch.circumstances.clone());
+        let outcome = self.stands(watch, round).await;
+        self.executor.adopt_circumstances(present);
+        outcome
+    }
+
+    async fn stands(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {
+        let Watch { table, concern, .. } = watch;
+        // The next rows are fetched while these are looked at, since a round races the writers.
+        let runtime = self.executor.engine.runtime();
+        let fetch =
+            |mut changes: Changes| runtime.spawn_owned(async { (changes.next().await, changes) });
+        let (mut fetching, mut deferred) = (fetch(round.changes(table.tree)), Vec::new());
+        let mut parents = None;
+        loop {
+            let fetched = self.executor.await_workers(fetching).await?;
+            let (changed, rest) = fetched.map_err(|_| Error::Unavailable)?;
+            let Some(changed) = changed? else { break };
+            fetching = fetch(rest);
+            let Changed { keys, before, after } = &changed;
+            self.executor.count_read(keys.len());
+            let stands = match concern {
+                Concern::Condition(condition) => {
+                    let (mut slots, context) =
+                        (condition.slots.clone(), &self.executor.work.context);
+                    let mut rows =
+                        decode_all(table, before)?.into_iter().chain(decode_all(table, after)?);
+                    !rows.any(|row| condition.may_pass(table, row, (&mut slots, context)))
+                }
+                Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
+                Concern::Checks => {
+                    let context = &self.executor.work.context;
+                    decode_all(table, after)?
+                        .iter()
+                        .all(|row| check_row(table, row, context).is_ok())
+                }
+                Concern::Parent { key, parent, is_new } => {
+                    // The same parents come up all through a round, and are looked up once.
+                    let new = || Parents::new(self.executor, key, parent, *is_new);
+                    let parents = parents.get_or_insert_with(new);
+                    decode_all(table, after)?.iter().try_for_each(|row| parents.add(row))?;
+                    !parents.is_full() || parents.find_missing(self.executor).await?.is_none()
+                }
+                Concern::Trees(rebuild, _)
+                    if !after.is_empty()
+                        && !rebuild.has_its_sequences_in(self.executor.catalog()) =>
+                {
+                    false
+                }
+                Concern::Trees(rebuild, trees) => {
+                    self.follow((table, rebuild, trees), &changed, &mut deferred).await?
+                }
+            };
+            if !stands {
+                return Ok(false);
+            }
+            self.executor.check_interrupts()?;
+        }
+        if let Some(mut parents) = parents {
+            return Ok(parents.find_missing(self.executor).await?.is_none());
+        }
+        match concern {
+            Concern::Trees(rebuild, trees) => {
+                self.write_deferred((rebuild, trees), &deferred).await
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// The condition by which a statement finds the rows that it changes, if it reads its table for
+    /// nothing else, and the condition can be evaluated on a row alone.
+    pub(super) fn condition_of(
+        &self,
+        plan: &Plan,
+        modify: &Modify,
+        frame: &Frame,
+    ) -> Option<Condition> {
+        let source =
+            if let Node::Adaptive(it) = &modify.source { &it.by_rules } else { &modify.source };
+        let Node::Scan(scan) = source else { return None };
+        if !Arc::ptr_eq(&scan.table, &modify.table)
+            || modify.is_insert()
+            || !modify.table.triggers.is_empty()
+            || !uses_once(plan, &modify.table)
+            || !plan.uses.routines.is_empty()
+            || modify.changes_a_unique_key()
+            || scan.filter.iter().any(|it| it.has_task())
+        {
+            return None;
+        }
+        let is_needed = |slot| {
+            !scan.row().contains(&slot) && scan.filter.iter().any(|it| it.reads_any(&[slot]))
+        };
+        let keep =
+            |(slot, value): (_, &Value)| if is_needed(slot) { value.clone() } else { Value::Null };
+        let condition = Condition {
+            path: scan.access.path,
+            prefixes: prefixes(scan, frame, &self.executor.work.context)?,
+            filter: scan.filter.clone(),
+            slots: frame.slots.iter().enumerate().map(keep).collect(),
+            base: scan.base,
+        };
+        self.executor.has_room_to_watch(&condition).then_some(condition)
+    }
+}
+
+fn uses_once(plan: &Plan, table: &Table) -> bool {
+    plan.uses.tables.iter().filter(|it| it.tree == table.tree).count() == 1
+}
+
+/// The scan's bounds are in its filter too, but its equalities are not.
+fn prefixes(scan: &Scan, frame: &Frame, context: &Context) -> Option<Vec<Vec<u8>>> {
+    let mut prefixes = vec![Vec::new()];
+    for choices in &scan.access.equal {
+        let values = match choices {
+            Choices::One(value) => std::slice::from_ref(value),
+            Choices::List(values) => values,
+            Choices::Subquery(_) => return None,
+        };
+        let mut longer = Vec::new();
+        for value in values {
+            let value = (!value.has_task()).then(|| value.evaluate(&frame.slots, context))?.ok()?;
+            longer.extend(prefixes.iter().cloned().map(|mut prefix| {
+                key::encode(&value, &mut prefix);
+                prefix
+            }));
+        }
+        prefixes = longer;
+    }
+    prefixes.sort_unstable();
+    Some(prefixes)
+}
+
+impl Condition {
+    /// A row on which the condition fails would have failed the statement, so it counts too.
+    fn may_pass(
+        &self,
+        table: &Table,
+        row: Vec<Value>,
+        (slots, context): (&mut [Value], &Context),
+    ) -> bool {
+        let mut key = Vec::new();
+        encode_columns(table.columns_of(self.path), &row, &mut key);
+        let after = self.prefixes.partition_point(|prefix| *prefix <= key);
+        if !self.prefixes[..after].last().is_some_and(|prefix| key.starts_with(prefix)) {
+            return false;
+        }
+        slots[self.base..].iter_mut().zip(row).for_each(|(slot, value)| *slot = value);
+        let mut verdicts = self.filter.iter().map(|it| it.evaluate(slots, context));
+        verdicts.find(|it| !it.as_ref().is_ok_and(Value::is_true)).is_none_or(|it| it.is_err())
+    }
+}
+
+pub(super) fn decode_all(table: &Table, rows: &Rows) -> Flow<Vec<Vec<Value>>> {
+    let decode = |(key, value)| {
+        let mut row = vec![Value::Null; table.width()];
+        table.decode(key, value, |_| true, &mut row).map(|()| row).map_err(Stop::from)
+    };
+    rows.iter().map(decode).collect()
+}

@@ -1,0 +1,236 @@
+//! Changes one row, with its index entries, and checks the constraints that concern it alone.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Index, Path, Table};
+use conclave_plan::stop::{Flow, error, fail};
+use conclave_transaction::{Intent, KEY_LENGTH_MAX, Transaction, TreeId};
+use conclave_value::{Context, Result, SqlError, Value};
+
+use super::Changer;
+use crate::executor::Interrupts;
+
+/// An error quotes as much of each value as PostgreSQL's does.
+fn quoted(value: &Value, context: &Context) -> String {
+    const BYTES_MAX: usize = 64;
+    match value.to_text(context) {
+        text if text.len() <= BYTES_MAX => text,
+        text => format!("{}...", &text[..text.floor_char_boundary(BYTES_MAX)]),
+    }
+}
+
+/// Checks the types, `NOT NULL` and `CHECK`.
+pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> {
+    table.check_types(row)?;
+    let name = &table.name;
+    let describe = |error: SqlError| {
+        let values: Vec<_> =
+            table.live_columns().map(|(at, _)| quoted(&row[at], context)).collect();
+        error.with_detail(format!("Failing row contains ({}).", values.join(", ")))
+    };
+    if let Some((column, _)) =
+        table.columns.iter().zip(row).find(|(column, value)| column.not_null && value.is_null())
+    {
+        let column = &column.name;
+        let mut error = error!(
+            NOT_NULL_VIOLATION,
+            "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
+        );
+        error.column = Some(column.clone());
+        return Err(describe(table.named_in(error)));
+    }
+    for check in &table.checks {
+        if check.condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
+            let check = &check.name;
+            let error = error!(
+                CHECK_VIOLATION,
+                "new row for relation \"{name}\" violates check constraint \"{check}\""
+            );
+            return Err(describe(table.blame(check, error)));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn check_key_length(table: &Table, path: Path, key: &[u8]) -> Result<()> {
+    if key.len() > KEY_LENGTH_MAX {
+        let (length, name) = (key.len(), table.name_of(path));
+        fail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "index row size {length} exceeds maximum {KEY_LENGTH_MAX} for index \"{name}\""
+        );
+    }
+    Ok(())
+}
+
+pub(super) fn differ(columns: &[usize], old: &[Value], new: &[Value]) -> bool {
+    columns.iter().any(|&column| old[column] != new[column])
+}
+
+async fn is_taken(
+    transaction: &mut Transaction,
+    tree: TreeId,
+    key: &[u8],
+    assumes: bool,
+) -> Flow<bool> {
+    Ok(match assumes {
+        true => transaction.assume_exists(tree, key, false)?,
+        false => transaction.get(tree, key, Intent::Write).await?.is_some(),
+    })
+}
+
+/// Whether the row's entry may be another one now.
+fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
+    match index.is_plain() {
+        true => differ(&index.columns, old, new),
+        false => (0..old.len()).any(|it| index.reads(it) && !old[it].is_identical(&new[it])),
+    }
+}
+
+/// [`Index::encode`], whose expressions may take long.
+pub(super) fn encode_entry<'a>(
+    interrupts: Interrupts,
+    index: &Index,
+    (row, row_key): (&[Value], &'a [u8]),
+    key: &mut Vec<u8>,
+) -> Flow<Option<&'a [u8]>> {
+    Ok(interrupts.run(|| index.encode(row, row_key, key))??)
+}
+
+impl Changer<'_, '_> {
+    pub(super) fn check_row(&self, table: &Table, row: &[Value]) -> Flow<()> {
+        let context = &self.executor.work.context;
+        Ok(self.executor.interrupts().run(|| check_row(table, row, context))??)
+    }
+
+    pub(super) fn generate(&self, table: &Table, row: &mut [Value]) -> Flow<()> {
+        Ok(self.executor.interrupts().run(|| table.generate(row))??)
+    }
+
+    pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
+        self.executor.await_access(table).await?;
+        if !self.executor.work.written.contains(&table.tree) {
+            self.executor.work.written.push(table.tree);
+        }
+        Ok(())
+    }
+
+    /// Replaces the row `old`, which has been read, with `new`. Either may be absent. What is left
+    /// to do about foreign keys is added to `pending`.
+    pub(super) async fn write_row(
+        &mut self,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let is_noted = self.executor.work.written.contains(&table.tree);
+        assert!(
+            is_noted,
+            "invariant 4: a table that may be read outside the transaction is written"
+        );
+        if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
+            new.into_iter().for_each(fail_as_requested);
+        }
+        new.map(|row| self.check_row(table, row)).transpose()?;
+        new.or(old).inspect(|row| self.executor.work.note_row(table, row));
+        let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
+        let mut key = take(&mut self.executor.work.key);
+        if let Some(row) = old {
+            table.encode_key(row, &mut key);
+            match self.executor.may_keep_rows(table) {
+                true => self.executor.work.transaction.defer_place(table.tree, &key),
+                false => self.executor.work.transaction.defer_place_to_commit(table.tree, &key),
+            }
+            if !stays {
+                self.executor.work.transaction.delete(table.tree, &key)?;
+            }
+            for index in &table.indexes {
+                if !stays || new.is_some_and(|new| moves(index, row, new)) {
+                    Box::pin(self.remove_entry(index, row, &key)).await?;
+                }
+            }
+        }
+        if let Some(row) = new {
+            self.executor.work.note_new_rows_in_draft(table);
+            if !stays {
+                table.encode_key(row, &mut key);
+                check_key_length(table, Path::Primary, &key)?;
+                let transaction = &mut self.executor.work.transaction;
+                if !table.key.is_empty()
+                    && is_taken(transaction, table.tree, &key, self.is_batch).await?
+                {
+                    return Err(table
+                        .duplicate_key(Path::Primary, &key, &self.executor.work.context)
+                        .into());
+                }
+            }
+            table.encode_value(row, &mut self.executor.work.value)?;
+            self.executor.work.transaction.put(table.tree, &key, &self.executor.work.value)?;
+            for (position, index) in table.indexes.iter().enumerate() {
+                if !stays || old.is_some_and(|old| moves(index, old, row)) {
+                    Box::pin(self.add_entry(table, position, row, &key)).await?;
+                }
+            }
+        }
+        self.executor.work.key = key;
+        if !table.triggers.is_empty() {
+            return Box::pin(self.note_after_row(table, old, new)).await;
+        }
+        self.pending.note(&self.executor.work.catalog, table, old, new);
+        Ok(())
+    }
+
+    async fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
+        let (transaction, key) =
+            (&mut self.executor.work.transaction, &mut self.executor.work.value);
+        // An entry with a value may be a long one, which can be deleted only once it has been read.
+        let Some(value) = encode_entry(interrupts, index, (row, row_key), key)? else {
+            return Ok(());
+        };
+        if !value.is_empty() {
+            transaction.get(index.tree, key, Intent::Write).await?;
+        }
+        Ok(transaction.delete(index.tree, key)?)
+    }
+
+    async fn add_entry(
+        &mut self,
+        table: &Table,
+        position: usize,
+        row: &[Value],
+        row_key: &[u8],
+    ) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
+        let (index, transaction, key) = (
+            &table.indexes[position],
+            &mut self.executor.work.transaction,
+            &mut self.executor.work.value,
+        );
+        let Some(value) = encode_entry(interrupts, index, (row, row_key), key)? else {
+            return Ok(());
+        };
+        check_key_length(table, Path::Index(position), key)?;
+        if !value.is_empty() && is_taken(transaction, index.tree, key, self.is_batch).await? {
+            return Err(table
+                .duplicate_key(Path::Index(position), key, &self.executor.work.context)
+                .into());
+        }
+        Ok(transaction.put(index.tree, key, value)?)
+    }
+}
+
+/// The planted bug: each way in which a request could end its process.
+fn fail_as_requested(row: &[Value]) {
+    fn descend(depth: u64) -> u64 {
+        if depth == u64::MAX { 0 } else { std::hint::black_box(descend(depth + 1)) }
+    }
+    let has = |word| row.contains(&Value::text(word));
+    assert!(!has("panic"), "as requested");
+    if has("abort") {
+        std::alloc::handle_alloc_error(std::alloc::Layout::new::<Value>());
+    } else if has("overflow") {
+        descend(0);
+    }
+}

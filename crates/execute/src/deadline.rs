@@ -1,0 +1,257 @@
+//! Answering in time when a failure blocks a request.
+//!
+//! Every wait of the layers below has a limit, but a request may meet several in a row. So it also
+//! has a deadline, from its arrival. That is lifted once the request shows that it takes long by
+//! nature. Slow is then told from blocked by what the instance sees: time in which the request stands
+//! still beside a failure is added up, and has the same limit however many waits or failures share it.
+//!
+//! A timer for each request would cost more than looking at all of them a few times a second. The
+//! same look counts those that are blocked, for the operator.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_transaction::Database;
+
+const PULSE_PERIOD: Duration = Duration::from_millis(100);
+
+/// A request counts as blocked once it has waited through this many pulses.
+const PULSES_OF_BLOCKED_REQUEST: u64 = 10;
+
+/// How long an instance has been without the vote disks by the time that it says so, and a margin.
+const CONTACT_LAG: Duration = Duration::from_millis(3500);
+
+/// A request that gets on says so more often than this.
+const STANDSTILL: Duration = Duration::from_millis(500);
+
+/// A failure is seen this long after it began, at most.
+const FAILURE_LAG: Duration = Duration::from_millis(1200);
+
+/// What a request's last duties get even if it is overdue. There can be two.
+pub const LAST_DUTY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Deadline {
+    /// Since when a session's request has been under way, unless it may take as long as it likes.
+    began: AtomicU64,
+    /// For how many nanoseconds failures have blocked it, less those for which it has run since.
+    blocked: AtomicU64,
+    /// Since the last pulse.
+    has_got_on: AtomicBool,
+    is_behind_another: AtomicBool,
+    is_held_back: AtomicBool,
+    long_calls: OnceLock<Arc<AtomicUsize>>,
+}
+
+/// Lets whoever runs a session hold its requests back.
+pub struct Pace(pub Arc<Deadline>);
+
+impl Pace {
+    /// Has the session counted there while it does long work that cannot pause. That takes a thread of
+    /// its own, so whoever runs sessions must let no more begin than it can afford.
+    pub fn count_long_calls_in(&self, count: Arc<AtomicUsize>) {
+        self.0.long_calls.get_or_init(|| count);
+    }
+
+    /// For a wait during which the session is not polled. That is no sign of a failure, so it does not
+    /// count towards the request's deadline.
+    pub async fn hold_back<T>(&self, runtime: &Runtime, wait: impl Future<Output = T>) -> T {
+        let (deadline, since) = (&*self.0, runtime.now());
+        deadline.is_held_back.store(true, Ordering::Relaxed);
+        let outcome = wait.await;
+        deadline.is_held_back.store(false, Ordering::Relaxed);
+        let waited = runtime.now().duration_since(since).as_nanos() as u64;
+        let began = deadline.began.load(Ordering::Relaxed);
+        deadline.began.store(began.saturating_add(waited), Ordering::Relaxed);
+        outcome
+    }
+}
+
+impl Deadline {
+    /// For each request, which may hold several transactions.
+    pub fn forget_failures(&self) {
+        self.blocked.store(0, Ordering::Relaxed);
+    }
+
+    /// For each of those.
+    pub fn start(&self, now: Instant) {
+        self.began.store(now.as_nanos(), Ordering::Relaxed);
+        self.note_progress();
+    }
+
+    pub(crate) fn note_progress(&self) {
+        self.has_got_on.store(true, Ordering::Relaxed);
+    }
+
+    /// Starts it anew, unless it has been lifted.
+    pub fn renew(&self, now: Instant) {
+        if self.began.load(Ordering::Relaxed) != u64::MAX {
+            self.began.store(now.as_nanos(), Ordering::Relaxed);
+        }
+    }
+
+    /// How much of it has passed, which is nothing once it has been lifted.
+    pub fn spent(&self, now: Instant) -> Duration {
+        Duration::from_nanos(now.as_nanos().saturating_sub(self.began.load(Ordering::Relaxed)))
+    }
+
+    pub fn lift(&self) {
+        self.began.store(u64::MAX, Ordering::Relaxed);
+    }
+
+    /// Lifts it for a wait that ends by itself, and starts it anew afterwards.
+    pub async fn suspended<T>(&self, runtime: &Runtime, wait: impl Future<Output = T>) -> T {
+        let was_running = self.began.swap(u64::MAX, Ordering::Relaxed) != u64::MAX;
+        let _waiting = self.behind_another();
+        let outcome = wait.await;
+        if was_running {
+            self.start(runtime.now());
+        }
+        outcome
+    }
+
+    /// Says that the request waits for another session, until the result is dropped.
+    pub(crate) fn behind_another(&self) -> impl Drop + '_ {
+        self.is_behind_another.store(true, Ordering::Relaxed);
+        scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
+    }
+
+    /// It lasts until the result is dropped.
+    pub(crate) fn begin_long_call(&self) -> Option<impl Drop + '_> {
+        let count = self.long_calls.get()?;
+        count.fetch_add(1, Ordering::Relaxed);
+        Some(scopeguard::guard(count, |it| _ = it.fetch_sub(1, Ordering::Relaxed)))
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back.load(Ordering::Relaxed)
+    }
+
+    pub fn is_long_by_nature(&self) -> bool {
+        self.began.load(Ordering::Relaxed) == u64::MAX
+            && !self.is_behind_another.load(Ordering::Relaxed)
+    }
+}
+
+/// The time since a request last got on.
+#[derive(Default)]
+struct Standstill {
+    length: Duration,
+    /// The end of it, which a failure that is yet to be seen may have caused.
+    unexplained: Duration,
+}
+
+impl Standstill {
+    /// Returns for how long failures have now blocked the request.
+    fn follow(&mut self, beat: &Beat, deadline: &Deadline) -> Duration {
+        let mut blocked = Duration::from_nanos(deadline.blocked.load(Ordering::Relaxed));
+        (self.length, self.unexplained) =
+            (self.length + beat.period, self.unexplained + beat.period);
+        if deadline.has_got_on.swap(false, Ordering::Relaxed) {
+            *self = Self::default();
+            blocked = blocked.saturating_sub(beat.period);
+        } else if beat.sees_a_failure && self.length >= STANDSTILL {
+            blocked += std::mem::take(&mut self.unexplained);
+        } else if let Some(innocent) = self.unexplained.checked_sub(FAILURE_LAG) {
+            (self.unexplained, blocked) = (FAILURE_LAG, blocked.saturating_sub(innocent));
+        }
+        deadline.blocked.store(blocked.as_nanos() as u64, Ordering::Relaxed);
+        blocked
+    }
+}
+
+/// What the requests of one incarnation watch.
+#[derive(Clone, Default)]
+pub struct Pulse(Watched<Beat>);
+
+#[derive(Default)]
+struct Beat {
+    /// Requests from before this are overdue.
+    overdue_before: Instant,
+    /// No answer can be confirmed, and none could be for about as long as a request may be blocked.
+    is_cut_off: bool,
+    is_evicted: bool,
+    sees_a_failure: bool,
+    /// For how long failures may block a request.
+    limit: Duration,
+    /// Since the last beat.
+    period: Duration,
+    number: u64,
+    /// The blocked requests that have seen this beat so far.
+    blocked: AtomicU64,
+    /// How many saw the last one.
+    last_blocked: u64,
+}
+
+/// Why a request is given up.
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    Overdue,
+    Evicted,
+}
+
+impl Pulse {
+    pub fn start(runtime: &Runtime, database: &Database, limit: Duration) -> Self {
+        let pulse = Self::default();
+        runtime.spawn(Beating(pulse.clone()).run(runtime.clone(), database.clone(), limit));
+        pulse
+    }
+
+    pub fn blocked_requests(&self) -> u64 {
+        self.0.read(|beat| beat.last_blocked)
+    }
+
+    pub async fn verdict(&self, deadline: Option<&Deadline>) -> Verdict {
+        let (mut waiting_since, mut first_beat, mut standstill) =
+            (None, None, Standstill::default());
+        let judge = |beat: &Beat| {
+            let is_new = *first_beat.get_or_insert(beat.number) < beat.number;
+            let blocked = deadline.filter(|_| is_new).map(|it| standstill.follow(beat, it));
+            waiting_since = waiting_since.or(Some(beat.number));
+            waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
+            if waiting_since.is_some_and(|since| beat.number - since > PULSES_OF_BLOCKED_REQUEST) {
+                beat.blocked.fetch_add(1, Ordering::Relaxed);
+            }
+            let began = deadline.map_or(u64::MAX, |it| it.began.load(Ordering::Relaxed));
+            let is_overdue = beat.is_cut_off
+                || began < beat.overdue_before.as_nanos()
+                || blocked.is_some_and(|blocked| blocked >= beat.limit);
+            beat.is_evicted.then_some(Verdict::Evicted).or(is_overdue.then_some(Verdict::Overdue))
+        };
+        self.0.wait_for(judge).await
+    }
+}
+
+/// Sessions outlive the incarnation, whose end may cancel this task before it has noticed.
+struct Beating(Pulse);
+
+impl Beating {
+    async fn run(self, runtime: Runtime, database: Database, limit: Duration) {
+        let (mut contact_at, mut beat_at) = (runtime.now(), runtime.now());
+        while runtime.timeout(PULSE_PERIOD, database.evicted()).await.is_err() {
+            let now = runtime.now();
+            if database.is_in_contact() {
+                contact_at = now;
+            }
+            let began = now.as_nanos().saturating_sub(limit.as_nanos() as u64);
+            let sees_a_failure = database.forest().pages().sees_a_failure();
+            // A longer one is a pause of this process, which has blocked nobody for want of an answer.
+            let period = (now - std::mem::replace(&mut beat_at, now)).min(STANDSTILL);
+            self.0.0.update(|beat| {
+                beat.number += 1;
+                (beat.sees_a_failure, beat.limit, beat.period) = (sees_a_failure, limit, period);
+                beat.last_blocked = std::mem::take(beat.blocked.get_mut());
+                beat.overdue_before = Instant::from_nanos(began);
+                beat.is_cut_off = now > contact_at && now - contact_at + CONTACT_LAG >= limit;
+            });
+        }
+    }
+}
+
+impl Drop for Beating {
+    fn drop(&mut self) {
+        self.0.0.update(|beat| beat.is_evicted = true);
+    }
+}

@@ -1,0 +1,193 @@
+//! What can be said of an object without changing what it does: its comment, its name, its owner.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::*;
+use conclave_plan::stop::{Flow, error, fail};
+use conclave_plan::system;
+use conclave_syntax::ast::{ObjectKind, ObjectName, unqualified};
+
+use super::Definer;
+use super::drop::find_object;
+use super::triggers::find_trigger;
+
+impl Definer<'_, '_> {
+    /// The system table that lists the object, its oid there, and the number of its column.
+    fn address(&self, kind: ObjectKind, name: &ObjectName) -> Flow<(&'static str, Oid, usize)> {
+        let Some(table) = &name.table else {
+            if (kind, &*name.name) == (ObjectKind::Schema, PUBLIC) {
+                return Ok(("pg_namespace", system::PUBLIC_OID, 0));
+            }
+            return Ok(match find_object(self.catalog(), kind, name)? {
+                Object::Table(table) if kind == ObjectKind::Index => {
+                    let path =
+                        table.paths().find(|&path| table.name_of(path) == unqualified(&name.name));
+                    ("pg_class", table.oid_of(path.expect("it was found by that")), 0)
+                }
+                Object::Type(base) => ("pg_type", base.oid(), 0),
+                Object::Domain(domain) => ("pg_type", domain.declared().oid(), 0),
+                Object::Routine(routine) => ("pg_proc", routine.oid, 0),
+                Object::Schema(schema) => ("pg_namespace", schema.oid, 0),
+                Object::Role(role) => ("pg_authid", role.oid, 0),
+                relation => ("pg_class", relation.oid(), 0),
+            });
+        };
+        let name = &name.name;
+        if let (ObjectKind::Column, Object::View(view)) = (kind, self.catalog().relation(table)?) {
+            let position = view.columns.iter().position(|column| column.name == *name);
+            let missing = || {
+                error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
+            };
+            return Ok(("pg_class", view.oid, position.ok_or_else(missing)? + 1));
+        }
+        let table = self.catalog().table(table)?;
+        Ok(match kind {
+            ObjectKind::Column => ("pg_class", table.oid, table.column(name)? + 1),
+            ObjectKind::Trigger => ("pg_trigger", find_trigger(table, name)?.oid, 0),
+            _ => match system::constraints(table).find(|it| it.name == name) {
+                Some(constraint) => ("pg_constraint", constraint.oid, 0),
+                None => fail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                ),
+            },
+        })
+    }
+
+    pub(super) async fn comment(
+        &mut self,
+        kind: ObjectKind,
+        name: &ObjectName,
+        text: Option<&str>,
+    ) -> Flow<()> {
+        let (class, oid, column) = self.address(kind, name)?;
+        let comment = text.filter(|text| !text.is_empty()).map(|text| {
+            Object::Comment(Arc::new(Comment {
+                oid,
+                column,
+                class: system::oid_of(class),
+                text: text.to_owned(),
+            }))
+        });
+        match (comment, self.catalog().object(&ObjectKey::Comment(oid, column)).cloned()) {
+            (Some(new), _) => self.executor.work.put_object(new).await,
+            (None, Some(old)) => self.executor.work.remove_object(&old).await,
+            (None, None) => Ok(()),
+        }
+    }
+
+    /// Only what can be granted remembers its owner. A dump must bring back each of those, with what it may do.
+    pub(super) async fn set_owner(
+        &mut self,
+        kind: ObjectKind,
+        name: &ObjectName,
+        owner: &str,
+    ) -> Flow<()> {
+        let found = match (kind, self.catalog().relation(&name.name)) {
+            (ObjectKind::Table | ObjectKind::View, Ok(relation)) => Ok(relation.clone()),
+            _ => self.address(kind, name).map(|_| find_object(self.catalog(), kind, name))?,
+        };
+        // An index is found as its table.
+        let Some(mut object) =
+            found.ok().filter(|it| it.grants().is_some() && kind != ObjectKind::Index)
+        else {
+            return Ok(());
+        };
+        let role = self.new_owner(&object, owner)?;
+        match &object {
+            _ if role == object.owner() => return Ok(()),
+            Object::Table(table) => self.hand_over_sequences(table, role).await?,
+            Object::Sequence(sequence)
+                if let Some((table, _)) = &sequence.owner
+                    && self.catalog().table(table)?.grants.owner() != role =>
+            {
+                fail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot change owner of sequence \"{}\"",
+                    sequence.name
+                )
+            }
+            _ => {}
+        }
+        object.give_to(role);
+        self.executor.work.put_object(object).await
+    }
+
+    /// As in PostgreSQL, they go with their table. A dump relies on that.
+    async fn hand_over_sequences(&mut self, table: &Arc<Table>, role: Option<&str>) -> Flow<()> {
+        self.executor.await_access(table).await?;
+        for mut sequence in
+            self.sequences_of(&table.name, |_| true).into_iter().map(Object::Sequence)
+        {
+            sequence.give_to(role);
+            self.executor.work.put_object(sequence).await?;
+        }
+        Ok(())
+    }
+
+    /// Absent for the administrator. A name that nobody has must not lend it those rights by mistake.
+    fn new_owner<'n>(&self, object: &Object, name: &'n str) -> Flow<Option<&'n str>> {
+        if self.catalog().role(name).is_some() {
+            return Ok(Some(name));
+        }
+        let is_administrator = name == self.executor.engine.settings().administrator
+            || matches!(name, "postgres" | "current_user" | "current_role" | "session_user");
+        let lends = match object {
+            Object::Routine(routine) => routine.security_definer,
+            other => matches!(other, Object::View(_)),
+        };
+        if !is_administrator && (lends || object.owner().is_some()) {
+            conclave_plan::stop::fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn rename(
+        &mut self,
+        kind: ObjectKind,
+        from: &str,
+        to: &str,
+        if_exists: bool,
+    ) -> Flow<()> {
+        let wanted = ObjectName { name: from.to_owned(), arguments: None, table: None };
+        let old = match find_object(self.catalog(), kind, &wanted) {
+            Ok(Object::Table(table)) => {
+                let part = table.find_index(unqualified(from)).expect("it was found by that");
+                return self.rename_part(&table, part, to).await;
+            }
+            Ok(Object::Sequence(sequence)) => sequence,
+            Ok(Object::Type(old)) => return self.rename_type(old, &beside(from, to)).await,
+            Ok(Object::View(old))
+                if self.catalog().dependents(from).all(|it| {
+                    matches!(it, Object::View(_)) || !it.prerequisites().contains(&from)
+                }) =>
+            {
+                let name = beside(from, to).into_owned();
+                self.claim_name(&name, false)?;
+                self.executor.work.remove_object(&Object::View(old.clone())).await?;
+                self.executor
+                    .work
+                    .put_object(Object::View(Arc::new(View {
+                        name: name.clone(),
+                        ..View::clone(&old)
+                    })))
+                    .await?;
+                return self.follow_rename(from, &name).await;
+            }
+            Ok(other) => conclave_plan::stop::unsupported!("renaming {}", other.title()),
+            Err(error) => return self.excuse(error, if_exists),
+        };
+        let name = beside(from, to).into_owned();
+        self.claim_name(&name, false)?;
+        self.executor.work.remove_object(&Object::Sequence(old.clone())).await?;
+        self.executor
+            .work
+            .put_object(Object::Sequence(Arc::new(Sequence {
+                name: name.clone(),
+                ..Sequence::clone(&old)
+            })))
+            .await?;
+        self.follow_rename(from, &name).await
+    }
+}

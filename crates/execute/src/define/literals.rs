@@ -1,0 +1,123 @@
+//! A quoted literal takes its type, and a time its zone, from where it is read. PostgreSQL reads it
+//! once. Here it is kept as text, so what it meant is written into that text before it could change.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use conclave_plan::bind::{Literal, trace_default, trace_formula};
+use conclave_plan::catalog::{Catalog, ColumnDefault, Table, quote_literal, spell_fully};
+use conclave_plan::stop::unsupported;
+use conclave_syntax::Referent;
+use conclave_value::{Context, Result, Type, Value};
+
+/// Has the defaults, checks and indexes of `new` read their literals as those of `old` did.
+pub(super) fn keep_literal_types(catalog: &Catalog, old: &Table, new: &mut Table) -> Result<()> {
+    let columns = new.columns.clone();
+    let parts =
+        new.indexes.iter_mut().flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
+    for formula in new.checks.iter_mut().map(|it| &mut it.condition).chain(parts) {
+        let before = trace_formula(&old.columns, formula)?.literals;
+        let is_padded = |&(_, at): &(_, usize)| {
+            columns[at].declared.base == Type::Char && old.columns[at].declared.base != Type::Char
+        };
+        // PostgreSQL goes on comparing it as a text, which no cast of the literal could say.
+        if formula.columns.iter().any(is_padded) && before.iter().any(|it| it.text.ends_with(' ')) {
+            unsupported!("a change to char of a column that is compared with trailing spaces");
+        }
+        let after = trace_formula(&columns, formula).map(|it| it.literals).unwrap_or_default();
+        formula.text = pin(&formula.text, &before, |it| !after.contains(it), &Context::default())?;
+    }
+    for (was, column) in old.columns.iter().zip(&mut new.columns) {
+        if let Some(ColumnDefault::Text(text)) = &mut column.default
+            && was.declared.base != column.declared.base
+        {
+            let before = trace_default(catalog, text, was.declared.base)?.literals;
+            let after = trace_default(catalog, text, column.declared.base);
+            let after = after.map(|it| it.literals).unwrap_or_default();
+            *text = pin(text, &before, |it| !after.contains(it), &Context::default())?;
+        }
+    }
+    Ok(())
+}
+
+/// The text, with the type of each literal that `is_loose` and the value that it has in `context`.
+/// `literals` are all that it has.
+pub(super) fn pin(
+    text: &str,
+    literals: &[Literal],
+    is_loose: impl Fn(&Literal) -> bool,
+    context: &Context,
+) -> Result<String> {
+    let (strings, mut pinned) = (strings_of(text)?, BTreeMap::new());
+    for literal in literals.iter().filter(|it| is_loose(it)) {
+        // Shorthand such as `BETWEEN` reads one string twice.
+        if literals.iter().any(|it| it.position == literal.position && it.base != literal.base) {
+            unsupported!("keeping the meaning of '{}', which has two types here,", literal.text);
+        }
+        let Some((position, referent)) = string_of(&strings, literal) else { continue };
+        let value = Value::from_text(literal.base, &literal.text, context)?;
+        let mut spelt = quote_literal(&value.to_text(&Context::default()));
+        if referent == Referent::Literal {
+            spelt = format!("{spelt}::{}", type_name(literal.base));
+        }
+        pinned.insert(position, spelt);
+    }
+    conclave_syntax::rewrite_at(text, |_, _, position| pinned.get(&position).cloned())
+}
+
+/// The text, with a cast after each literal that names an object, so that it is followed like any other
+/// name. `literals` are all that it has. Fails unless the objects exist, or may yet be made.
+pub(super) fn mark_references(
+    catalog: &Catalog,
+    text: &str,
+    literals: &[Literal],
+    may_be_made: bool,
+) -> Result<String> {
+    let (strings, mut marked) = (strings_of(text)?, BTreeMap::new());
+    for literal @ Literal { base, .. } in literals {
+        if *base == Type::RegRole || base.element().is_some_and(Type::is_reference) {
+            unsupported!("storing a literal of type {base}");
+        } else if !base.is_reference() {
+            continue;
+        } else if !(may_be_made && *base == Type::RegClass) {
+            conclave_plan::system::identify(catalog, *base, &literal.text)?;
+        }
+        if let Some((position, _)) =
+            string_of(&strings, literal).filter(|_| *base != Type::RegNamespace)
+        {
+            marked.insert(position, format!("{}::{base}", quote_literal(&literal.text)));
+        }
+    }
+    conclave_syntax::rewrite_at(text, |_, _, position| marked.get(&position).cloned())
+}
+
+type Strings = BTreeMap<u32, (Referent, String)>;
+
+fn strings_of(text: &str) -> Result<Strings> {
+    use Referent::*;
+    let strings = RefCell::new(Strings::new());
+    conclave_syntax::rewrite_at(text, |referent, string, position| {
+        if matches!(referent, Literal | TypedLiteral | Sequence | Object(_)) {
+            strings.borrow_mut().insert(position, (referent, string.to_owned()));
+        }
+        None
+    })?;
+    Ok(strings.into_inner())
+}
+
+/// Where the literal's string is, unless that is known to name an object.
+fn string_of(strings: &Strings, literal: &Literal) -> Option<(u32, Referent)> {
+    let (&position, (referent, text)) = strings.range(literal.position..).next()?;
+    let is_plain = matches!(referent, Referent::Literal | Referent::TypedLiteral);
+    (is_plain && *text == literal.text).then_some((position, *referent))
+}
+
+fn type_name(base: Type) -> String {
+    match base {
+        // `character` has a length of one.
+        Type::Char => "bpchar".to_owned(),
+        Type::Array(element) => format!("{}[]", type_name(*element)),
+        Type::User(user) => spell_fully(&user.name),
+        _ => base.to_string(),
+    }
+}

@@ -1,0 +1,282 @@
+//! Statements that change the catalog. Each is part of its transaction like any other write.
+
+mod alter;
+mod columns;
+mod domains;
+mod drop;
+mod labels;
+mod likeness;
+mod literals;
+mod meanings;
+mod names;
+mod objects;
+mod retype;
+mod roles;
+mod table;
+mod temporary;
+mod triggers;
+mod types;
+mod views;
+
+use conclave_plan::catalog::{Catalog, Object};
+use conclave_plan::plan::{Body, LockRequest, Plan};
+use conclave_plan::protocol::{Outcome, Severity};
+use conclave_plan::stop::{Flow, error, fail, unsupported};
+use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement, unqualified};
+use conclave_value::{SqlError, Value};
+
+use self::meanings::Fate;
+use crate::change::Changer;
+use crate::executor::{Executor, Frame};
+
+/// Runs one statement that changes the schema.
+pub struct Definer<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+}
+
+impl<'e, 'a> Definer<'e, 'a> {
+    pub fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self { executor }
+    }
+
+    fn catalog(&self) -> &Catalog {
+        self.executor.catalog()
+    }
+
+    fn changer(&mut self) -> Changer<'_, 'a> {
+        Changer::new(self.executor)
+    }
+}
+
+impl Definer<'_, '_> {
+    pub async fn define(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<Outcome> {
+        let Body::Define(statement, _) = &plan.body else { unreachable!("it defines nothing") };
+        let statement = &mut Statement::clone(statement);
+        Box::pin(self.provide_for_temporary(statement)).await?;
+        names::resolve_names(self.catalog(), statement)?;
+        match statement {
+            Statement::Lock(names, mode) => {
+                return Box::pin(self.lock(names, *mode)).await.map(|()| Outcome::of("LOCK TABLE"));
+            }
+            Statement::SetConstraints { names, is_deferred } => {
+                return self
+                    .set_constraints(names, *is_deferred)
+                    .await
+                    .map(|()| Outcome::of("SET CONSTRAINTS"));
+            }
+            Statement::Vacuum(tables) | Statement::Analyze(tables) => {
+                tables
+                    .iter()
+                    .try_for_each(|name| self.catalog().relation(name).map(std::mem::drop))?;
+                let is_vacuum = matches!(statement, Statement::Vacuum(_));
+                return Ok(Outcome::of(if is_vacuum { "VACUUM" } else { "ANALYZE" }));
+            }
+            Statement::Set { name, value, local } => {
+                return self
+                    .executor
+                    .set_parameter(name, value.as_deref(), *local)
+                    .map(|()| Outcome::of("SET"));
+            }
+            Statement::Reset(Some(name)) => {
+                return self
+                    .executor
+                    .set_parameter(name, None, false)
+                    .map(|()| Outcome::of("RESET"));
+            }
+            Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
+            _ => self.require_administrator()?,
+        }
+        self.begin_change()?;
+        if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
+            return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
+        }
+        let before = self.executor.work.catalog.clone();
+        let outcome = self.change_schema(statement).await?;
+        Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
+    }
+
+    /// Keeping writers out costs everybody a change of schema, so only an administrator may.
+    async fn lock(&mut self, names: &[String], mode: LockMode) -> Flow<()> {
+        for name in names {
+            self.executor.authorize_naming(name)?;
+            self.executor.authorize(self.catalog().relation(name)?, Privilege::Select)?;
+        }
+        if mode == LockMode::Open {
+            return Ok(());
+        }
+        self.require_administrator()?;
+        self.begin_change()?;
+        let tables = names.iter().map(|name| match self.catalog().relation(name)? {
+            Object::Table(table) => Ok(table.clone()),
+            _ => unsupported!("this mode of LOCK on anything but a table"),
+        });
+        let tables: Vec<_> = tables.collect::<Flow<_>>()?;
+        if mode == LockMode::NoWriters {
+            return self.executor.lock_tables(&tables).await;
+        }
+        for table in tables {
+            // No client's key has three parts.
+            let key = [table.oid.into(), 0, 0].map(Value::Int);
+            self.executor.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+        }
+        Ok(())
+    }
+
+    fn begin_change(&mut self) -> Flow<()> {
+        self.executor.identity()?;
+        self.executor.refuse_if_read_only("a change of schema")?;
+        if self.executor.open_statements > 0 {
+            unsupported!("changing the schema while a statement is reading tables");
+        }
+        self.executor.work.expect_writes();
+        Ok(())
+    }
+
+    async fn change_schema(&mut self, statement: &Statement) -> Flow<Outcome> {
+        let verb = match statement {
+            Statement::CreateTable(create) => {
+                self.create_table(create).await.map(|()| "CREATE TABLE")
+            }
+            Statement::AlterTable(alter) => {
+                Box::pin(self.alter_table(alter)).await.map(|()| "ALTER TABLE")
+            }
+            Statement::CreateIndex(create) => {
+                self.create_index(create).await.map(|()| "CREATE INDEX")
+            }
+            Statement::CreateSequence { name, if_not_exists, options } => {
+                if self.claim_name(name, *if_not_exists)? {
+                    self.create_sequence(name, options, None).await?;
+                }
+                Ok("CREATE SEQUENCE")
+            }
+            Statement::AlterSequence { name, if_exists, options } => {
+                self.alter_sequence(name, *if_exists, options).await.map(|()| "ALTER SEQUENCE")
+            }
+            Statement::CreateView { name, or_replace, columns, query } => {
+                self.create_view(name, *or_replace, columns, query).await.map(|()| "CREATE VIEW")
+            }
+            Statement::CreateRoutine(create) => {
+                let verb = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
+                self.create_routine(create).await.map(|()| verb)
+            }
+            Statement::Drop(drop) => self.drop_objects(drop).await,
+            Statement::Truncate { tables, restart_identity, cascade } => {
+                self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")
+            }
+            Statement::CreateRole { name, options } => {
+                self.create_role(name, options).await.map(|()| "CREATE ROLE")
+            }
+            Statement::AlterRole { name, options } => {
+                self.alter_role(name, options).await.map(|()| "ALTER ROLE")
+            }
+            Statement::Grant(grant) => self.grant(grant, true).await.map(|()| "GRANT"),
+            Statement::Revoke(grant) => self.grant(grant, false).await.map(|()| "REVOKE"),
+            _ => Box::pin(self.change_rarer_part(statement)).await,
+        };
+        verb.map(Outcome::of)
+    }
+
+    async fn change_rarer_part(&mut self, statement: &Statement) -> Flow<&'static str> {
+        match statement {
+            Statement::CreateType { name, definition } => self.create_type(name, definition).await,
+            Statement::AlterDomain { name, action } => {
+                self.alter_domain(name, action).await.map(|()| "ALTER DOMAIN")
+            }
+            Statement::AddLabel(add) => self.add_label(add).await.map(|()| "ALTER TYPE"),
+            Statement::CreateTrigger(create) => {
+                self.create_trigger(create).await.map(|()| "CREATE TRIGGER")
+            }
+            Statement::CreateSchema { name, if_not_exists } => {
+                self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
+            }
+            Statement::CreateExtension => Ok("CREATE EXTENSION"),
+            Statement::Comment { kind, object, text } => {
+                self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")
+            }
+            Statement::SetOwner { kind, object, owner } => {
+                self.set_owner(*kind, object, owner).await.map(|()| tags(*kind)[0])
+            }
+            Statement::Rename { kind, from, to, if_exists } => {
+                self.rename(*kind, from, to, *if_exists).await.map(|()| tags(*kind)[0])
+            }
+            _ => unsupported!("this statement here"),
+        }
+    }
+
+    fn require_administrator(&self) -> Flow<()> {
+        if self.executor.rights().are_limited() {
+            fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: only an administrator may change the schema"
+            );
+        }
+        Ok(())
+    }
+
+    /// Turns the error into a notice if the statement said `IF EXISTS` or `IF NOT EXISTS`.
+    fn excuse(&mut self, mut error: SqlError, is_excused: bool) -> Flow<()> {
+        if !is_excused {
+            return Err(error.into());
+        }
+        error.message.push_str(", skipping");
+        if !error.message.contains("already exists") {
+            error.state = conclave_value::SqlState::SUCCESSFUL_COMPLETION;
+        }
+        self.executor.notice(Severity::Notice, error)
+    }
+
+    /// Whether to go on and create a relation of this name.
+    fn claim_name(&mut self, name: &str, if_not_exists: bool) -> Flow<bool> {
+        // A query would take the catalog's under any search path, and a change the user's.
+        if conclave_plan::system::relation(None, unqualified(name)).is_some() {
+            unsupported!("a relation with the name of one of the catalog's");
+        }
+        let is_taken = self.catalog().is_name_taken(name);
+        if is_taken {
+            self.excuse(
+                error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"),
+                if_not_exists,
+            )?;
+        }
+        Ok(!is_taken)
+    }
+}
+
+/// The command tags for altering and for dropping an object of this kind.
+fn tags(kind: ObjectKind) -> [&'static str; 2] {
+    match kind {
+        ObjectKind::Table | ObjectKind::Column | ObjectKind::Constraint => {
+            ["ALTER TABLE", "DROP TABLE"]
+        }
+        ObjectKind::Index => ["ALTER INDEX", "DROP INDEX"],
+        ObjectKind::Sequence => ["ALTER SEQUENCE", "DROP SEQUENCE"],
+        ObjectKind::View => ["ALTER VIEW", "DROP VIEW"],
+        ObjectKind::Function => ["ALTER FUNCTION", "DROP FUNCTION"],
+        ObjectKind::Procedure => ["ALTER PROCEDURE", "DROP PROCEDURE"],
+        ObjectKind::Routine => ["ALTER ROUTINE", "DROP ROUTINE"],
+        ObjectKind::Role => ["ALTER ROLE", "DROP ROLE"],
+        ObjectKind::Type => ["ALTER TYPE", "DROP TYPE"],
+        ObjectKind::Domain => ["ALTER DOMAIN", "DROP DOMAIN"],
+        ObjectKind::Schema => ["ALTER SCHEMA", "DROP SCHEMA"],
+        ObjectKind::Trigger => ["ALTER TRIGGER", "DROP TRIGGER"],
+    }
+}
+
+/// Makes up a name as PostgreSQL does: the parts, a suffix, and a number if need be.
+fn invent_name(parts: &[&str], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    const NAME_LENGTH_MAX: usize = 63;
+    let (first, rest) = (parts[0], &*parts[1..].join("_"));
+    let mut names = (0..).map(|number| {
+        let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
+        let room = NAME_LENGTH_MAX - suffix.len() - 1 - usize::from(!rest.is_empty());
+        // The longer of the two is cut first.
+        let rest_length = rest.len().min((room / 2).max(room.saturating_sub(first.len())));
+        let kept = [(first, room - rest_length), (rest, rest_length)]
+            .map(|(part, length)| &part[..part.floor_char_boundary(length)]);
+        match kept {
+            [first, ""] => format!("{first}_{suffix}"),
+            [first, rest] => format!("{first}_{rest}_{suffix}"),
+        }
+    });
+    names.find(|name| !is_taken(name)).expect("numbers do not run out")
+}

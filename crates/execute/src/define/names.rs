@@ -1,0 +1,285 @@
+//! Turns the names in a definition into the catalog's keys, before anything else looks at it.
+//!
+//! Texts that are to be stored get the schemas of what they name written into them, so that they
+//! mean the same under any search path.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use conclave_plan::bind::{Trace, Use, trace_condition, trace_query};
+use conclave_plan::catalog::{Catalog, Routine, beside, spell_fully};
+use conclave_plan::stop::fail;
+use conclave_syntax::Referent;
+use conclave_syntax::ast::*;
+use conclave_value::Result;
+
+use super::drop::routines_meant;
+use super::literals::mark_references;
+
+struct Resolver<'c>(&'c Catalog);
+
+pub(super) fn resolve_names(catalog: &Catalog, statement: &mut Statement) -> Result<()> {
+    Resolver(catalog).statement(statement)
+}
+
+impl Resolver<'_> {
+    fn old(&self, name: &mut String) {
+        *name = self.0.resolve(name).into_owned();
+    }
+
+    fn place(&self, name: &mut String) -> Result<()> {
+        self.0.place(name).map(|key| *name = key)
+    }
+
+    /// Enough for a check, an index or a generated column, which may call no user's function.
+    fn formula<T>(&self, source: &mut Sourced<T>) -> Result<()> {
+        self.0.respell(&source.text, spell_fully).map(|text| source.text = text)
+    }
+
+    /// A default, which may name the table that it comes with.
+    fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
+        const PREFIX: &str = "SELECT ";
+        self.text_by(source, true, |text| {
+            let mut trace = trace_query(self.0, &format!("{PREFIX}{text}\n"))?;
+            trace.literals.iter_mut().for_each(|it| it.position -= PREFIX.len() as u32);
+            Ok(trace)
+        })
+    }
+
+    /// `trace` binds it, since only that tells what its strings and its calls mean.
+    fn text_by<T>(
+        &self,
+        source: &mut Sourced<T>,
+        may_be_made: bool,
+        trace: impl Fn(&str) -> Result<Trace>,
+    ) -> Result<()> {
+        // What is wrong with it will be found when it is bound in its place.
+        if let Ok(Trace { literals, .. }) = trace(&source.text) {
+            source.text = mark_references(self.0, &source.text, &literals, may_be_made)?;
+        }
+        let references = conclave_syntax::references(&source.text)?;
+        if references.iter().any(|(referent, name)| self.is_unclear_call(*referent, name)) {
+            self.spell_calls(&source.text, trace).map(|text| source.text = text)
+        } else {
+            self.formula(source)
+        }
+    }
+
+    /// Writes before each unclear call the schema with which the text means what it does now.
+    fn spell_calls(&self, text: &str, trace: impl Fn(&str) -> Result<Trace>) -> Result<String> {
+        /// Each try binds the whole text, without a pause.
+        const TRIES_MAX: usize = 64;
+        let meant = trace(text)?.meaning.uses;
+        let means_it = |text: &str| trace(text).is_ok_and(|it| it.meaning.uses == meant);
+        let homes = |name: &str| {
+            let mut forms = self.0.visible_routines(name);
+            forms.retain(|it| meant.contains(&Use::Routine(it.oid)) && !self.0.is_hidden(it, name));
+            let mut homes = Vec::from_iter(forms.into_iter().map(|it| spell_fully(&it.name)));
+            homes.dedup();
+            homes
+        };
+        let spelt = |home: &dyn Fn(&str, u32) -> Option<String>| {
+            conclave_syntax::rewrite_at(text, |referent, name, position| {
+                match self.is_unclear_call(referent, name) {
+                    true => home(name, position),
+                    false => self.0.respelt(referent, name, spell_fully),
+                }
+            })
+        };
+        // Most often, all the calls by one name have the same.
+        let calls = RefCell::new(Vec::new());
+        let alike = spelt(&|name, position| {
+            calls.borrow_mut().push((position, name.to_owned()));
+            homes(name).into_iter().next()
+        })?;
+        if means_it(&alike) {
+            return Ok(alike);
+        }
+        let (mut chosen, mut tries) = (BTreeMap::new(), 0);
+        for (position, name) in calls.into_inner() {
+            for home in homes(&name) {
+                tries += 1;
+                if tries > TRIES_MAX {
+                    fail!(STATEMENT_TOO_COMPLEX, "too many calls of {name} lack their schemas");
+                }
+                chosen.insert(position, home);
+                if means_it(&spelt(&|_, position| chosen.get(&position).cloned())?) {
+                    break;
+                }
+                chosen.remove(&position);
+            }
+        }
+        spelt(&|_, position| chosen.get(&position).cloned())
+    }
+
+    fn is_unclear_call(&self, referent: Referent, name: &str) -> bool {
+        referent == Referent::Function && self.is_unclear(name)
+    }
+
+    /// Whether only a call's arguments tell which schema this name of a function means.
+    fn is_unclear(&self, name: &str) -> bool {
+        let forms = self.0.visible_routines(name);
+        let home = |it: &Routine| (!self.0.is_hidden(it, name)).then(|| it.name.clone());
+        let may_be_built_in = !forms.is_empty() && conclave_value::is_built_in(name);
+        may_be_built_in || forms.iter().any(|it| home(it) != home(forms[0]))
+    }
+
+    fn statement(&self, statement: &mut Statement) -> Result<()> {
+        use Statement::*;
+        match statement {
+            CreateTable(create) | CreateTableAs { table: create, .. } => {
+                self.place(&mut create.name)?;
+                create.likenesses.iter_mut().for_each(|like| self.old(&mut like.table));
+                create.columns.iter_mut().try_for_each(|it| self.column(it, &create.name))?;
+                create
+                    .constraints
+                    .iter_mut()
+                    .try_for_each(|it| self.constraint(it, &create.name))?;
+            }
+            AlterTable(alter) => {
+                self.old(&mut alter.name);
+                alter.actions.iter_mut().try_for_each(|it| self.action(it, &alter.name))?;
+            }
+            CreateIndex(create) => {
+                self.old(&mut create.table);
+                let parts = create.columns.iter_mut().map(|column| &mut column.value);
+                parts.chain(&mut create.predicate).try_for_each(|part| self.formula(part))?;
+            }
+            CreateView { name, query, .. } => {
+                self.place(name)?;
+                self.text_by(query, false, |text| trace_query(self.0, text))?
+            }
+            CreateRoutine(create) => {
+                self.place(&mut create.name)?;
+                create
+                    .parameters
+                    .iter_mut()
+                    .flat_map(|it| &mut it.default)
+                    .try_for_each(|it| self.text(it))?;
+            }
+            CreateTrigger(create) => {
+                self.old(&mut create.table);
+                let (name, arguments) = (create.function.clone(), Some(Vec::new()));
+                create.function = self.routine(&ObjectName { name, arguments, table: None })?;
+                let trace =
+                    |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
+                create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))?;
+            }
+            CreateType { name, definition: TypeDefinition::Domain(_, actions) } => {
+                self.place(name)?;
+                actions.iter_mut().try_for_each(|action| self.domain_action(action))?;
+            }
+            AlterDomain { name, action } => self.domain_action(action).map(|()| self.old(name))?,
+            CreateType { name, .. } => self.place(name)?,
+            CreateSequence { name, options, .. } => {
+                self.place(name).map(|()| self.options(options))?
+            }
+            AlterSequence { name, options, .. } => {
+                self.options(options);
+                self.old(name)
+            }
+            AddLabel(self::AddLabel { name, .. }) | Rename { from: name, .. } => self.old(name),
+            Comment { kind, object, .. } | SetOwner { kind, object, .. } => {
+                self.object(*kind, object)?
+            }
+            Drop(drop) => drop.objects.iter_mut().try_for_each(|it| self.object(drop.kind, it))?,
+            Grant(grant) | Revoke(grant) => grant
+                .objects
+                .iter_mut()
+                .flatten()
+                .try_for_each(|object| self.object(grant.kind, object))?,
+            Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock(tables, _) => {
+                tables.iter_mut().for_each(|table| self.old(table))
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn object(&self, kind: ObjectKind, object: &mut ObjectName) -> Result<()> {
+        use ObjectKind::*;
+        match (kind, &mut object.table) {
+            (_, Some(table)) => self.old(table),
+            (Role | Schema, _) => {}
+            (Function | Procedure | Routine, _) => object.name = self.routine(object)?,
+            _ => self.old(&mut object.name),
+        }
+        Ok(())
+    }
+
+    /// The first schema that has the name need not have it with these arguments.
+    fn routine(&self, wanted: &ObjectName) -> Result<String> {
+        let name = &wanted.name;
+        // What is wrong with its types is found later, when `IF EXISTS` can excuse it.
+        let meant = routines_meant(self.0, self.0.visible_routines(name), wanted);
+        match &meant.unwrap_or_default()[..] {
+            [] => Ok(self.0.resolve_routine(name).into_owned()),
+            [only] => Ok(only.name.clone()),
+            _ => fail!(AMBIGUOUS_FUNCTION, "routine name \"{name}\" is not unique"),
+        }
+    }
+
+    fn domain_action(&self, action: &mut DomainAction) -> Result<()> {
+        match action {
+            DomainAction::SetDefault(Some(it)) => self.text(it),
+            DomainAction::AddCheck { condition, .. } => self.formula(condition),
+            _ => Ok(()),
+        }
+    }
+
+    fn options(&self, options: &mut SequenceOptions) {
+        options.owner.iter_mut().flatten().for_each(|(table, _)| self.old(table));
+    }
+
+    /// Its sequence lies beside its `table`.
+    fn identity(&self, options: &mut SequenceOptions, table: &str) -> Result<()> {
+        match &mut options.name {
+            Some(name) if schema_of(name).is_some() => self.place(name)?,
+            Some(name) => *name = beside(table, name).into_owned(),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn column(&self, column: &mut ColumnDefinition, table: &str) -> Result<()> {
+        match &mut column.default {
+            Some(ColumnDefault::Expr(value)) => self.text(value),
+            Some(ColumnDefault::Generated(value)) => self.formula(value),
+            Some(ColumnDefault::Identity { options, .. }) => self.identity(options, table),
+            _ => Ok(()),
+        }
+    }
+
+    fn constraint(&self, constraint: &mut Constraint, table: &str) -> Result<()> {
+        match &mut constraint.kind {
+            ConstraintKind::Check(condition) => self.formula(condition)?,
+            ConstraintKind::ForeignKey(key) if self.will_mean(&key.parent, table) => {
+                table.clone_into(&mut key.parent)
+            }
+            ConstraintKind::ForeignKey(key) => self.old(&mut key.parent),
+            ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Whether the name means `table`, once that exists.
+    fn will_mean(&self, name: &str, table: &str) -> bool {
+        let mut keys = self.0.candidates(name);
+        keys.find(|it| it == table || self.0.is_name_taken(it)).is_some_and(|it| it == table)
+    }
+
+    fn action(&self, action: &mut AlterAction, table: &str) -> Result<()> {
+        match action {
+            AlterAction::AddColumn { column, constraints, .. } => {
+                self.column(column, table)?;
+                constraints.iter_mut().try_for_each(|it| self.constraint(it, table))?;
+            }
+            AlterAction::AddConstraint(constraint) => self.constraint(constraint, table)?,
+            AlterAction::SetDefault { default: Some(value), .. } => self.text(value)?,
+            AlterAction::AddIdentity { options, .. } => self.identity(options, table)?,
+            AlterAction::Rename(name) => *name = beside(table, name).into_owned(),
+            _ => {}
+        }
+        Ok(())
+    }
+}

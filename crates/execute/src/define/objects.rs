@@ -1,0 +1,331 @@
+//! Creates sequences, views and routines.
+
+use std::sync::Arc;
+
+use conclave_plan::bind::{Binder, bind_view};
+use conclave_plan::catalog::*;
+use conclave_plan::routine::Source;
+use conclave_plan::stop::{Flow, error, fail, unsupported};
+use conclave_syntax::ast;
+use conclave_syntax::ast::{Language, ParameterMode, Privilege};
+use conclave_value::Type;
+
+use super::Definer;
+
+impl Definer<'_, '_> {
+    pub(super) async fn create_sequence(
+        &mut self,
+        name: &str,
+        options: &ast::SequenceOptions,
+        owner: Option<(String, usize)>,
+    ) -> Flow<()> {
+        self.claim_name(name, false)?;
+        let mut sequence = Sequence {
+            oid: NEW_OID,
+            id: SequenceId(self.executor.random()),
+            name: name.to_owned(),
+            tree: Table::NO_TREE,
+            base: Type::Int8,
+            start: 0,
+            first: 0,
+            increment: 1,
+            minimum: 0,
+            maximum: 0,
+            cache: 1,
+            cycle: false,
+            owner,
+            grants: Grants::default(),
+        };
+        self.apply_options(&mut sequence, options, true)?;
+        let first = options.restart.flatten().unwrap_or(sequence.start);
+        self.executor.create_sequence(sequence, first).await
+    }
+
+    fn apply_options(
+        &self,
+        sequence: &mut Sequence,
+        options: &ast::SequenceOptions,
+        is_new: bool,
+    ) -> Flow<()> {
+        let greatest = |base| match base {
+            Type::Int2 => Ok(i16::MAX.into()),
+            Type::Int4 => Ok(i32::MAX.into()),
+            Type::Int8 => Ok(i64::MAX),
+            _ => Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "sequence type must be smallint, integer, or bigint"
+            )),
+        };
+        let Sequence { base, start, increment, minimum, maximum, cache, cycle, owner, .. } =
+            sequence;
+        let (was_greatest, greatest) = (greatest(*base)?, greatest(options.base.unwrap_or(*base))?);
+        (*base, *cycle) = (options.base.unwrap_or(*base), options.cycle.unwrap_or(*cycle));
+        (*increment, *cache) =
+            (options.increment.unwrap_or(*increment), options.cache.unwrap_or(*cache));
+        // A limit that was the type's follows the type.
+        if is_new || options.unlimited[0] || *minimum == -was_greatest - 1 {
+            *minimum =
+                if *increment > 0 && *minimum != -was_greatest - 1 { 1 } else { -greatest - 1 };
+        }
+        if is_new || options.unlimited[1] || *maximum == was_greatest {
+            *maximum = if *increment > 0 || *maximum == was_greatest { greatest } else { -1 };
+        }
+        (*minimum, *maximum) =
+            (options.minimum.unwrap_or(*minimum), options.maximum.unwrap_or(*maximum));
+        let natural = if *increment > 0 { *minimum } else { *maximum };
+        *start = options.start.unwrap_or(if is_new { natural } else { *start });
+        if *increment == 0 || *cache < 1 {
+            fail!(
+                INVALID_PARAMETER_VALUE,
+                "INCREMENT must not be zero, and CACHE must be positive"
+            );
+        }
+        let fits = |value| [-greatest - 1, *minimum, value, *maximum, greatest].is_sorted();
+        if *minimum >= *maximum || !fits(*start) || !options.restart.flatten().is_none_or(fits) {
+            fail!(
+                INVALID_PARAMETER_VALUE,
+                "START and RESTART must lie between MINVALUE ({minimum}) and a greater MAXVALUE ({maximum}), within the type"
+            );
+        }
+        if let Some(new) = &options.owner {
+            let position =
+                |(table, column): &(String, String)| self.catalog().table(table)?.column(column);
+            *owner =
+                new.as_ref().map(|it| position(it).map(|at| (it.0.clone(), at))).transpose()?;
+        }
+        self.follow_owner_of_table(sequence)
+    }
+
+    /// A column's sequence belongs to whoever has the table. One that is being created is the administrator's.
+    fn follow_owner_of_table(&self, sequence: &mut Sequence) -> Flow<()> {
+        let table = sequence.owner.as_ref().and_then(|it| self.catalog().table(&it.0).ok());
+        let Some(role) = table.map(|it| it.grants.owner()) else { return Ok(()) };
+        if sequence.grants.owner().is_some_and(|own| Some(own) != role) {
+            fail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "sequence must have same owner as table it is linked to"
+            );
+        }
+        sequence.give_to(role);
+        Ok(())
+    }
+
+    pub(super) async fn alter_sequence(
+        &mut self,
+        name: &str,
+        if_exists: bool,
+        options: &ast::SequenceOptions,
+    ) -> Flow<()> {
+        let old = match self.catalog().sequence(name) {
+            Ok(old) => old.clone(),
+            Err(error) => return self.excuse(error, if_exists),
+        };
+        if let (Some((table, column)), Some(_)) = (&old.owner, &options.owner)
+            && let Some(ColumnDefault::Identity { .. }) =
+                self.catalog().table(table)?.columns[*column].default
+        {
+            fail!(FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
+        }
+        let mut new = Sequence::clone(&old);
+        self.apply_options(&mut new, options, false)?;
+        if options.restart.is_none() && (new.minimum > old.minimum || new.maximum < old.maximum) {
+            let last = self.executor.place_of(&old).await?.last;
+            if !(new.minimum..=new.maximum).contains(&last) {
+                fail!(
+                    INVALID_PARAMETER_VALUE,
+                    "the sequence's value ({last}) must lie between MINVALUE and MAXVALUE"
+                );
+            }
+        }
+        match options.restart {
+            Some(value) => self.executor.restart_sequence(&new, value.unwrap_or(new.start)).await,
+            None => self.executor.redefine_sequence(&old, new).await,
+        }
+    }
+
+    pub(super) async fn create_view(
+        &mut self,
+        name: &str,
+        or_replace: bool,
+        names: &[String],
+        query: &ast::Sourced<ast::Query>,
+    ) -> Flow<()> {
+        let fields = bind_view(self.catalog(), &query.tree)?;
+        if names.len() > fields.len() {
+            fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+        }
+        let mut columns: Vec<ViewColumn> = Vec::new();
+        for (position, field) in fields.into_iter().enumerate() {
+            let name = names.get(position).unwrap_or(&field.name).clone();
+            if columns.iter().any(|column| column.name == name) {
+                fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            columns.push(ViewColumn { name, source: field.name, declared: field.declared });
+        }
+        let (mut oid, mut grants) = (NEW_OID, Grants::default());
+        match self.catalog().relation(name) {
+            Ok(Object::View(old)) if or_replace => {
+                let is_kept = |(old, new): (&ViewColumn, &ViewColumn)| {
+                    old.name == new.name && old.declared == new.declared
+                };
+                if columns.len() < old.columns.len()
+                    || !old.columns.iter().zip(&columns).all(is_kept)
+                {
+                    fail!(
+                        INVALID_TABLE_DEFINITION,
+                        "cannot drop, rename or retype the columns of a view"
+                    );
+                }
+                (oid, grants) = (old.oid, old.grants.clone());
+            }
+            Ok(_) if or_replace => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
+            _ => drop(self.claim_name(name, false)?),
+        }
+        let (text, context) = (query.text.clone(), self.executor.work.context.clone());
+        let view = View { oid, name: name.to_owned(), text, columns, uses: Vec::new(), grants };
+        self.put_view(view, &context).await
+    }
+
+    pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
+        let mut routine = routine_of(self.catalog(), create)?;
+        routine.grants.set(Grants::EVERYONE, Privilege::Execute, true);
+        let (name, kind) = (&create.name, routine.kind());
+        if !routine.is_procedure && routine.results().is_empty() {
+            fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
+        }
+        let is_same = |other: &&Arc<Routine>| other.input_types() == routine.input_types();
+        if let Some(old) = self.catalog().overloads(name).iter().find(is_same) {
+            if old.domains != routine.domains {
+                unsupported!("two functions that differ only in domains");
+            }
+            if !create.or_replace {
+                fail!(
+                    DUPLICATE_FUNCTION,
+                    "{} \"{name}\" already exists with same argument types",
+                    old.kind()
+                );
+            }
+            if old.is_procedure != routine.is_procedure {
+                fail!(WRONG_OBJECT_TYPE, "cannot change routine kind: \"{name}\" is not a {kind}");
+            }
+            // A statement that is running may go on to call it with the arguments of the old one.
+            let shape = |routine: &Routine| {
+                let modes: Vec<_> =
+                    routine.parameters.iter().map(|p| (p.base, p.is_input, p.is_output)).collect();
+                (modes, routine.result_declarations(), routine.returns_set)
+            };
+            if shape(old) != shape(&routine) {
+                fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {kind}");
+            }
+            require_same_calls(old, &routine)?;
+            (routine.oid, routine.id, routine.grants) = (old.oid, old.id, old.grants.clone());
+        }
+        for Parameter { default, base, .. } in &routine.parameters {
+            let mut binder = Binder::new(self.catalog(), Vec::new());
+            default.as_ref().map(|text| binder.stored_expression(text, *base)).transpose()?;
+            binder.require_lasting(&self.executor.work.context)?;
+        }
+        require_sound_signature(&routine)?;
+        let routine = Arc::new(routine);
+        let validate = || Source::parse(routine.clone()).validate(self.catalog());
+        self.executor.interrupts().run(validate)??;
+        self.executor.work.put_object(Object::Routine(routine)).await
+    }
+}
+
+fn require_sound_signature(routine: &Routine) -> Flow<()> {
+    let mut after_default = routine.arguments().skip_while(|(_, it)| it.default.is_none());
+    let mut after_variadic = routine.arguments().skip_while(|(_, it)| !it.is_variadic).skip(1);
+    let outputs = Vec::from_iter(routine.parameters.iter().filter(|it| it.is_output));
+    let implied = if let [only] = outputs[..] { only.base } else { Type::Record };
+    if outputs.iter().any(|it| !it.is_input && it.default.is_some()) {
+        fail!(INVALID_FUNCTION_DEFINITION, "only input parameters can have default values");
+    } else if after_default.any(|(_, it)| it.default.is_none()) {
+        fail!(
+            INVALID_FUNCTION_DEFINITION,
+            "parameters after one with a default value must also have defaults"
+        );
+    } else if after_variadic.next().is_some() {
+        fail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be the last parameter");
+    } else if !outputs.is_empty() && routine.returns.is_some_and(|it| it != implied) {
+        fail!(
+            INVALID_FUNCTION_DEFINITION,
+            "function result type must be {implied} because of OUT parameters"
+        );
+    }
+    Ok(())
+}
+
+/// Those that call `old` by the names of its parameters, or without some of them, must mean the same.
+fn require_same_calls(old: &Routine, new: &Routine) -> Flow<()> {
+    if old.results().len() > 1 && old.results() != new.results() {
+        fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing {}", new.kind());
+    }
+    for (was, is) in old.parameters.iter().zip(&new.parameters).filter(|it| it.0.is_input) {
+        if let Some(name) = was.name.as_ref().filter(|_| was.name != is.name) {
+            fail!(INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"{name}\"");
+        } else if was.default.is_some() && is.default.is_none() {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot remove parameter defaults from existing function"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine) -> Flow<Routine> {
+    let (mut parameters, mut domains) = (Vec::new(), std::collections::BTreeMap::new());
+    for ast::RoutineParameter { name, mode, declared, default } in &create.parameters {
+        let declared = catalog.declared(declared)?;
+        let base = declared.base;
+        domains.extend(declared.domain().map(|it| (parameters.len(), it)));
+        let is_input = !matches!(mode, ParameterMode::Out | ParameterMode::Table);
+        let is_variadic = *mode == ParameterMode::Variadic;
+        if (is_variadic && base.element().is_none())
+            || (is_input && parameters.iter().any(|it: &Parameter| it.is_variadic))
+        {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "VARIADIC parameter must be an array, and the last input"
+            );
+        }
+        let is_output = !matches!(mode, ParameterMode::In | ParameterMode::Variadic);
+        let clashes = |it: &Parameter| {
+            it.name == *name && (it.is_input && is_input || it.is_output && is_output)
+        };
+        if let Some(name) = name.as_ref().filter(|_| parameters.iter().any(clashes)) {
+            fail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{name}\" used more than once");
+        }
+        parameters.push(Parameter {
+            name: name.clone(),
+            base,
+            is_input,
+            is_output,
+            is_variadic,
+            is_column: *mode == ParameterMode::Table,
+            default: default.as_ref().map(|default| default.text.clone()),
+        });
+    }
+    let returned = create.returns.as_ref().map(|it| catalog.declared(it)).transpose()?;
+    domains.extend(returned.and_then(|it| it.domain()).map(|it| (parameters.len(), it)));
+    let oid = catalog.next_oid()?;
+    Ok(Routine {
+        oid,
+        id: RoutineId::of(oid),
+        name: create.name.clone(),
+        is_procedure: create.is_procedure,
+        parameters,
+        returns: returned.map(|it| it.base),
+        domains,
+        returns_set: create.returns_set,
+        is_sql: create.language == Language::Sql,
+        body: create.body.clone(),
+        strict: create.strict,
+        volatile: create.volatile,
+        immutable: create.immutable,
+        security_definer: create.security_definer,
+        search_path: create.search_path.clone(),
+        grants: Grants::default(),
+    })
+}

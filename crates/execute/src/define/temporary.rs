@@ -1,0 +1,154 @@
+//! Temporary objects. They are ordinary ones, in a schema that only one session searches and that is
+//! dropped when that session has ended (`session::sweeper`).
+
+use std::sync::Arc;
+
+use conclave_plan::bind::bind_view;
+use conclave_plan::catalog::*;
+use conclave_plan::protocol::Severity;
+use conclave_plan::stop::{Flow, error, fail};
+use conclave_syntax::ast::{OnCommit, Statement, TEMPORARY, qualified, schema_of, unqualified};
+use conclave_transaction::Allowance;
+use conclave_value::Result;
+
+use super::Definer;
+use super::meanings::Fate;
+use crate::work::Work;
+
+fn created_name(statement: &mut Statement) -> Option<&mut String> {
+    use Statement::*;
+    match statement {
+        CreateTable(table) | CreateTableAs { table, .. } => Some(&mut table.name),
+        CreateRoutine(routine) => Some(&mut routine.name),
+        CreateView { name, .. } | CreateSequence { name, .. } | CreateType { name, .. } => {
+            Some(name)
+        }
+        _ => None,
+    }
+}
+
+/// A foreign key stays among temporary tables, or among lasting ones.
+pub(super) fn require_same_life(child: &str, parent: &str) -> Result<()> {
+    match [child, parent].map(|key| is_temporary(schema_name(key))) {
+        [own, other] if own == other => Ok(()),
+        [own, _] => {
+            let life = if own { "temporary" } else { "permanent" };
+            fail!(
+                INVALID_TABLE_DEFINITION,
+                "constraints on {life} tables may reference only {life} tables"
+            )
+        }
+    }
+}
+
+impl Work {
+    /// The session's tables that a commit must drop or empty.
+    pub fn tables_ending_with_commit(&self) -> Vec<Arc<Table>> {
+        let Some(schema) = self.catalog.temporary_schema() else { return Vec::new() };
+        // A change in bulk leaves no trace in `written`.
+        let may_have_rows = |table: &Table| {
+            self.catalog.is_private || self.is_draft() || self.written.contains(&table.tree)
+        };
+        let ending = |object: &Object| match object {
+            Object::Table(it) if it.on_commit != OnCommit::PreserveRows && may_have_rows(it) => {
+                Some(it.clone())
+            }
+            _ => None,
+        };
+        self.catalog.relations_from(&Schema::key(schema)).filter_map(ending).collect()
+    }
+}
+
+impl Definer<'_, '_> {
+    /// Makes the session's temporary schema if the statement needs it. A view of anything temporary
+    /// is moved there.
+    pub(super) async fn provide_for_temporary(&mut self, statement: &mut Statement) -> Flow<()> {
+        if let Statement::CreateView { name, query, .. } = statement
+            && let Some(own) = self.catalog().temporary_schema()
+            && schema_of(name) != Some(TEMPORARY)
+        {
+            let (_, basis) = self.catalog().derive(|it| bind_view(it, &query.tree));
+            let is_own = |key: &&String| schema_name(key) == own;
+            if basis.names().filter(is_own).any(|key| self.catalog().is_name_taken(key)) {
+                if schema_of(name).is_some() {
+                    fail!(
+                        INVALID_TABLE_DEFINITION,
+                        "cannot create temporary relation in non-temporary schema"
+                    );
+                }
+                let notice =
+                    error!(SUCCESSFUL_COMPLETION, "view \"{name}\" will be a temporary view");
+                self.executor.notice(Severity::Notice, notice)?;
+                *name = qualified(TEMPORARY, unqualified(name));
+            }
+        }
+        if created_name(statement).is_some_and(|name| schema_of(name) == Some(TEMPORARY)) {
+            self.begin_change()?;
+            self.require_administrator()?;
+            self.create_temporary_schema().await?;
+        }
+        Ok(())
+    }
+
+    async fn create_temporary_schema(&mut self) -> Flow<()> {
+        let name = self.executor.temporary_schema_name()?;
+        let work = &mut *self.executor.work;
+        if work.catalog.temporary_schema().is_none() {
+            let lasting = work.lasting.as_ref().unwrap_or(&work.configuration);
+            let [current, lasting] =
+                [&work.configuration, lasting].map(|it| it.with_temporary_schema(Some(&name)));
+            work.configure(Arc::new(current), Some(Arc::new(lasting)));
+        }
+        if work.catalog.schema(&name).is_some() {
+            return Ok(());
+        }
+        let (name, host) = (name.to_string(), Some(self.executor.engine.database().me()));
+        let mut grants = Grants::default();
+        grants.set(Grants::EVERYONE, conclave_syntax::ast::Privilege::Usage, true);
+        work.put_object(Object::Schema(Arc::new(Schema { oid: NEW_OID, name, grants, host }))).await
+    }
+
+    /// `DISCARD TEMP`.
+    pub async fn discard_temporary(&mut self) -> Flow<()> {
+        if self.catalog().temporary_schema().is_none() {
+            return Ok(());
+        }
+        self.executor.work.read_catalog(self.executor.engine).await?;
+        let contents = self.catalog().temporary_schema().map(|it| self.contents_of(it));
+        self.drop_with_dependents(&contents.unwrap_or_default()).await
+    }
+
+    pub async fn end_with_commit(&mut self, tables: Vec<Arc<Table>>) -> Flow<()> {
+        self.executor.identity()?;
+        let (dropped, emptied): (Vec<_>, _) =
+            tables.into_iter().partition(|table| table.on_commit == OnCommit::Drop);
+        self.drop_with_dependents(&Vec::from_iter(dropped.into_iter().map(Object::Table))).await?;
+        for table in emptied {
+            let table = self.catalog().table(&table.name)?.clone();
+            let keeps_rows = |it: &Referrer| it.child.on_commit == OnCommit::PreserveRows;
+            if self.catalog().referrers(&table).iter().any(keeps_rows) {
+                fail!(FEATURE_NOT_SUPPORTED, "unsupported ON COMMIT and foreign key combination");
+            }
+            self.executor.await_access(&table).await?;
+            table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
+            self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
+        }
+        Ok(())
+    }
+
+    async fn drop_with_dependents(&mut self, objects: &[Object]) -> Flow<()> {
+        let before = self.executor.work.catalog.clone();
+        for object in objects {
+            self.executor.work.expect_writes();
+            // A table takes its sequences along.
+            if self.catalog().object(&object.key()).is_some() {
+                self.remove(object).await?;
+            }
+        }
+        for object in objects {
+            self.drop_dependents(object, true).await?;
+        }
+        let fate = Fate::Drop { what: "temporary objects", cascade: true };
+        Box::pin(self.keep_meanings(&before, fate)).await
+    }
+}

@@ -1,0 +1,265 @@
+//! Enums, composite types and schemas.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::*;
+use conclave_plan::plan::{Expression, Operation};
+use conclave_plan::stop::{Flow, error, fail, unsupported};
+use conclave_syntax::ast;
+use conclave_syntax::ast::TypeDefinition;
+use conclave_value::{Labeled, Shape, Type, UserType, Value};
+
+use super::Definer;
+use super::drop::{depended_on, refuse_to_drop};
+use crate::large::draft::Filler;
+
+/// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
+const RANK_GAP: i64 = 1 << 32;
+
+fn labeled(number: i64, label: &str) -> Flow<Arc<Labeled>> {
+    if label.len() > 63 {
+        fail!(INVALID_NAME, "invalid enum label \"{label}\"");
+    }
+    Ok(Arc::new(Labeled { number, label: label.into() }))
+}
+
+impl Definer<'_, '_> {
+    pub(super) async fn create_type(
+        &mut self,
+        name: &str,
+        definition: &TypeDefinition,
+    ) -> Flow<&'static str> {
+        if self.catalog().is_name_taken(name) {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        let (names, shape): (Vec<_>, _) = match definition {
+            TypeDefinition::Domain(over, actions) => {
+                return self.create_domain(name, over, actions).await.map(|()| "CREATE DOMAIN");
+            }
+            TypeDefinition::Enum(labels) => {
+                let ranked =
+                    labels.iter().zip(1..).map(|(label, rank)| labeled(rank * RANK_GAP, label));
+                (labels.iter().collect(), Shape::Enum(ranked.collect::<Flow<_>>()?))
+            }
+            TypeDefinition::Composite(fields) => {
+                let typed = fields
+                    .iter()
+                    .map(|(name, it)| Ok((name.as_str().into(), self.column_type(name, it)?)));
+                (
+                    fields.iter().map(|(name, _)| name).collect(),
+                    Shape::Row(typed.collect::<Flow<_>>()?),
+                )
+            }
+        };
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(twice) = names.into_iter().find(|name| !seen.insert(*name)) {
+            fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
+        }
+        let defined = UserType::new(self.catalog().next_oid()? + 1, name, shape).intern();
+        // Its text could bring in any value.
+        if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
+            unsupported!("a domain in a composite type");
+        }
+        self.executor.work.put_object(Object::Type(defined)).await.map(|()| "CREATE TYPE")
+    }
+
+    pub(super) async fn add_label(&mut self, add: &ast::AddLabel) -> Flow<()> {
+        let ast::AddLabel { name, label, if_not_exists, beside } = add;
+        let (oid, mut labels) = match self.catalog().relation(name) {
+            Ok(Object::Type(old)) if let Some(labels) = old.labels() => {
+                (old.oid(), labels.to_vec())
+            }
+            Ok(_) => fail!(WRONG_OBJECT_TYPE, "{name} is not an enum"),
+            Err(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+        };
+        if labels.iter().any(|it| it.label == **label) {
+            return self.excuse(
+                error!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists"),
+                *if_not_exists,
+            );
+        }
+        let position = match beside {
+            None => labels.len(),
+            Some((other, is_after)) => match labels.iter().position(|it| it.label == **other) {
+                Some(position) => position + usize::from(*is_after),
+                None => fail!(INVALID_PARAMETER_VALUE, "\"{other}\" is not an existing enum label"),
+            },
+        };
+        let below = labels[..position].last().map_or(0, |it| it.number);
+        let rank =
+            labels.get(position).map_or(below + RANK_GAP, |above| below.midpoint(above.number));
+        if rank == below {
+            unsupported!("adding yet another label at this place");
+        }
+        labels.insert(position, labeled(rank, label)?);
+        self.executor
+            .work
+            .put_object(Object::Type(UserType::new(oid, name, Shape::Enum(labels)).intern()))
+            .await
+    }
+
+    pub(super) async fn rename_type(&mut self, old: Type, name: &str) -> Flow<()> {
+        let (UserType { oid, name: from, shape, .. }, before) =
+            (old.user().expect("it is a user's"), self.executor.work.catalog.clone());
+        if before.is_name_taken(name) {
+            fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        let new = UserType::new(*oid, name, shape.clone()).intern();
+        self.executor.work.remove_object(&Object::Type(old)).await?;
+        self.executor.work.put_object(Object::Type(new)).await?;
+        let respell = |text: &mut String| {
+            let spell = |key: &str| spell_fully(if key == from { name } else { key });
+            before.respell(text, spell).map(|respelt| *text = respelt)
+        };
+        let has_it = |text: &String| text.contains(&spell_fully(from));
+        for object in before.objects().filter(|it| it.oid() + 1 != *oid) {
+            // An earlier one may have changed it.
+            let Some(object) = self.catalog().object(&object.key()) else { continue };
+            let (is_user, mut renewed) =
+                (object.prerequisites().contains(&&**from), object.retyped(new));
+            let mut texts = renewed.texts_mut();
+            texts.retain(|text| has_it(text));
+            if is_user || !texts.is_empty() {
+                texts.into_iter().try_for_each(respell)?;
+                match &mut renewed {
+                    Object::Table(table) => self.executor.await_access(table).await?,
+                    Object::View(view) => Arc::make_mut(view).uses.push(name.to_owned()),
+                    _ => {}
+                }
+                self.executor.work.put_object(renewed).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the routines and the columns that have the type of `gone`.
+    pub(super) async fn drop_users_of_type(&mut self, gone: &Object, cascade: bool) -> Flow<()> {
+        let is_it = |base: Type| base.user().is_some_and(|it| it.oid == gone.oid() + 1);
+        let users: Vec<_> = self.catalog().dependents(gone.name()).cloned().collect();
+        for user in users.iter().filter(|user| user.types().into_iter().any(is_it)) {
+            match user {
+                _ if !cascade => return Err(depended_on(&gone.title(), &user.title()).into()),
+                Object::Table(table) => {
+                    let has_it = |table: &&Arc<Table>| {
+                        table.live_columns().any(|it| is_it(it.1.declared.base))
+                    };
+                    while let Some(table) =
+                        self.catalog().table(&table.name).ok().filter(has_it).cloned()
+                    {
+                        let found = table.live_columns().find(|it| is_it(it.1.declared.base));
+                        Box::pin(self.drop_column(&table, found.expect("it has one").0, cascade))
+                            .await?;
+                    }
+                }
+                _ if self.catalog().object(&user.key()).is_none() => {}
+                Object::Type(_) => self.drop_fields(user, gone).await?,
+                _ => {
+                    self.remove(user).await?;
+                    Box::pin(self.drop_dependents(user, cascade)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the fields that have the type of `gone` out of a composite type, which keeps the others.
+    async fn drop_fields(&mut self, composite: &Object, gone: &Object) -> Flow<()> {
+        let Object::Type(old) = self.catalog().relation(composite.name())? else { return Ok(()) };
+        let mut fields = old.fields().unwrap_or_default().to_vec();
+        fields.retain(|(_, it)| it.base.user().is_none_or(|it| it.oid != gone.oid() + 1));
+        let new = UserType::new(old.oid(), composite.name(), Shape::Row(fields)).intern();
+        // The rows first, while their tables still say how to read them.
+        for table in Vec::from_iter(self.catalog().tables().cloned()) {
+            Box::pin(self.drop_stored_fields(&table, new, gone)).await?;
+        }
+        self.executor.work.put_object(Object::Type(new)).await
+    }
+
+    /// Writes the table anew if it has values of an earlier version of `composite`, at any depth.
+    async fn drop_stored_fields(
+        &mut self,
+        old: &Arc<Table>,
+        composite: Type,
+        gone: &Object,
+    ) -> Flow<()> {
+        let (mut new, mut values) = (Table::clone(old), Vec::new());
+        for (at, column) in old.live_columns() {
+            let base = with_version(column.declared.base, composite);
+            if base.is_same_version(column.declared.base) {
+                continue;
+            }
+            // Their texts may spell out a value with the field.
+            if column.default.is_some()
+                || old.generated_from(at).is_some()
+                || old.checks.iter().any(|check| check.condition.reads(at))
+                || old.indexes.iter().any(|index| index.reads(at))
+            {
+                let dependent = format!(
+                    "a field of column {}, which has a default or a constraint,",
+                    column.name
+                );
+                return Err(refuse_to_drop(&gone.title(), &dependent, true).into());
+            }
+            (new.columns[at].declared.base, new.columns[at].missing) = (base, Value::Null);
+            let operands = vec![Expression::slot(at, column.declared)];
+            values.push((at, Expression::new(Operation::DropFields, operands, base)));
+        }
+        if values.is_empty() {
+            return Ok(());
+        }
+        self.executor.await_access(old).await?;
+        self.changer().refuse_if_pending(old)?;
+        new.lay_out();
+        let filler = Filler { values, slot_count: old.width(), calls_routines: false };
+        self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler)).await
+    }
+
+    pub(super) fn contents_of(&self, schema: &str) -> Vec<Object> {
+        let is_inside = |object: &&Object| {
+            matches!(
+                object,
+                Object::Table(_)
+                    | Object::View(_)
+                    | Object::Sequence(_)
+                    | Object::Routine(_)
+                    | Object::Type(_)
+                    | Object::Domain(_)
+            ) && schema_name(object.name()) == schema
+        };
+        if !conclave_plan::catalog::is_temporary(schema) {
+            self.catalog().note_all_absent();
+        }
+        self.catalog().objects().filter(is_inside).cloned().collect()
+    }
+
+    /// `public` is never gone, so creating it is allowed while it is empty.
+    pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Flow<()> {
+        if name.starts_with("pg_") || matches!(name, "information_schema" | "conclave") {
+            fail!(RESERVED_NAME, "unacceptable schema name \"{name}\"");
+        } else if name == PUBLIC && self.contents_of(name).is_empty() {
+            return Ok(());
+        } else if name == PUBLIC || self.catalog().schema(name).is_some() {
+            return self.excuse(
+                error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
+                if_not_exists,
+            );
+        }
+        let schema =
+            Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default(), host: None };
+        self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
+    }
+}
+
+/// The type, with `new` in place of every other version of that.
+fn with_version(base: Type, new: Type) -> Type {
+    if let (Some(element), Some(_)) = (base.element(), base.user()) {
+        return with_version(element, new).array().unwrap_or(base);
+    }
+    let Some((user, fields)) = base.user().zip(base.fields()) else { return base };
+    if base == new {
+        return new;
+    }
+    let mut fields = fields.to_vec();
+    fields.iter_mut().for_each(|(_, it)| it.base = with_version(it.base, new));
+    UserType::new(user.oid, &user.name, Shape::Row(fields)).intern()
+}

@@ -1,0 +1,126 @@
+//! Whose rights the running code has (invariant 9).
+//!
+//! They are not kept, but looked up each time, so that they follow the session's role and the
+//! catalog through `SET ROLE`, rollbacks and second runs.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, Need, Object, Rights, Table, permission_denied};
+use conclave_plan::plan::Uses;
+use conclave_plan::stop::Flow;
+use conclave_syntax::ast::Privilege;
+use conclave_value::SqlError;
+
+use super::Executor;
+use crate::work::Work;
+
+#[derive(Clone, Default)]
+pub struct Authority {
+    pub principal: Principal,
+    /// The newest catalog, if the transaction's is a snapshot's. What is revoked there is gone.
+    present: Option<Arc<Catalog>>,
+}
+
+/// On whose behalf code runs.
+#[derive(Clone, Default)]
+pub enum Principal {
+    #[default]
+    Nobody,
+    /// The session's current role.
+    Session,
+    /// The owner of a `SECURITY DEFINER` routine, or of a cascade's table: a role, or else the administrator.
+    Owner(Option<Arc<str>>),
+}
+
+impl Work {
+    /// For an error that ends the transaction, and so is not among its answers.
+    pub fn redacted(&self, mut error: SqlError) -> SqlError {
+        self.catalog.rights_of(self.configuration.role.as_ref()).redact(&self.catalog, &mut error);
+        error
+    }
+}
+
+impl Executor<'_> {
+    /// Gives what follows the rights of the session's role. The catalog must have been read.
+    pub fn act_for_session(&mut self) -> Flow<()> {
+        self.authority = Authority { principal: Principal::Session, present: None };
+        Ok(self.rights().require_existence(self.work.configuration.role.as_ref())?)
+    }
+
+    /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`.
+    pub async fn heed_revocations(&mut self) -> Flow<()> {
+        let work = &*self.work;
+        if work.statement <= 1
+            || work.configuration.role.is_none()
+            || !work.transaction.is_on_snapshot()
+            // The administrator may have made the role, or its grants, in this very transaction.
+            || (work.catalog.is_private && self.identity()?.user.is_administrator)
+        {
+            return Ok(());
+        }
+        let present = Box::pin(self.engine.current_catalog()).await?;
+        self.rights_in(&present).require_existence(self.work.configuration.role.as_ref())?;
+        self.authority.present = Some(present);
+        Ok(())
+    }
+
+    pub fn rights(&self) -> Rights<'_> {
+        self.rights_in(self.catalog())
+    }
+
+    fn rights_in<'c>(&self, catalog: &'c Catalog) -> Rights<'c> {
+        match &self.authority.principal {
+            Principal::Nobody => Rights::None,
+            Principal::Session => catalog.rights_of(self.work.configuration.role.as_ref()),
+            Principal::Owner(owner) => catalog.rights_of_owner(owner.as_deref()),
+        }
+    }
+
+    pub(crate) fn authorize(&self, object: &Object, privilege: Privilege) -> Flow<()> {
+        let is_revoked = self.authority.present.as_ref().is_some_and(|present| {
+            let object = present.owner_of(object.oid()).unwrap_or(object);
+            !self.rights_in(present).cover(object, privilege)
+        });
+        if !is_revoked && self.rights().cover(object, privilege) {
+            return Ok(());
+        }
+        if self.is_forwarded() {
+            self.engine.runtime().probe("sql: a hub refused a role");
+        }
+        Err(permission_denied(object).into())
+    }
+
+    /// For an object that is named only while the statement runs.
+    pub(crate) fn authorize_naming(&self, key: &str) -> Flow<()> {
+        let need = self.rights().are_limited().then(|| self.catalog().usage_for(key)).flatten();
+        need.map_or(Ok(()), |(schema, privilege)| self.authorize(&schema, privilege))
+    }
+
+    pub fn authorize_all(&self, uses: &Uses) -> Flow<()> {
+        if self.rights().are_limited() || self.authority.present.is_some() {
+            uses.needs
+                .iter()
+                .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
+        }
+        let revoked = self.authority.present.as_ref().and_then(|present| {
+            let is_revoked = |(owner, (object, privilege)): &&(String, Need)| {
+                let object = present.owner_of(object.oid()).unwrap_or(object);
+                !present.rights_of_owner(Some(owner)).cover(object, *privilege)
+            };
+            uses.lent.iter().find(is_revoked).map(|(_, (object, _))| object)
+        });
+        let forbidden = uses.forbidden.as_ref().or(revoked);
+        forbidden.map_or(Ok(()), |object| Err(permission_denied(object).into()))
+    }
+
+    /// A `SECURITY DEFINER` routine does not lend its rights to the errors that leave it.
+    pub fn redact(&self, error: &mut SqlError) {
+        self.rights().redact(self.catalog(), error);
+    }
+
+    /// Nor does it lend the right to keep others waiting for a row between two statements.
+    pub(crate) fn may_keep_rows(&self, table: &Table) -> bool {
+        !self.work.is_interactive
+            || self.catalog().rights_of(self.work.configuration.role.as_ref()).may_lock_rows(table)
+    }
+}

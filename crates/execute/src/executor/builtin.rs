@@ -1,0 +1,192 @@
+//! The parts of expressions that may wait, and the volatile functions among them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::catalog::parse_name;
+use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_plan::plan::{Builtin, Expression, Task};
+use conclave_plan::stop::{Flow, fail};
+use conclave_runtime::Bug;
+use conclave_syntax::ast::Privilege;
+use conclave_value::{Result, Value, fuel};
+
+use super::{Executor, Frame, Principal, RowStore};
+use crate::activity::{Pid, Signal};
+use crate::{activity, query};
+
+impl Executor<'_> {
+    pub(crate) async fn perform(
+        &mut self,
+        task: &Task,
+        operands: &[Expression],
+        frame: &mut Frame,
+    ) -> Flow<Value> {
+        match task {
+            Task::Subquery(subquery) => {
+                Box::pin(query::subquery(self, subquery, operands, frame)).await
+            }
+            Task::Routine { id, collation, .. } => {
+                let mut rows = RowStore::default();
+                (self.caller)(self, (*id, *collation), operands, frame, &mut rows).await?;
+                Ok(match rows.get(0) {
+                    None => Value::Null,
+                    Some([only]) => only.clone(),
+                    Some(outputs) => Value::record(Default::default(), outputs.to_vec())?,
+                })
+            }
+            Task::Identity => {
+                let name = self.value(&operands[0], frame).await?;
+                self.next_value(name.as_str().unwrap_or_default(), false).await.map(Value::Int)
+            }
+            Task::IsUnchanged(table) => {
+                let key = self.values(operands, frame).await?;
+                Box::pin(self.is_unchanged(table, &key, frame.as_of)).await.map(Value::Bool)
+            }
+            Task::System(function) => {
+                let arguments = self.values(operands, frame).await?;
+                self.interrupts().run(|| function.call(self, &arguments))?
+            }
+            Task::Builtin(builtin) => {
+                let arguments = self.values(operands, frame).await?;
+                self.builtin(*builtin, &arguments).await
+            }
+        }
+    }
+
+    pub fn random(&mut self) -> u64 {
+        let runtime = self.engine.runtime();
+        self.work.tape.draws.random(|| runtime.random().cast_signed()).cast_unsigned()
+    }
+
+    async fn builtin(&mut self, builtin: Builtin, arguments: &[Value]) -> Flow<Value> {
+        // `set_config` takes a null for `RESET`.
+        if builtin == Builtin::SetSetting && arguments[0].is_null() {
+            fail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        } else if builtin != Builtin::SetSetting && arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let text = |position: usize| match &arguments[position] {
+            Value::Labeled(object) => object.label.as_str(),
+            value => value.as_str().unwrap_or_default(),
+        };
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue) {
+            self.authorize_naming(&self.catalog().resolve(&parse_name(text(0))))?;
+        }
+        let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
+        Ok(match builtin {
+            Builtin::Random if self.engine.runtime().planted(Bug::MistypedValue) => Value::Int(1),
+            Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
+            Builtin::RandomUuid => {
+                let mut bytes =
+                    (u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes();
+                (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+                Value::Uuid(bytes)
+            }
+            Builtin::Clock => Value::TimestampTz(self.read_clock().await?),
+            Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
+            Builtin::NextValue | Builtin::StoredNextValue => {
+                Value::Int(self.next_value(text(0), true).await?)
+            }
+            Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
+            Builtin::LastValue => Value::Int(self.current_value(None)?),
+            Builtin::SequencePlace => {
+                let sequence =
+                    self.catalog().sequence(&self.catalog().resolve(&parse_name(text(0))))?.clone();
+                self.authorize_any(&sequence, &[Privilege::Usage, Privilege::Select])?;
+                let place = Box::pin(self.place_of(&sequence)).await?;
+                if place.is_called { Value::Int(place.last) } else { Value::Null }
+            }
+            Builtin::SetValue => {
+                let (value, is_called) = (
+                    arguments[1].as_int().unwrap_or(0),
+                    arguments.get(2).is_none_or(Value::is_true),
+                );
+                Value::Int(Box::pin(self.set_value(text(0), value, is_called)).await?)
+            }
+            Builtin::CurrentSetting | Builtin::SetSetting => {
+                self.identity()?;
+                if builtin == Builtin::SetSetting {
+                    self.set_parameter(
+                        &text(0).to_lowercase(),
+                        arguments[1].as_str(),
+                        arguments[2].is_true(),
+                    )?;
+                }
+                match self.work.configuration.show(&text(0).to_lowercase()) {
+                    Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
+                    shown => Value::text(shown?.1),
+                }
+            }
+            Builtin::CurrentUser => self.current_user()?,
+            Builtin::Lock(request) => Box::pin(self.advisory_lock(request, arguments)).await?,
+            Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
+            Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
+            Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,
+        })
+    }
+
+    fn current_user(&self) -> Flow<Value> {
+        Ok(match (&self.authority.principal, &self.work.configuration.role) {
+            (Principal::Owner(Some(owner)), _) => Value::text(&**owner),
+            (Principal::Owner(None), Some(_)) => {
+                Value::text(self.engine.settings().administrator.as_str())
+            }
+            (_, Some(role)) => Value::text(&*role.name),
+            (_, None) => Value::text(&*self.identity()?.user.name),
+        })
+    }
+
+    async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
+        if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
+            // No page is kept from others meanwhile.
+            self.work.transaction.confirm_midway().await?;
+            let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();
+            // Under such a hold it would only keep others waiting, and be ended for that.
+            let credit = self.is_overseen().then(|| self.work.tape.naps.credit());
+            self.sleep(span.saturating_sub(credit.unwrap_or_default())).await?;
+            self.work.tape.naps.note_sleep(span);
+        }
+        Ok(Value::text(""))
+    }
+
+    /// `SET`, or `RESET` if there is no value.
+    pub fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Flow<()> {
+        let identity = self.identity()?;
+        if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
+            fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
+        }
+        fuel::note(self.work.configuration.memory_bytes());
+        let catalog = self.work.has_read().then(|| self.work.catalog.clone());
+        let changed = |before: &Configuration| -> Result<_> {
+            let mut after = before.clone();
+            match value {
+                Some(value) => after.set(name, value, &identity.user)?,
+                None => after.reset(name, &identity.startup, &identity.user)?,
+            }
+            if let ("role", Some(catalog)) = (name, &catalog) {
+                after.find_role(catalog)?;
+            }
+            Ok(Arc::new(after))
+        };
+        let work = &mut *self.work;
+        let (current, before) =
+            (&work.configuration, work.lasting.as_ref().unwrap_or(&work.configuration));
+        let (current, lasting) = match name {
+            // The one is for this transaction only, and the other for those after it.
+            "default_transaction_read_only" => {
+                let mut after = Configuration::clone(&*changed(current)?);
+                after.is_read_only = current.is_read_only;
+                (Arc::new(after), if is_local { before.clone() } else { changed(before)? })
+            }
+            _ if is_local || name == "transaction_read_only" => (changed(current)?, before.clone()),
+            _ => (changed(current)?, changed(before)?),
+        };
+        if let ("transaction_isolation", Some(level)) = (name, value.and_then(Isolation::named)) {
+            work.ask_for_isolation(level)?;
+        }
+        work.permit_mode(current.is_read_only)?;
+        work.configure(current, Some(lasting));
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! The checks of constraints that a transaction has put off until its end.
+
+use conclave_plan::catalog::Oid;
+use conclave_plan::memory::size_of_values;
+use conclave_syntax::ast::Deferral;
+use conclave_value::Value;
+use rpds::ListSync;
+
+/// The lists are persistent, so that a savepoint costs the same however long they are.
+#[derive(Clone, Default)]
+pub struct Deferred {
+    /// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
+    modes: ListSync<(Option<Oid>, bool)>,
+    duties: ListSync<Duty>,
+    duty_bytes: usize,
+}
+
+#[derive(Clone)]
+pub struct Duty {
+    /// That of a foreign key or a trigger. If it has been dropped since, there is nothing to do.
+    pub oid: Oid,
+    /// The key that must have a parent if it has children, or the trigger's arguments.
+    pub values: Vec<Value>,
+    /// It arose from a change of a foreign key's parent, and not of the key's own table.
+    pub is_of_parent: bool,
+}
+
+impl Deferred {
+    pub fn is_empty(&self) -> bool {
+        self.duties.is_empty()
+    }
+
+    pub(crate) fn defers(&self, oid: Oid, deferral: Deferral) -> bool {
+        let mut modes = self.modes.iter().filter(|(own, _)| own.is_none_or(|it| it == oid));
+        deferral.is_deferrable && modes.next().map_or(deferral.is_initially_deferred, |(_, it)| *it)
+    }
+
+    pub(crate) fn set_mode(&mut self, oid: Option<Oid>, is_deferred: bool) {
+        // What it overrules is dropped, so there is never more than one for each constraint.
+        let stays = |(own, _): &&(Option<Oid>, bool)| oid.is_some() && *own != oid;
+        self.modes = self.modes.iter().filter(stays).cloned().collect();
+        self.modes.push_front_mut((oid, is_deferred));
+    }
+
+    pub fn add(&mut self, duty: Duty) {
+        self.duty_bytes += 2 * size_of::<Duty>() + size_of_values(&duty.values);
+        self.duties.push_front_mut(duty);
+    }
+
+    /// The latest first.
+    pub(crate) fn duties(&self) -> impl Iterator<Item = &Duty> {
+        self.duties.iter()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.duty_bytes
+    }
+
+    /// In the order in which they arose.
+    pub fn take(&mut self) -> Vec<Duty> {
+        self.duty_bytes = 0;
+        std::mem::take(&mut self.duties).reverse().iter().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_modes_that_count_are_kept() {
+        let mut deferred = Deferred::default();
+        for oid in [Some(1), None, Some(2), Some(3), Some(2), Some(2)] {
+            deferred.set_mode(oid, oid.is_none());
+        }
+        let deferral = Deferral { is_deferrable: true, is_initially_deferred: false };
+        let modes = [1, 2, 3].map(|oid| deferred.defers(oid, deferral));
+        assert_eq!((modes, deferred.modes.len()), ([true, false, false], 3));
+    }
+}

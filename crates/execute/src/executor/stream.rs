@@ -1,0 +1,275 @@
+//! Passes answers on in the middle of a statement, and waits for the client.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, Table};
+use conclave_plan::memory::{GRAIN, Reservation};
+use conclave_plan::plan::{Plan, Uses};
+use conclave_plan::protocol::{Client, Disconnected, Formats, Outcome};
+use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
+use conclave_profile::Wait;
+use conclave_value::{Context, SqlError};
+use futures::future::{BoxFuture, OptionFuture};
+
+use super::{Executor, Frame, RowStore, interruptible};
+use crate::Engine;
+use crate::locks::advisory::release_is_blocked;
+use crate::query::Cursor;
+use crate::work::Work;
+
+/// A statement whose client takes its rows a few at a time.
+pub struct Portal {
+    pub id: u64,
+    /// If `DECLARE` made it.
+    pub name: Option<String>,
+    /// The commit runs it to its end, and keeps those rows.
+    pub is_held: bool,
+    /// The number of the statement that opened it.
+    pub statement: u32,
+    pub plan: Arc<Plan>,
+    pub formats: Formats,
+    pub frame: Frame,
+    pub cursor: Cursor,
+    /// If it has run to its end: its rows, how many have been sent, and its outcome.
+    pub stored: Option<(RowStore, usize, Outcome)>,
+    /// The error that comes after those rows.
+    pub failure: Option<SqlError>,
+    /// What it has read its literals in, or worked those rows out in, if they may depend on it.
+    pub bound_to: Option<Context>,
+    /// The schema that it was opened in.
+    pub catalog: Arc<Catalog>,
+}
+
+impl Portal {
+    /// What is left of a cursor that has failed: its name, until it is closed.
+    pub fn into_failed(self) -> Self {
+        let name = self.name.as_deref().unwrap_or_default();
+        Self {
+            failure: Some(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "portal \"{name}\" cannot be run"
+            )),
+            stored: Some((RowStore::default(), 0, Outcome::counted("SELECT", 0))),
+            frame: Frame::default(),
+            cursor: Cursor::Fresh,
+            is_held: false,
+            bound_to: None,
+            ..self
+        }
+    }
+
+    /// Whether `DECLARE` has opened it on this table, and it has not failed.
+    pub(crate) fn is_cursor_on(&self, table: &Table) -> bool {
+        self.name.is_some()
+            && self.failure.is_none()
+            && self.plan.uses.tables.iter().any(|it| it.oid == table.oid)
+    }
+
+    /// Must precede reading on.
+    pub fn require_fit(&self, executor: &Executor) -> Flow<()> {
+        let now = &executor.work.context;
+        if let Some(then) = &self.bound_to
+            && (then.zone != now.zone || then.interval_style != now.interval_style)
+        {
+            unsupported!("reading on in this cursor under another TimeZone or IntervalStyle");
+        }
+        match self.stored {
+            Some(_) => Ok(()),
+            None => executor.require_schema_of_cursor(&self.plan.uses, &self.catalog),
+        }
+    }
+}
+
+impl Executor<'_> {
+    /// For a cursor that began in an `earlier` catalog. Its tables may be gone, and its stable functions
+    /// may be planned for trees that were not there at its start, as of which they read.
+    pub(crate) fn require_schema_of_cursor(&self, uses: &Uses, earlier: &Catalog) -> Flow<()> {
+        let catalog = self.catalog();
+        if earlier.version == catalog.version {
+            return Ok(());
+        }
+        if !uses.tables.iter().all(|table| catalog.has_table(table))
+            || self.may_use_changes(&self.stable_routines(uses), earlier)
+        {
+            self.check_interrupts()?;
+            unsupported!(
+                "reading on in a cursor that cannot read ahead, after this change of schema,"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The latest portals that have given all their rows. Any other that is not open has been lost.
+#[derive(Default)]
+pub struct FinishedPortals(VecDeque<(u64, Option<Outcome>)>);
+
+impl FinishedPortals {
+    /// As many as a session can name.
+    const MAX: usize = 1000;
+
+    /// Only one that gave rows has an `outcome` to repeat.
+    pub fn add(&mut self, id: u64, outcome: Option<Outcome>) {
+        if self.0.len() == Self::MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back((id, outcome));
+    }
+
+    /// What running it once more comes to.
+    pub fn run_again(&self, id: u64) -> Flow<Outcome> {
+        match self.0.iter().find(|it| it.0 == id) {
+            Some((_, Some(outcome))) => Ok(Outcome { count: outcome.count.map(|_| 0), ..*outcome }),
+            Some(_) => fail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again"),
+            None => fail!(INVALID_CURSOR_NAME, "the portal does not exist any more"),
+        }
+    }
+}
+
+impl Work {
+    /// Lets the held answers leave. If the transaction is lost later, its cursors stay where these leave them.
+    pub fn deliver(&mut self, client: &mut dyn Client, goes_on: bool) {
+        self.answers.deliver(client, &self.configuration, goes_on);
+        self.tape.cursors.clone_from(&self.held_cursors);
+    }
+}
+
+impl Executor<'_> {
+    /// A client may send any number of steps, and even those without rows have answers.
+    #[inline]
+    pub async fn make_room_for_step(&mut self) -> Flow<()> {
+        if self.work.statement == u32::MAX {
+            let error = error!(PROGRAM_LIMIT_EXCEEDED, "the transaction has too many statements");
+            return Err(Stop::Lost(error));
+        }
+        self.relieve(false).await
+    }
+
+    /// Passes the answers on if they have grown too many to hold. `is_scanning` says that many
+    /// more rows may yet be read.
+    #[inline]
+    pub async fn relieve(&mut self, is_scanning: bool) -> Flow<()> {
+        let (held, settings) = (self.work.answers.held().len(), self.engine.settings());
+        if held < settings.stream_chunk_bytes {
+            return Ok(());
+        }
+        self.identity()?;
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
+        if is_scanning {
+            self.move_to_snapshot()?;
+        }
+        // What has left cannot be taken back, so a transaction that may yet meet a conflict holds on.
+        if held < settings.held_answer_bytes && !self.work.transaction.is_on_snapshot() {
+            return Ok(());
+        }
+        Box::pin(self.pass_on()).await
+    }
+
+    /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
+    pub fn move_to_snapshot(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        if work.expects_writes || work.wants_snapshot || work.transaction.is_on_snapshot() {
+            return Ok(());
+        }
+        work.wants_snapshot = true;
+        Err(Stop::Conflict)
+    }
+
+    /// Must follow each step. One that has become read-only between two answers must meet no conflict later.
+    pub fn follow_mode(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        let is_report =
+            work.configuration.is_read_only && work.is_interactive && !work.expects_writes;
+        if !is_report || work.transaction.is_on_snapshot() || self.origin.is_none() {
+            return Ok(());
+        }
+        work.wants_snapshot = true;
+        if work.has_read() && work.is_replayable { Err(Stop::Again) } else { Ok(()) }
+    }
+
+    /// Has a transaction that takes a lock read the latest rows, unless it has asked for one snapshot.
+    pub(crate) fn leave_snapshot(&mut self) -> Flow<()> {
+        let work = &mut *self.work;
+        if work.configuration.is_read_only || work.is_draft() || !work.transaction.is_on_snapshot()
+        {
+            return Ok(());
+        }
+        work.expect_writes();
+        Err(Stop::Conflict)
+    }
+
+    /// Sends the answers so far, in the middle of a statement.
+    pub(crate) async fn pass_on(&mut self) -> Flow<()> {
+        self.require_locks()?;
+        if self.has_unsettled_absences() {
+            Box::pin(self.settle_absences()).await?;
+        }
+        self.secure_values(true).await?;
+        let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
+        self.work.transaction.confirm().await?;
+        let released = origin.identity.locks.settle(&self.work.effects.locks);
+        if OptionFuture::from(released).await == Some(false) {
+            return Err(Stop::Lost(release_is_blocked()));
+        }
+        self.work.make_promises(self.engine);
+        self.work.deliver(origin.client, true);
+        self.work.answered_steps = self.work.step;
+        self.await_client(|client| client.flush()).await?;
+        self.check_interrupts()
+    }
+
+    /// Waits for the client, but not past an interruption or an eviction, nor for long if writers
+    /// are waiting meanwhile.
+    pub(crate) async fn await_client<T>(
+        &mut self,
+        wait: for<'c> fn(&'c mut dyn Client) -> BoxFuture<'c, Result<T, Disconnected>>,
+    ) -> Flow<T> {
+        let (engine, started) = (self.engine, self.engine.runtime().now());
+        // From now on it goes at the client's pace.
+        self.identity()?.deadline.lift();
+        self.identity()?.deadline.note_progress();
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::Client);
+        let _shown = self.identity()?.activity.wait(crate::Blockage::Client);
+        loop {
+            let (deadline, origin) = (self.next_look(), self.origin()?);
+            if let Some(result) =
+                interruptible(engine, origin.identity, Some(deadline), wait(origin.client)).await
+            {
+                return Ok(result?);
+            }
+            self.pause().await?;
+            let silence = engine.runtime().now().duration_since(started);
+            if self.work.tape.has_holds() && silence > engine.settings().holder_silence_limit {
+                let error = error!(
+                    QUERY_CANCELED,
+                    "canceling statement: the client is silent, and writers are kept out of a table"
+                );
+                return Err(Stop::Lost(error));
+            }
+        }
+    }
+}
+
+/// The cursors that were declared `WITH HOLD`, by their names.
+pub type HeldCursors = std::collections::BTreeMap<String, HeldCursor>;
+
+#[derive(Clone)]
+pub struct HeldCursor {
+    pub plan: Arc<Plan>,
+    pub rows: Arc<RowStore>,
+    pub position: usize,
+    /// The statement that has declared it, until its transaction commits.
+    pub declared_by: Option<u32>,
+    /// A role's, for what the plan and the rows have without asking. A session may have many cursors.
+    _payment: Option<Arc<Reservation>>,
+}
+
+impl HeldCursor {
+    pub fn new(plan: Arc<Plan>, rows: RowStore, statement: u32, engine: &Engine) -> Flow<Self> {
+        let bytes = plan.memory_bytes.min(GRAIN) + rows.bytes().min(GRAIN);
+        let payment = engine.role().map(|_| Reservation::for_statement(bytes, engine));
+        let _payment = payment.transpose()?.map(Arc::new);
+        Ok(Self { plan, rows: Arc::new(rows), position: 0, declared_by: Some(statement), _payment })
+    }
+}

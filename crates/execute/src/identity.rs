@@ -1,0 +1,66 @@
+//! The part of a session that its statements can see.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::Catalog;
+use conclave_plan::configuration::Configuration;
+use conclave_plan::protocol::{ChangeStage, Client, User};
+
+use crate::Canceller;
+use crate::activity::{Activity, Listing, Pid};
+use crate::deadline::Deadline;
+use crate::executor::{HeldCursors, Tenancy};
+use crate::locks::advisory::AdvisoryLocks;
+use crate::locks::oversight::Excuses;
+use crate::sequence::Drawn;
+use crate::work::Work;
+
+/// What a running statement may want to know of its session.
+pub struct Identity {
+    pub user: User,
+    pub database: String,
+    pub canceller: Canceller,
+    pub deadline: Arc<Deadline>,
+    pub excuses: Arc<Excuses>,
+    pub activity: Arc<Activity>,
+    /// Present once the session has met an engine.
+    pub listing: Option<Listing>,
+    /// What `RESET` goes back to.
+    pub startup: Arc<Configuration>,
+    /// By earlier transactions.
+    pub drawn: Drawn,
+    pub held_cursors: HeldCursors,
+    pub locks: AdvisoryLocks,
+    pub readings: parking_lot::Mutex<conclave_plan::routine::Readings>,
+    /// Present once it has tried to create a temporary object.
+    pub tenancy: parking_lot::Mutex<Option<Tenancy>>,
+}
+
+impl Identity {
+    /// Logs the changes of schema that the session has made.
+    pub fn audit(&self, catalog: &Catalog, stage: ChangeStage, client: &mut dyn Client) {
+        let mut changes = Vec::from_iter(&catalog.changes);
+        changes.dedup();
+        let is_limited = !self.user.is_administrator
+            && catalog.rights_of(self.startup.role.as_ref()).role().is_some();
+        for change in changes.into_iter().rev() {
+            if is_limited {
+                client.audit_change(change, stage);
+            } else {
+                stage.log(&self.user.name, self.pid().0.cast_unsigned(), change, None);
+            }
+        }
+    }
+
+    /// A rollback takes a cursor's declaration back, but not what was fetched from it.
+    pub fn keep_cursors(&mut self, work: &mut Work, has_committed: bool) {
+        if let Some(mut cursors) = work.tape.cursors.take() {
+            cursors.retain(|_, cursor| cursor.declared_by.take().is_none() || has_committed);
+            self.held_cursors = cursors;
+        }
+    }
+
+    pub fn pid(&self) -> Pid {
+        self.listing.as_ref().map(|listing| listing.pid).unwrap_or_default()
+    }
+}

@@ -1,0 +1,466 @@
+//! Large transactions, which are drafted on a snapshot and hold only what they write (journal 162).
+//!
+//! A transaction that writes becomes a draft when it turns out to read or to change too much. It runs
+//! first with nothing held, and catches up at its commit (`change::commit`). If what it read has
+//! changed by then, it runs again with its tables held from before its snapshot. No load of writers
+//! can end that run. Only a death or another large change can, and after a few of those it fails, and
+//! lets the writers in.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path, Rights, Table};
+use conclave_plan::configuration::Configuration;
+use conclave_plan::memory::size_of_values;
+use conclave_plan::plan::{Builtin, Expression, Operation, Slot, Task};
+use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_transaction::{FreshTree, Purpose, TreeId};
+use conclave_value::Value;
+
+use super::newcomers::Newcomers;
+use crate::Engine;
+use crate::executor::{Authority, Executor};
+use crate::locks::oversight::Title;
+use crate::sequence::Drawn;
+use crate::work::Work;
+
+/// The run that made it a draft, and its first as one.
+const RUNS_BESIDE_DRAFTS: u32 = 2;
+/// After so many runs a draft holds its tables from the start, whatever has ended them.
+const RUNS_WITHOUT_HOLDS: u32 = 4;
+const RUNS_MAX: u32 = 256;
+/// How many runs may be lost while writers wait, not counting those that ended to hold another table.
+const RUNS_UNDER_HOLDS_MAX: u32 = 8;
+
+/// A writer that has scanned so many times as much as makes a reader long becomes a draft: at its first
+/// conflict, or at once.
+const LONG_AFTER_CONFLICT: usize = 2;
+const LONG_AT_ONCE: usize = 32;
+
+/// Each watch costs every round its own messages. Beyond these, a statement's reads go into the footprint.
+const WATCHES_MAX: usize = 64;
+const WATCHED_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Draft {
+    // What earlier runs have taught.
+    runs: Runs,
+    pub(crate) holds_first: bool,
+    /// It has read tables that it does not write.
+    pub(crate) reads_others: bool,
+    pub newcomers: Newcomers,
+    /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
+    pub oid_floor: Oid,
+
+    // The rest belongs to one run.
+    /// The catalog of its first snapshot.
+    pub base: Arc<Catalog>,
+    /// The tables of `base` whose rows or definitions it changes, by the trees of their rows.
+    pub targets: BTreeSet<TreeId>,
+    /// Those that it only reads, and must hold all the same for its last round.
+    pub guarded: Vec<TreeId>,
+    pub watches: Vec<Watch>,
+    /// How many of the rows that it has locked it has compared with the latest.
+    pub(crate) rows_compared: usize,
+    pub has_patched: bool,
+    pub has_patched_a_delete: bool,
+    pub changed: BTreeSet<ObjectKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Space {
+    Ample,
+    /// As the next, and so does a delete of few rows, however wide. Its patch would have little in it, and
+    /// the rows that lie between would have to be flushed.
+    Scarce,
+    /// A patch takes a whole extent for each tree, so smaller changes go through the leaves.
+    Tight,
+    /// All do, since deleting there may need no room.
+    Full,
+}
+
+/// Those that have been lost.
+#[derive(Clone, Copy, Default)]
+struct Runs {
+    all: u32,
+    /// Those that held no more tables than one before them.
+    in_vain: u32,
+    under_holds: u32,
+    /// The most tables that any has held at its snapshot.
+    most_holds: usize,
+}
+
+impl Draft {
+    /// Whether it has lost as many runs as it may under holds.
+    pub(crate) fn has_lost_often(&self) -> bool {
+        self.runs.in_vain >= RUNS_UNDER_HOLDS_MAX
+    }
+
+    pub(crate) fn watched_bytes(&self) -> usize {
+        let bytes = |watch: &Watch| match &watch.concern {
+            Concern::Condition(condition) => condition.memory_bytes(),
+            _ => size_of::<Watch>(),
+        };
+        self.watches.iter().map(bytes).sum()
+    }
+
+    /// The tables that its last run changed, if that was lost and writers are still let in.
+    pub(crate) fn contested(&self) -> Vec<TreeId> {
+        let is_again = self.runs.all >= RUNS_BESIDE_DRAFTS && !self.holds_first;
+        self.targets.iter().copied().filter(|_| is_again).collect()
+    }
+}
+
+impl Runs {
+    /// Counts one that had so many `holds`, and says whether there may be another.
+    fn lose(&mut self, holds: usize) -> bool {
+        self.all += 1;
+        self.in_vain += u32::from(holds <= self.most_holds);
+        self.under_holds += u32::from((1..=self.most_holds).contains(&holds));
+        self.most_holds = self.most_holds.max(holds);
+        self.in_vain < RUNS_MAX && self.under_holds < RUNS_UNDER_HOLDS_MAX
+    }
+}
+
+/// A table that was read without keeping its keys, and what to do when one of its rows changes.
+pub struct Watch {
+    pub table: Arc<Table>,
+    pub concern: Concern,
+    pub circumstances: Circumstances,
+}
+
+/// All of a session that the expressions of a watch can depend on, or change.
+#[derive(Clone)]
+pub struct Circumstances {
+    configuration: Arc<Configuration>,
+    authority: Authority,
+    drawn: Drawn,
+    is_called_with_name: bool,
+}
+
+pub enum Concern {
+    /// No row that passes this, or used to, may change.
+    Condition(Box<Condition>),
+    /// Rows must pass the table's checks.
+    Checks,
+    /// Rows must have a parent. If `is_new` is false, only the draft can have taken it away.
+    Parent { key: ForeignKey, parent: Arc<Table>, is_new: bool },
+    /// The entries of these private trees must follow.
+    Trees(Arc<Rebuild>, Vec<FreshTree>),
+}
+
+/// How some of a table's trees are made from its rows, when it gets a new definition.
+pub struct Rebuild {
+    pub new: Arc<Table>,
+    pub paths: Vec<Path>,
+    pub filler: Option<Filler>,
+    /// Those that the filler may draw from, by name and tree.
+    pub sequences: BTreeSet<(String, TreeId)>,
+}
+
+/// Gives the values of some columns, all from the old row in its first slots.
+pub struct Filler {
+    pub values: Vec<(usize, Expression)>,
+    pub slot_count: usize,
+    pub calls_routines: bool,
+}
+
+impl Filler {
+    pub(crate) fn is_volatile(&self) -> bool {
+        self.values.iter().any(|(_, value)| value.is_volatile())
+    }
+
+    fn reads_clock(&self) -> bool {
+        let is_clock = |part: &Expression| {
+            matches!(&part.operation, Operation::Task(task)
+                if matches!(**task, Task::Builtin(Builtin::Clock)))
+        };
+        self.values.iter().any(|(_, value)| value.any(&is_clock))
+    }
+}
+
+/// A scan's, with all that it needs to be evaluated later.
+pub struct Condition {
+    pub path: Path,
+    /// The encoded values that the first columns of the path may have, in order.
+    pub prefixes: Vec<Vec<u8>>,
+    pub filter: Vec<Expression>,
+    pub slots: Vec<Value>,
+    pub base: Slot,
+}
+
+impl Condition {
+    fn memory_bytes(&self) -> usize {
+        let prefixes = self.prefixes.iter().map(|it| size_of_val(it) + it.len());
+        size_of_values(&self.slots) + prefixes.sum::<usize>()
+    }
+}
+
+impl Work {
+    pub fn is_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn is_draft_with_changes(&self) -> bool {
+        self.is_draft() && (self.transaction.has_writes() || self.has_set_by_row())
+    }
+
+    pub fn draft(&mut self) -> &mut Draft {
+        self.draft.as_deref_mut().expect("it is a draft")
+    }
+
+    fn has_scanned(&self, engine: &Engine, times: usize) -> bool {
+        let long = engine.database().settings().long_read_leaves.saturating_mul(times);
+        self.transaction.scanned_leaves() > long && self.expects_writes && self.is_replayable
+    }
+
+    /// Whether its next run, after a conflict, should be a draft. One that loads its own new tables scans
+    /// nothing, but loses to any change of schema.
+    pub fn is_long_writer(&self, engine: &Engine) -> bool {
+        self.has_scanned(engine, LONG_AFTER_CONFLICT)
+            || (self.tape.failures.has_been_in_bulk() && self.transaction.keeps_losing())
+    }
+
+    /// Whether a replay may have differed only because it has left the snapshot on which its queries were planned
+    /// by cost, so that their rows came in another order. A draft has one.
+    pub fn may_need_its_plans(&self) -> bool {
+        self.first_planned_by_cost.is_some()
+            && self.is_replayable
+            && self.expects_writes
+            && self.answers.is_replaying()
+            && !self.is_draft()
+    }
+
+    /// The session's role, unless that may do anything.
+    pub(crate) fn restricted_role(&self) -> Option<Oid> {
+        match self.catalog.rights_of(self.configuration.role.as_ref()) {
+            Rights::None => Some(NEW_OID),
+            rights => rights.role().map(|role| role.oid),
+        }
+    }
+
+    /// Whether the session's role may do so by its own grants.
+    fn may_write(&self, table: &Table) -> bool {
+        self.title_to(table) > Title::Lent
+    }
+
+    pub(crate) fn title_to(&self, table: &Table) -> Title {
+        Title::of(self.catalog.rights_of(self.configuration.role.as_ref()), table)
+    }
+
+    /// Keeps the measures against its next conflict off the tables that its role may not write. Returns
+    /// whether it has to become a draft instead.
+    pub fn spare_other_tables(&mut self) -> bool {
+        if !self.expects_writes || !self.transaction.keeps_losing() {
+            return false;
+        }
+        if self.restricted_role().is_none() {
+            return false;
+        }
+        // A routine may have lent it the right.
+        let may_write = |table: &Table| self.written.contains(&table.tree) || self.may_write(table);
+        let others = self.catalog.tables().filter(|table| !may_write(table));
+        let trees = others.flat_map(|table| table.trees()).collect();
+        self.transaction.spare(trees)
+    }
+
+    /// The next run will be one. It is expected to read just these tables, and those related to them.
+    pub fn start_drafting(&mut self, engine: &Engine, tables: Option<Vec<Arc<Table>>>) {
+        let mut trees = Vec::new();
+        for table in tables.iter().flatten() {
+            let parents =
+                table.foreign_keys.iter().filter_map(|key| self.catalog.table(&key.parent).ok());
+            let children = self.catalog.referrers(table).iter().map(|referrer| &referrer.child);
+            trees.extend(parents.chain(children).chain([table]).flat_map(|it| it.trees()));
+        }
+        self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
+        (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
+        if self.has_only_newcomers(engine) {
+            self.draft().newcomers.expect();
+        }
+    }
+
+    /// Has the next run use less space for patches. Returns false if that cannot help.
+    pub fn spare_space(&mut self) -> bool {
+        let Some(draft) = self.draft.as_ref().filter(|_| self.is_replayable) else { return false };
+        self.space = match self.space {
+            Space::Ample if draft.has_patched_a_delete => Space::Scarce,
+            Space::Ample if draft.has_patched => Space::Tight,
+            Space::Scarce | Space::Tight if draft.has_patched_a_delete => Space::Full,
+            Space::Scarce => Space::Tight,
+            _ => return false,
+        };
+        self.tape.loads.clear();
+        true
+    }
+
+    /// A transaction that can run again first leaves the disks' slack to those that cannot wait.
+    pub(crate) fn purpose_of_patch(&self, is_delete: bool) -> Purpose {
+        match is_delete {
+            _ if self.space == Space::Ample && self.is_replayable => Purpose::Tidying,
+            true => Purpose::FlushingDeletes,
+            false => Purpose::Growth,
+        }
+    }
+
+    /// Goes back to the start. It takes no measures on pages, as a draft has none.
+    pub(crate) fn redraft(&mut self, engine: &Engine) -> Flow<()> {
+        let (is_stale, reads_others) =
+            (self.transaction.is_stale(), !self.tables_only_read().is_empty());
+        let base = self.draft().base.clone();
+        let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
+        if holds > self.draft().runs.most_holds {
+            self.tape.spending.note_progress();
+        }
+        let draft = self.draft();
+        if !draft.runs.lose(holds) {
+            return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
+        }
+        draft.holds_first |= is_stale || draft.runs.all > RUNS_WITHOUT_HOLDS;
+        draft.reads_others |= reads_others;
+        if draft.runs.all == RUNS_WITHOUT_HOLDS {
+            self.transaction.expect_draft_of(None);
+        }
+        self.rewind(engine);
+        Ok(())
+    }
+
+    pub(crate) async fn begin_draft(&mut self) -> Flow<()> {
+        let Draft { runs, holds_first, reads_others, oid_floor, .. } = *self.draft();
+        let newcomers = std::mem::take(&mut self.draft().newcomers);
+        *self.draft() =
+            Draft { runs, holds_first, reads_others, newcomers, oid_floor, ..Draft::default() };
+        Ok(self.transaction.begin_draft(!holds_first).await?)
+    }
+
+    pub(crate) fn watch_count(&self) -> usize {
+        self.draft.as_ref().map_or(0, |draft| draft.watches.len())
+    }
+
+    /// Counts every late row against the draft, in the tables whose watches could no longer judge one as
+    /// their statements would have. Those before the `first` are left alone.
+    fn give_up_watches(&mut self, first: usize, is_misled: impl Fn(&Concern) -> bool) {
+        let watches = self.draft.iter().flat_map(|draft| &draft.watches).skip(first);
+        for watch in watches.filter(|watch| is_misled(&watch.concern)) {
+            self.transaction.read_whole(watch.table.tree);
+        }
+    }
+
+    /// A late child would be judged by parents that came only after its watch's statement.
+    pub(crate) fn note_new_rows_in_draft(&mut self, table: &Table) {
+        // By its oid, since a table whose rows have been written anew may keep the index that is referred to.
+        let refers =
+            |it: &Concern| matches!(it, Concern::Parent { parent, .. } if parent.oid == table.oid);
+        self.give_up_watches(0, refers);
+    }
+
+    /// Or by parents that a rollback has brought back. The client has had the statement's answer all the same.
+    pub(crate) fn note_rollback_in_draft(&mut self, watches_before: usize) {
+        self.give_up_watches(watches_before, |it| matches!(it, Concern::Parent { .. }));
+    }
+
+    /// A late row would be numbered after what is now done with the sequence, or seen of it.
+    pub(crate) fn note_sequence_in_draft(&mut self, tree: TreeId) {
+        let may_draw = |it: &Rebuild| it.sequences.iter().any(|(_, own)| *own == tree);
+        self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if may_draw(it)));
+    }
+
+    /// A late row would be stamped with a time after the one that is now read.
+    pub(crate) fn note_clock_in_draft(&mut self) {
+        let stamps = |it: &Rebuild| it.filler.as_ref().is_some_and(Filler::reads_clock);
+        self.give_up_watches(0, |it| matches!(it, Concern::Trees(it, _) if stamps(it)));
+    }
+
+    /// The tables that a draft has read and does not change, by the trees of their rows.
+    pub(crate) fn tables_only_read(&self) -> Vec<TreeId> {
+        let (Some(draft), read) = (&self.draft, self.transaction.trees_read()) else {
+            return Vec::new();
+        };
+        let is_read =
+            |table: &&Arc<Table>| table.trees().any(|tree| read.binary_search(&tree).is_ok());
+        let tables = draft.base.tables().filter(is_read).map(|table| table.tree);
+        tables.filter(|tree| !draft.targets.contains(tree)).collect()
+    }
+}
+
+impl Executor<'_> {
+    /// Has the transaction run again as a draft, unless it is one. It will read at least `tables`.
+    pub(crate) fn require_draft(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        if self.work.is_draft() {
+            return Ok(());
+        }
+        self.identity()?;
+        self.work.subjects.extend_from_slice(tables);
+        Err(Stop::Long)
+    }
+
+    /// Checking what it has read would take many leaves from those who write them.
+    pub(crate) fn draft_if_long(&mut self) -> Flow<()> {
+        if self.work.has_scanned(self.engine, LONG_AT_ONCE) {
+            self.require_draft(&[])
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Ends reads that were excused from a draft's footprint. Only a statement that succeeded is watched.
+    pub fn watch<T>(
+        &mut self,
+        table: &Arc<Table>,
+        outcome: &Flow<T>,
+        concern: impl FnOnce(&T) -> Concern,
+    ) {
+        self.work.transaction.excuse(&[]);
+        let Ok(result) = outcome else { return self.work.transaction.read_whole(table.tree) };
+        let (concern, circumstances) = (concern(result), self.circumstances());
+        self.work.draft().watches.push(Watch { table: table.clone(), concern, circumstances });
+    }
+
+    pub(crate) fn has_room_to_watch(&self, condition: &Condition) -> bool {
+        let draft = self.work.draft.as_ref().expect("it is a draft");
+        let has_room = draft.watches.len() < WATCHES_MAX
+            && draft.watched_bytes() + condition.memory_bytes() <= WATCHED_BYTES_MAX;
+        if !has_room {
+            self.engine.runtime().probe("sql: a draft had no room for another watch");
+        }
+        has_room
+    }
+
+    fn circumstances(&self) -> Circumstances {
+        let (configuration, drawn) = (self.work.configuration.clone(), self.work.drawn.clone());
+        let is_called_with_name = self.work.context.is_called_with_name;
+        Circumstances {
+            configuration,
+            authority: self.authority.clone(),
+            drawn,
+            is_called_with_name,
+        }
+    }
+
+    /// Returns those that there were.
+    pub(crate) fn adopt_circumstances(&mut self, new: Circumstances) -> Circumstances {
+        let (old, lasting) = (self.circumstances(), self.work.lasting.take());
+        self.work.configure(new.configuration, lasting);
+        self.work.context.is_called_with_name = new.is_called_with_name;
+        // Its own sequences never go back, or they would give values twice.
+        let own = std::mem::take(&mut self.work.drawn.own);
+        (self.authority, self.work.drawn) = (new.authority, new.drawn);
+        self.work.drawn.own = own;
+        old
+    }
+
+    /// What is read from a tree that is being built cannot be told from the changes that it has yet to
+    /// follow. So none may come.
+    pub(crate) fn note_use_in_draft(&mut self, table: &Table, may_use_indexes: bool) {
+        let Work { catalog, draft, transaction, .. } = &mut *self.work;
+        catalog.note_name(&table.name);
+        for watch in draft.iter().flat_map(|draft| &draft.watches) {
+            if let Concern::Trees(_, trees) = &watch.concern
+                && (trees.iter().any(|it| it.id() == table.tree)
+                    || (may_use_indexes && watch.table.tree == table.tree))
+            {
+                transaction.read_whole(watch.table.tree);
+            }
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Transactions that read or change too much to be validated row by row (invariant 4).
+
+pub mod draft;
+pub mod gaps;
+pub mod newcomers;

@@ -1,0 +1,99 @@
+//! Runs plans and programs on a transaction of the layer below.
+//!
+//! An [`Engine`] is what the sessions of one incarnation share. A statement is parsed once for each instance
+//! (`statement`), and run by an `executor` on its transaction's `work`: `query` reads rows, `change` changes them,
+//! `define` changes the schema, and `routine` runs PL/pgSQL. What an operator holds is in `spill`.
+//!
+//! # Invariants
+//!
+//! `plan`, `execute` and `session` number their invariants together, so a number means the same in all three.
+//!
+//! - **1. Nothing that depends on data leaves unconfirmed.** Statements run on optimistic reads that
+//!   may not fit together. So rows, notices and errors alike are held in `answers`, and delivered
+//!   only after the transaction's `confirm` or `commit` has succeeded. The errors that bypass this
+//!   (cancellation, eviction, giving up) say nothing about data.
+//! - **3. Every transaction reads the schema version first, and every change of the catalog raises
+//!   it.** So a change of schema is atomic on all instances, with no message sent. A catalog is
+//!   shared only if its version is committed, and used only by a transaction that read that
+//!   version, or else as a hint.
+//! - **4. A table is read outside the transaction only while nobody else can change it:** its trees
+//!   are the transaction's own, or a committed hold keeps writers out. A hold ends with its
+//!   transaction, or with its instance's membership. **A draft takes its place in history at a
+//!   snapshot** at which its reads are true, and from which until its commit nobody can use what it
+//!   writes (`large::draft`, `change::commit`), or be told of the schema that it replaces (`large::newcomers`).
+//!   No backup is of that time (`large::gaps`).
+//! - **5. A row and its index entries change together,** in one function (`write_row`) or one bulk
+//!   load, and are committed by one transaction. [`Engine::check`] is this invariant's twin.
+//! - **6. A statement does not see its own changes.** They are worked out before any is made, or else
+//!   it reads as of a savepoint at its start. Its stable functions read likewise; its volatile ones
+//!   see all that has been done so far.
+//!   **What it names once it evaluates once.** Two runs of a query may differ, so one that is read
+//!   in several places is spooled (`plan::Spooled`), unless it `is_repeatable`. A routine's search
+//!   path holds for all that runs inside it.
+//!   **Nothing is done ahead of need if anything could tell:** a change in `WITH` (`change::interleave`),
+//!   a cursor's rows (`Executor::may_read_ahead`), a loop's (`routine::loops`), those of a function in a select list
+//!   (`routine::Paused`), or the error that a spool meets.
+//! - **8. Whatever is not supported fails with 0A000.** Memory, nesting and waits are bounded, and
+//!   every loop yields its thread and notices cancellation; what cannot pause, from parsing on, burns fuel
+//!   under a watch (`executor::interrupts`), and is kept by no cache if it is stopped. No request outlives its incarnation: it
+//!   ends with 57P03, or with 08007 if it may have committed. So does one that failures have blocked for
+//!   `request_limit` in all, and nothing that follows its run waits beyond that (`deadline`).
+//! - **9. Code has no rights until it is given a principal** (`executor::authority`), and a session knows
+//!   its role by an identifier that no later role has. Nothing is predicted, forwarded or queued for
+//!   before the rights to it have been checked.
+//! - **12. A stored text means what it meant when it was made.** Every statement that changes the schema
+//!   binds again the texts that name what it changed (`define::meanings`).
+//! - **13. A client cannot tell that its transaction ran twice, but for gaps in a sequence.** This is all that
+//!   a statement can touch outside its transaction, and why that holds for each:
+//!   - *Answers, notices and the data of a `COPY`:* invariants 1 and 2; the data is kept on the tape.
+//!   - *Settings, `currval` and held cursors:* each run starts from the session's, and changes a copy.
+//!   - *Prepared statements and portals' names* are resolved once, before the first run.
+//!   - *`now()` and random numbers* say nothing about other transactions, and are simply repeated.
+//!   - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
+//!     and all that led up to them is the same (`sequence::order`). A draw counts as a read of the schema version.
+//!   - *Sessions, locks and timings* are repeated in a replay (`replay::sights`).
+//!   - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
+//!   - *`setval`* takes effect with the commit or the confirmed rollback. If its answer leaves earlier, or
+//!     one that may show a value which rests on it, it is carried out first, and every later run must call it
+//!     just so (`sequence::place`). Where there can be no later run, it moves the sequence's row and ends all stocks.
+//!     What even that cannot show goes onwards although the transaction is lost (`sequence::promise`).
+//!   - *Advisory locks:* when answers leave, the session has just those that the run claims
+//!     (`locks::advisory`).
+//!   - *Holds and places in row queues* only make others wait, and end with the transaction.
+//!   - *New trees and kept loads* are private until the commit, and used again only for the same.
+//!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
+//!     must choose the same (`replay::signal`).
+//!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
+//!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
+//!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
+//!     A run that one step ends by its own doing is charged to no other.
+
+pub mod activity;
+pub mod answers;
+mod busiest;
+mod cancel;
+pub mod change;
+mod check;
+pub mod deadline;
+pub mod define;
+mod engine;
+pub mod executor;
+mod identity;
+pub mod large;
+mod loader;
+pub mod locks;
+pub mod query;
+pub mod replay;
+pub mod routine;
+pub mod sequence;
+mod spill;
+pub mod statement;
+mod system;
+pub mod work;
+
+pub use activity::{Blockage, Pid, Progress, Report, Stage};
+pub use busiest::Busy;
+pub use cancel::Canceller;
+pub use deadline::Pace;
+pub use engine::{Engine, Login, Settings, WeakEngine};
+pub use identity::Identity;

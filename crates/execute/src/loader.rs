@@ -1,0 +1,121 @@
+//! Keeps an instance's one catalog up to date.
+//!
+//! After a change of schema every transaction finds a new version at about the same moment. One
+//! task reads what has changed, and they all wait for that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use conclave_plan::catalog::{Catalog, SchemaVersion, read_version};
+use conclave_plan::stop::{Flow, Stop, not_serving};
+use conclave_runtime::{Instant, Watched};
+use conclave_transaction::Transaction;
+use conclave_value::Result;
+use parking_lot::Mutex;
+
+use crate::Engine;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Filled in when a load ends.
+type Outcome = Watched<Option<Result<()>>>;
+
+#[derive(Default)]
+pub struct Loader {
+    /// The newest committed catalog that any transaction here has seen.
+    latest: ArcSwap<Catalog>,
+    under_way: Mutex<Option<Outcome>>,
+    polled_at: Mutex<Option<Instant>>,
+}
+
+impl Loader {
+    /// It may be out of date.
+    pub fn latest(&self) -> Arc<Catalog> {
+        self.latest.load_full()
+    }
+
+    /// For those who wait for a change. They may be thousands, so few of them look for themselves.
+    pub async fn poll(&self, engine: &Engine) -> Flow<Arc<Catalog>> {
+        let now = engine.runtime().now();
+        let is_due = {
+            let mut last = self.polled_at.lock();
+            last.take_if(|last| now >= *last + POLL_INTERVAL);
+            let is_due = last.is_none();
+            last.get_or_insert(now);
+            is_due
+        };
+        if is_due { engine.current_catalog().await } else { Ok(self.latest()) }
+    }
+
+    /// The catalog of the `version` that `transaction` has just read. `known` is a committed one
+    /// from before the transaction began.
+    pub(crate) async fn catalog_at(
+        &self,
+        engine: &Engine,
+        version: SchemaVersion,
+        known: &Catalog,
+        transaction: &mut Transaction,
+    ) -> Flow<Arc<Catalog>> {
+        loop {
+            let latest = self.latest();
+            if latest.version == version {
+                return Ok(latest);
+            } else if latest.version > version && transaction.is_on_snapshot() {
+                engine.runtime().probe("sql: loaded an older catalog for a snapshot");
+                return Ok(Arc::new(known.catch_up(transaction, version).await?));
+            } else if latest.version > version {
+                return Err(Stop::Conflict);
+            }
+            let outcome = self.join_load(engine);
+            // No page is kept from others during the wait.
+            transaction.confirm().await?;
+            tokio::select! {
+                biased;
+                loaded = outcome.wait_for(Option::clone) => loaded.map_err(Stop::Lost)?,
+                // That ends the task which loads.
+                () = engine.database().evicted() => return Err(Stop::Lost(not_serving())),
+            }
+        }
+    }
+
+    /// The load is a task of its own, so that no client's cancellation or throttle delays the others.
+    fn join_load(&self, engine: &Engine) -> Outcome {
+        let mut under_way = self.under_way.lock();
+        if let Some(outcome) = &*under_way {
+            return outcome.clone();
+        }
+        let (outcome, own) = (under_way.insert(Outcome::default()).clone(), engine.clone());
+        let told = outcome.clone();
+        drop(under_way);
+        engine.runtime().spawn(async move {
+            let result = own.catalogs().load(&own).await.map_err(Stop::into_error);
+            *own.catalogs().under_way.lock() = None;
+            told.set(Some(result));
+        });
+        outcome
+    }
+
+    async fn load(&self, engine: &Engine) -> Flow<()> {
+        let (old, mut transaction) = (self.latest(), engine.database().begin_for_system());
+        let new = loop {
+            let attempt = async {
+                let version = read_version(&mut transaction).await?;
+                let patches = transaction.patch_count().await?;
+                let new = old.catch_up(&mut transaction, version).await?;
+                // Whoever goes by this version must not read a tree as it was before a patch.
+                engine.database().heed_patches(patches).await?;
+                Ok(new)
+            };
+            match attempt.await {
+                Err(Stop::Conflict) => transaction.restart().await?,
+                loaded => break loaded?,
+            }
+        };
+        assert!(new.version >= old.version, "invariant 3: the schema version went back");
+        engine.runtime().probe("sql: loaded the catalog");
+        engine.stocks().forget_dropped(&new);
+        self.latest.store(Arc::new(new));
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Has a report begin outside the moments in which a large commit keeps readers out of a table.
+//!
+//! A snapshot from such a moment can never read that table if the commit comes, so its transaction would have to begin
+//! again on a later one, when its client may have seen answers. Most of these holds are short, and are waited out. One that
+//! has proved long delays no further report. If that ends without a commit, the snapshot is good after all.
+
+use std::time::Duration;
+
+use conclave_plan::catalog::{Catalog, Exclusion, Hold, SchemaVersion};
+use conclave_plan::stop::{Flow, Stop};
+use conclave_runtime::Instant;
+use parking_lot::Mutex;
+
+use crate::Engine;
+use crate::executor::Executor;
+use crate::large::newcomers::note_key_of_table;
+use crate::work::Work;
+
+const PATIENCE: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The tokens of the holds that were there when a report last tired of waiting.
+#[derive(Default)]
+pub struct LastingBars(Mutex<Vec<u64>>);
+
+/// Holds of the snapshots with a version of the schema, which have since ended without a commit.
+#[derive(Default)]
+pub(crate) struct VoidBars(Vec<(SchemaVersion, Hold)>);
+
+fn bars(catalog: &Catalog) -> impl Iterator<Item = u64> {
+    catalog.holds().filter(|hold| hold.excludes == Exclusion::Readers).map(|hold| hold.token)
+}
+
+impl Work {
+    pub(crate) fn void_bars(&self) -> impl Iterator<Item = Hold> {
+        let version = self.effects.order.version;
+        self.tape.void_bars.0.iter().filter(move |it| it.0 == version).map(|it| it.1)
+    }
+
+    /// Whether the catalog that has just been read has a hold that is worth waiting for.
+    pub(crate) fn begins_barred(&self, engine: &Engine) -> bool {
+        let is_report =
+            self.is_interactive && self.transaction.is_on_snapshot() && !self.is_draft();
+        is_report
+            && self.void_bars().next().is_none()
+            && bars(&self.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
+    }
+
+    /// Returns whether the holds of the run's catalog have ended in time.
+    pub(crate) async fn outwait_bars(&mut self, engine: &Engine, since: Instant) -> Flow<bool> {
+        let (runtime, lasting) = (engine.runtime(), &engine.lasting_bars().0);
+        let awaited = Vec::from_iter(bars(&self.catalog).filter(|it| !lasting.lock().contains(it)));
+        while runtime.now() < since + PATIENCE {
+            runtime.sleep(POLL_INTERVAL).await;
+            let catalog = engine.catalogs().poll(engine).await?;
+            if !bars(&catalog).any(|it| awaited.contains(&it)) {
+                return Ok(true);
+            }
+        }
+        *lasting.lock() = bars(&self.catalog).collect();
+        Ok(false)
+    }
+}
+
+impl Executor<'_> {
+    /// Waits for a hold that has kept a statement from reading its table. The run cannot go on from there.
+    pub async fn outlast_hold(&mut self, hold: Hold) -> Flow<()> {
+        self.outlast_bar(hold, &note_key_of_table(hold.tree)).await?;
+        self.work.tape.void_bars.0.push((self.work.effects.order.version, hold));
+        // Only answers that have left tie it to its snapshot.
+        Err(if self.work.answers.given().is_some() { Stop::Unbarred } else { Stop::Conflict })
+    }
+}

@@ -1,0 +1,553 @@
+//! Keeps others out of a table that a large transaction changes.
+//!
+//! A hold is an entry of the catalog, committed by a transaction of its own. Committing it raises
+//! the schema version, so every transaction that has not seen it fails its check and sees it next time;
+//! and writers that see it wait. From then on the table stands still. A hold may make readers wait
+//! too, or else only other drafts. A hold is void once its instance is no longer a member, because that instance can
+//! never commit what it built.
+//!
+//! A role's holds on tables that it may not write itself are short, if anybody waits (`oversight`).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::catalog::{Catalog, Edit, Exclusion, Hold, Object, Oid, Table, write_change};
+use conclave_plan::plan::LockRequest;
+use conclave_plan::stop::{Flow, Stop, fail};
+use conclave_profile::Wait;
+use conclave_runtime::Bug;
+use conclave_transaction::{Error, Transaction, TreeId};
+use conclave_value::Value;
+
+use super::oversight::{Oversight, Terms, Title};
+use crate::Engine;
+use crate::activity::{Blockage, rest_of};
+use crate::executor::Executor;
+use crate::large::gaps::stay_in;
+use crate::work::Work;
+
+/// With its rest, this lets a role change its password once a second.
+const OWN_CHANGE_SPAN: Duration = Duration::from_millis(200);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
+const WAIT_ON_HUB: Duration = Duration::from_secs(1);
+
+/// The holds that one transaction has asked for. They are removed when this is dropped.
+pub struct Holds {
+    engine: Engine,
+    pub(crate) token: u64,
+    oversight: Option<Oversight>,
+    /// Those against readers that a backup may weaken (`gaps`).
+    pub(crate) revocable: Vec<TreeId>,
+}
+
+impl Holds {
+    pub fn new(engine: &Engine, restricted_role: Option<Oid>) -> Self {
+        let token = engine.runtime().random() & !1 | u64::from(restricted_role.is_some());
+        Self { engine: engine.clone(), token, oversight: None, revocable: Vec::new() }
+    }
+
+    pub fn includes(&self, hold: &Hold) -> bool {
+        (hold.member, hold.token) == (self.engine.database().me(), self.token)
+    }
+
+    pub fn count_in(&self, catalog: &Catalog) -> usize {
+        catalog.holds().filter(|it| self.includes(it) && it.stops_writers()).count()
+    }
+}
+
+impl Drop for Holds {
+    fn drop(&mut self) {
+        let (engine, token) = (self.engine.clone(), self.token);
+        self.engine.runtime().spawn(async move {
+            let (database, me) = (engine.database(), engine.database().me());
+            let release = |catalog: &Catalog| {
+                removal(catalog, |hold| hold.member == me && hold.token == token)
+            };
+            while change_holds(&engine, release).await.is_err()
+                && database.is_member(me).await == Ok(true)
+            {
+                engine.runtime().sleep(POLL_INTERVAL_MAX).await;
+            }
+        });
+    }
+}
+
+/// A table that a `LOCK` of this run has held.
+pub(crate) struct Locked {
+    pub statement: u32,
+    oid: u32,
+    tree: TreeId,
+    pub is_undone: bool,
+}
+
+/// What has become of the `LOCK`s of earlier runs.
+#[derive(Default)]
+pub(crate) struct TableLocks {
+    /// The statements that were rolled back, and whose tables were given up. They lock nothing any more.
+    undone: BTreeSet<u32>,
+    /// The tables of whose present holds word has been left.
+    noted: BTreeSet<TreeId>,
+}
+
+impl Work {
+    /// Ends the holds that only statements which are now rolled back have asked for. What has been loaded into
+    /// a table rests on its hold, so that is kept, as is that of a table which has been emptied or written anew.
+    pub async fn give_up_tables(&mut self, engine: &Engine) -> Flow<()> {
+        let locked = &self.effects.locked;
+        let is_kept = |one: &Locked| {
+            locked.iter().any(|it| it.tree == one.tree && !it.is_undone)
+                || self.tape.loads.iter().any(|load| load.table == one.oid)
+                || !self.catalog.tables().any(|it| it.tree == one.tree && !self.is_fresh(it.tree))
+        };
+        let undone = locked.iter().filter(|it| it.is_undone && !is_kept(it));
+        let can_run_again = self.is_replayable && !self.has_outgrown_replay(engine);
+        let (Some(holds), true) = (&self.tape.holds, can_run_again) else {
+            return Ok(());
+        };
+        let (trees, statements): (Vec<_>, Vec<_>) =
+            undone.map(|it| (it.tree, it.statement)).unzip();
+        if statements.iter().all(|it| self.tape.table_locks.undone.contains(it)) {
+            return Ok(());
+        }
+        let owner = (engine.database().me(), holds.token);
+        let is_own = |hold: &Hold| (hold.member, hold.token) == owner;
+        let release =
+            |catalog: &Catalog| removal(catalog, |it| is_own(it) && trees.contains(&it.tree));
+        if !change_holds(engine, release).await?.holds().any(is_own) {
+            self.tape.holds = None;
+        }
+        self.tape.table_locks.undone.extend(statements);
+        Ok(())
+    }
+
+    /// Whether this run takes tables to stand still that no longer do, so that it must not go on.
+    pub fn has_given_up_tables(&self) -> bool {
+        self.effects.locked.iter().any(|it| self.tape.table_locks.undone.contains(&it.statement))
+    }
+}
+
+type HoldChanges = Vec<(TreeId, Option<Hold>)>;
+
+pub(crate) fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
+    catalog.holds().filter(|hold| is_void(hold)).map(|hold| (hold.tree, None)).collect()
+}
+
+/// Commits the changes that `decide` makes for the current catalog, and returns the result.
+pub(crate) async fn change_holds(
+    engine: &Engine,
+    decide: impl Fn(&Catalog) -> HoldChanges,
+) -> Flow<Arc<Catalog>> {
+    async fn attempt(
+        engine: &Engine,
+        transaction: &mut Transaction,
+        decide: &impl Fn(&Catalog) -> HoldChanges,
+    ) -> Flow<Arc<Catalog>> {
+        let mut catalog = engine.read_catalog(transaction).await?;
+        for (tree, hold) in decide(&catalog) {
+            let edit = match (hold, catalog.hold_on(tree)) {
+                (Some(new), _) => Edit::Put(Object::Hold(new)),
+                (None, Some(old)) => Edit::Remove(Object::Hold(old)),
+                (None, None) => continue,
+            };
+            catalog = write_change(transaction, &catalog, edit).await?.into();
+        }
+        // Whatever became of the hold, the transaction that wants it has had no effect.
+        match transaction.commit().await {
+            Ok(()) => Ok(catalog),
+            Err(Error::Unknown) => Err(Error::Unavailable.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+    let mut transaction = engine.database().begin();
+    loop {
+        match attempt(engine, &mut transaction, &decide).await {
+            Err(Stop::Conflict) => transaction.restart().await?,
+            other => return other,
+        }
+    }
+}
+
+impl Executor<'_> {
+    pub(crate) fn is_mine(&self, hold: Hold) -> bool {
+        let holds = self.work.tape.holds.as_ref();
+        holds.is_some_and(|holds| {
+            holds.token == hold.token && self.engine.database().me() == hold.member
+        })
+    }
+
+    pub(crate) fn hold_token(&self) -> Option<u64> {
+        self.work.tape.holds.as_ref().map(|holds| holds.token)
+    }
+
+    /// Whether no other transaction can change the table's rows.
+    pub fn is_held(&self, table: &Table) -> bool {
+        self.work.is_fresh(table.tree) || self.keeps_writers_out_of(table)
+    }
+
+    fn keeps_writers_out_of(&self, table: &Table) -> bool {
+        self.catalog().hold_on(table.tree).is_some_and(|it| self.is_mine(it) && it.stops_writers())
+    }
+
+    /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
+    /// itself, since a table whose rows have been written anew may keep its old indexes.
+    pub(crate) fn is_still(&self, table: &Table) -> bool {
+        let is_still = |tree| {
+            (self.work.is_fresh(tree) || self.keeps_writers_out_of(table))
+                && !self.work.transaction.has_changes_for(tree)
+        };
+        table.trees().all(is_still) && !self.work.written.contains(&table.tree)
+    }
+
+    pub(crate) fn refuse_if_read_only(&self, what: &str) -> Flow<()> {
+        if self.work.configuration.is_read_only {
+            fail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {what} in a read-only transaction");
+        }
+        Ok(())
+    }
+
+    /// Must precede any change of the table's rows or definition.
+    pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
+        self.in_use.admit_writer(table)?;
+        self.work.expect_writes();
+        match self.catalog().hold_on(table.tree) {
+            Some(hold) if !self.is_mine(hold) && hold.stops_writers() => {
+                Box::pin(self.wait_out(hold)).await
+            }
+            _ if self.work.is_draft() => {
+                // A statement that changes rows has been admitted as a reader too.
+                self.note_use_in_draft(table, false);
+                if self.work.is_fresh(table.tree) {
+                    return Ok(());
+                }
+                self.work.draft().targets.insert(table.tree);
+                let must_hold = self.work.draft().holds_first && !self.is_held(table);
+                if must_hold {
+                    Box::pin(self.hold_and_restart(&[table.tree])).await
+                } else {
+                    Ok(())
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Must precede any reading of the table's rows.
+    pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
+        if self.work.is_draft() {
+            self.note_use_in_draft(table, true);
+        }
+        match self.catalog().hold_on(table.tree) {
+            Some(hold) if self.bars(hold) => Err(Stop::Barred(Box::new(hold))),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn bars(&self, hold: Hold) -> bool {
+        hold.excludes == Exclusion::Readers
+            && !self.is_mine(hold)
+            && self.work.void_bars().all(|void| void != hold)
+            && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
+    }
+
+    /// Waits until the hold is gone. That changes the schema version, so it ends in a conflict.
+    pub(crate) async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
+        if self.origin.is_none() {
+            return self.wait_briefly(hold).await;
+        }
+        let _blocked = self.identity()?.deadline.behind_another();
+        let _shown = self.identity()?.activity.wait(Blockage::Table(hold.token));
+        let (engine, runtime) = (self.engine, self.engine.runtime());
+        runtime.probe("sql: waited for a held table");
+        self.work.transaction.confirm().await?;
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
+        let mut wait = self.begin_waiting(Some(hold.tree));
+        let mut catalog = engine.current_catalog().await?;
+        while catalog.hold_on(hold.tree) == Some(hold) {
+            if !engine.database().is_member(hold.member).await? {
+                runtime.probe("sql: removed the hold of a dead instance");
+                change_holds(engine, |catalog| {
+                    removal(catalog, |other| other.member == hold.member)
+                })
+                .await?;
+                break;
+            }
+            let pause = poll_pause(runtime.now() - wait.started);
+            self.go_on_waiting(&mut wait, pause).await?;
+            catalog = engine.catalogs().poll(engine).await?;
+        }
+        Err(Stop::Conflict)
+    }
+
+    /// Forwarded work that waited at its origin would then run there, and all of it at once.
+    async fn wait_briefly(&mut self, hold: Hold) -> Flow<()> {
+        let (engine, runtime) = (self.engine, self.engine.runtime());
+        self.work.transaction.abandon_prefetch();
+        let (started, _waiting) =
+            (runtime.now(), self.work.transaction.stopwatch().wait(Wait::HeldTable));
+        let limit = if self.work.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
+        while runtime.now() - started < limit && !engine.database().has_evicted(hold.member) {
+            runtime.sleep(poll_pause(runtime.now() - started)).await;
+            if engine.catalogs().poll(engine).await?.hold_on(hold.tree) != Some(hold) {
+                break;
+            }
+        }
+        Err(Stop::Declined)
+    }
+
+    /// `LOCK`, in a mode that keeps writers out.
+    pub(crate) async fn lock_tables(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        let statement = self.work.statement;
+        if self.work.tape.table_locks.undone.contains(&statement) {
+            return Ok(());
+        }
+        self.require_draft(tables)?;
+        // Holds have no queue, so lockers wait in that of an advisory lock. No client's key has three parts.
+        let shared = tables.iter().filter(|it| !self.work.is_fresh(it.tree));
+        for oid in BTreeSet::from_iter(shared.map(|it| it.oid)) {
+            let key = [oid.into(), 0, 0].map(Value::Int);
+            self.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+        }
+        self.hold(tables).await?;
+        let noted = &self.work.tape.table_locks.noted;
+        let trees =
+            Vec::from_iter(tables.iter().map(|it| it.tree).filter(|it| !noted.contains(it)));
+        let locked =
+            |it: &Arc<Table>| Locked { statement, oid: it.oid, tree: it.tree, is_undone: false };
+        self.work.effects.locked.extend(tables.iter().map(locked));
+        if !trees.is_empty() && !self.work.answers.is_replaying() {
+            self.note_locked(&trees).await?;
+            self.work.tape.table_locks.noted.extend(trees);
+        }
+        Ok(())
+    }
+
+    /// Keeps other writers out of the tables. The first time, that ends in a conflict.
+    pub async fn hold(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        self.identity()?;
+        let mut trees = Vec::new();
+        for table in tables {
+            self.await_access(table).await?;
+            trees.extend(
+                (!self.is_held(table) && !trees.contains(&table.tree)).then_some(table.tree),
+            );
+        }
+        if trees.is_empty() { Ok(()) } else { self.hold_and_restart(&trees).await }
+    }
+
+    async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
+        // This lets go of the page that the other transaction is about to change.
+        self.work.transaction.confirm().await?;
+        let bars_readers =
+            self.work.draft.as_ref().is_some_and(|it| it.holds_first && it.reads_others);
+        let excludes = if bars_readers { Exclusion::Readers } else { Exclusion::Writers };
+        match self.try_hold(trees, excludes).await? {
+            Some(obstacle) => self.wait_out(obstacle).await,
+            None => {
+                self.work.tape.spending.forgive_other_steps();
+                Err(Stop::Conflict)
+            }
+        }
+    }
+
+    /// For a slow transaction that keeps losing to the writers of a table that it writes too: holds all
+    /// that it has written, and forgets the run. Returns false, and does nothing, if that would not help.
+    pub async fn hold_against_rivals(&mut self) -> Flow<bool> {
+        let Work { catalog, transaction, written, .. } = &*self.work;
+        let is_shared = |table: &&Arc<Table>| written.contains(&table.tree) && !self.is_held(table);
+        let tables = Vec::from_iter(catalog.tables().filter(is_shared));
+        let is_contested = |tree| tables.iter().any(|it| it.trees().any(|own| own == tree));
+        if !transaction.changed_tree().is_some_and(is_contested) {
+            return Ok(false);
+        }
+        let trees = Vec::from_iter(tables.iter().map(|table| table.tree));
+        self.engine.runtime().probe("sql: a starving transaction held its tables");
+        self.work.transaction.rewind();
+        // If another has one of them, the next run waits for that.
+        self.try_hold(&trees, Exclusion::Writers).await.map(|_| true)
+    }
+
+    /// For a run that has lost after so long. The next will have a turn, which is like a short hold.
+    pub async fn rest_before_turn(&mut self, run_time: Duration) -> Flow<()> {
+        let Work { catalog, transaction, written, tape, .. } = &*self.work;
+        let is_lent =
+            |it: &Arc<Table>| written.contains(&it.tree) && self.work.title_to(it) < Title::Full;
+        // A run that has only waited for a hold was not slow.
+        let needs_rest = transaction.changed_tree().is_some()
+            && !tape.has_holds()
+            && catalog.tables().any(is_lent);
+        let Some(role) = self.work.restricted_role().filter(|_| needs_rest) else { return Ok(()) };
+        let (engine, limit) = (self.engine, self.engine.database().settings().turn_limit);
+        engine.runtime().probe("sql: a role rested before a turn");
+        self.work.transaction.let_go();
+        self.rest(role).await?;
+        engine.rests().reserve(role, engine.runtime().now(), run_time.min(limit));
+        Ok(())
+    }
+
+    /// Any role may change its own password, and each change of the catalog makes all transactions start again.
+    pub(crate) async fn rest_before_own_change(&mut self) -> Flow<()> {
+        let is_first = !self.catalog().is_private && !self.work.answers.is_replaying();
+        let Some(role) = self.work.restricted_role().filter(|_| is_first) else { return Ok(()) };
+        self.work.transaction.confirm_midway().await?;
+        self.rest(role).await?;
+        self.engine.rests().reserve(role, self.engine.runtime().now(), OWN_CHANGE_SPAN);
+        Ok(())
+    }
+
+    /// Before a draft runs again, it keeps other drafts from spoiling it once more. Otherwise large work
+    /// would soon have to keep all writers out, only to get past other large work.
+    pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
+        self.release_guarded_tables().await?;
+        let trees = self.work.draft().contested();
+        self.hold_before_run(&trees, Exclusion::Drafts).await
+    }
+
+    pub(crate) async fn hold_before_run(
+        &mut self,
+        trees: &[TreeId],
+        excludes: Exclusion,
+    ) -> Flow<()> {
+        while !trees.is_empty()
+            && let Some(obstacle) = self.try_hold(trees, excludes).await?
+        {
+            self.engine.runtime().probe("sql: a draft waited for another before its run");
+            match self.wait_out(obstacle).await {
+                Ok(()) | Err(Stop::Conflict) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(())
+    }
+
+    /// Commits holds on all the trees, or else returns another's that is in the way. Those that the
+    /// transaction has already come to exclude as much.
+    pub(crate) async fn try_hold(
+        &mut self,
+        trees: &[TreeId],
+        excludes: Exclusion,
+    ) -> Flow<Option<Hold>> {
+        let (engine, member) = (self.engine, self.engine.database().me());
+        let overseen = self.role_to_oversee(trees, excludes);
+        if let Some((role, _)) = overseen {
+            Box::pin(self.rest(role)).await?;
+        }
+        let role = self.work.restricted_role();
+        let token = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).token;
+        self.identity()?.activity.note_hold(Some(token));
+        trees.iter().for_each(|tree| _ = self.work.tape.table_locks.noted.remove(tree));
+        let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
+        let obstacle = |catalog: &Catalog| {
+            let stay = stay_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
+            trees.iter().filter_map(|&it| catalog.hold_on(it)).find(|it| !is_mine(it)).or(stay)
+        };
+        let all_or_none = |catalog: &Catalog| {
+            let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.tree);
+            let lacks =
+                |&tree: &TreeId| catalog.hold_on(tree).is_none_or(|it| it.excludes < excludes);
+            let wanted = trees
+                .iter()
+                .copied()
+                .chain(own)
+                .filter(|_| obstacle(catalog).is_none())
+                .filter(lacks);
+            wanted.map(|tree| (tree, Some(Hold { tree, member, token, excludes }))).collect()
+        };
+        let catalog = change_holds(engine, all_or_none).await?;
+        let obstacle = obstacle(&catalog);
+        if obstacle.is_none() && excludes == Exclusion::Readers {
+            let own = catalog.holds().filter(|hold| is_mine(hold) && hold.is_of_role());
+            let holds = self.work.tape.holds.as_mut().expect("it has just held");
+            holds.revocable = own.map(|hold| hold.tree).collect();
+        }
+        if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
+            let oversight = Oversight::start(engine, role, token, self.identity()?);
+            self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);
+        }
+        Ok(obstacle)
+    }
+
+    /// Another of the role's sessions may earn it a further rest meanwhile.
+    async fn rest(&mut self, role: Oid) -> Flow<()> {
+        loop {
+            let elsewhere = rest_of(self.engine, role).await;
+            // Another session of this instance may have begun its turn while the members were asked.
+            match elsewhere.max(self.engine.rests().left_of(role, self.engine.runtime().now())) {
+                Duration::ZERO => return Ok(()),
+                left => self.sleep(left).await?,
+            }
+        }
+    }
+
+    fn terms(&self) -> Option<Terms> {
+        Some(self.work.tape.holds.as_ref()?.oversight.as_ref()?.terms())
+    }
+
+    pub(crate) fn is_overseen(&self) -> bool {
+        self.terms().is_some()
+    }
+
+    pub(crate) fn weakest_title(&self, trees: &[TreeId]) -> Option<Title> {
+        let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
+        let title_to = |&tree| {
+            let table = catalog.tables().find(|it| it.tree == tree);
+            match table {
+                Some(table) => self.work.title_to(table),
+                None if self.work.tape.contests.may_hold(tree) => Title::Full,
+                None => Title::Lent,
+            }
+        };
+        trees.iter().map(title_to).min()
+    }
+
+    /// The transaction's role and the terms, if with these holds it would need oversight, or a stricter one.
+    fn role_to_oversee(&self, trees: &[TreeId], excludes: Exclusion) -> Option<(Oid, Terms)> {
+        let role = self.work.restricted_role()?;
+        let old = self.terms().unwrap_or(Terms { title: Title::Full, stops_writers: false });
+        let title = self.weakest_title(trees)?.min(old.title);
+        let stops_writers = old.stops_writers || excludes > Exclusion::Drafts;
+        let is_stricter =
+            title < old.title || (title == Title::Inserter && stops_writers && !old.stops_writers);
+        is_stricter.then_some((role, Terms { title, stops_writers }))
+    }
+
+    /// None of a role's statements may run while it holds a table that it only reads.
+    async fn release_guarded_tables(&mut self) -> Flow<()> {
+        let trees = self.work.draft().guarded.clone();
+        if !trees.is_empty() && self.work.tape.has_holds() {
+            let owner =
+                (self.engine.database().me(), self.work.tape.holds.as_ref().map(|it| it.token));
+            let is_meant =
+                |it: &Hold| (it.member, Some(it.token)) == owner && trees.contains(&it.tree);
+            change_holds(self.engine, |catalog| removal(catalog, is_meant)).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for a run that is to go on. What it has read of a table that was held from its start is
+    /// not in its footprint, so now every change of that table counts against it.
+    pub(crate) async fn release_guarded_tables_midway(&mut self) -> Flow<()> {
+        let (base, guarded) = (self.work.draft().base.clone(), self.work.draft().guarded.clone());
+        for tree in guarded {
+            if base.hold_on(tree).is_some_and(|it| self.is_mine(it) && it.stops_writers()) {
+                self.work.transaction.read_whole(tree);
+            }
+        }
+        self.release_guarded_tables().await
+    }
+
+    /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:
+    /// it has kept nothing of what it read of those tables.
+    pub(crate) fn release_late_holds(&mut self) {
+        let base = self.work.draft().base.clone();
+        let mut of_tables = base.holds().filter(|it| !self.work.tape.contests.may_hold(it.tree));
+        if !of_tables.any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
+            self.work.tape.holds = None;
+            self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
+        }
+    }
+}
+
+fn poll_pause(waited: Duration) -> Duration {
+    (waited / 8).clamp(Duration::from_millis(1), POLL_INTERVAL_MAX)
+}

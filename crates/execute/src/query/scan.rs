@@ -1,0 +1,619 @@
+//! Reads a table's rows, by its own tree or through an index.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Path, Table};
+use conclave_plan::plan::{Choices, Expression, Scan, Slot};
+use conclave_plan::stop::{Flow, fail};
+use conclave_runtime::Task;
+use conclave_syntax::ast::LockWait;
+use conclave_transaction as transaction;
+use conclave_transaction::{
+    AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId, prefix_end,
+};
+use conclave_value::{Value, key};
+
+use super::Cursor;
+use super::decode::Decoder;
+use super::rows::{rows_needed, state};
+use super::subquery::members;
+use super::sweep::{Entries, KeyRange, Sweep};
+use crate::executor::{Executor, Frame, RowStore};
+
+/// All that a batch holds counts as read, so they start small and grow.
+const FIRST_BATCH: usize = 32;
+const LAST_BATCH: usize = 2048;
+/// A scan that gets this far into a batch is worth a [`Decoder`].
+const FEW_ROWS: usize = 16;
+/// So many leaves are fetched in one wave for a transaction that is not on a snapshot.
+const WAVE: usize = 256;
+/// Parts are not equal, so each worker should get several.
+const PARTS_PER_WORKER: usize = 8;
+
+enum Stretch {
+    Key(Vec<u8>),
+    /// For a draft: so many of the keys that follow are to be read together.
+    Wave(usize),
+    Range(Box<transaction::Cursor>),
+    Sweep(Box<Sweep>),
+    /// One worker's part of a long scan.
+    Part(Box<PartReader>),
+    /// The same, whose next batch is being read while the worker is busy with the last.
+    Ahead(Task<transaction::Result<(Box<PartReader>, Rows)>>),
+}
+
+struct PartReader {
+    snapshot: Transaction,
+    cursor: transaction::Cursor,
+}
+
+impl PartReader {
+    fn read_ahead(mut self: Box<Self>, executor: &Executor) -> Stretch {
+        Stretch::Ahead(executor.engine.runtime().spawn_owned(async {
+            let rows = self.snapshot.scan(&mut self.cursor, usize::MAX).await?;
+            Ok((self, rows))
+        }))
+    }
+}
+
+enum Batch {
+    Rows(Rows),
+    Swept(Entries),
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self::Rows(Rows::default())
+    }
+}
+
+impl Batch {
+    #[inline]
+    fn get(&self, position: usize) -> Option<(&[u8], &[u8])> {
+        match self {
+            Self::Rows(rows) => rows.get(position),
+            Self::Swept(entries) => entries.get(position),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ScanState {
+    /// What is left to read, the next last.
+    stretches: Vec<Stretch>,
+    batch: Batch,
+    position: usize,
+    batch_size: usize,
+    /// All its rows, if they had to be read at once.
+    stored: Option<RowStore>,
+    /// Its rows need nothing that may wait.
+    is_plain: bool,
+    /// Once it has proved long.
+    decoder: Option<Decoder>,
+}
+
+impl ScanState {
+    #[inline]
+    pub(super) fn try_next(
+        &mut self,
+        scan: &Scan,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let Some(decoder) = &self.decoder else {
+            return self.try_one_of_few(scan, executor, frame);
+        };
+        'rows: while let Some(entry) = self.batch.get(self.position).filter(|_| executor.try_tick())
+        {
+            self.position += 1;
+            if !decoder.decode(&scan.filter, entry, &mut frame.slots)? {
+                continue;
+            }
+            for &position in &decoder.others {
+                if !executor.value_now(&scan.filter[position], frame)?.is_true() {
+                    continue 'rows;
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn try_one_of_few(
+        &mut self,
+        scan: &Scan,
+        executor: &mut Executor<'_>,
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        while let Some((key, value)) = self.batch.get(self.position).filter(|_| self.is_plain) {
+            if self.position == FEW_ROWS {
+                self.decoder = Some(Decoder::new(scan));
+                return self.try_next(scan, executor, frame);
+            } else if !executor.try_tick() {
+                break;
+            }
+            self.position += 1;
+            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+            if executor.all_hold_now(&scan.filter, frame)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Reads a table outside any plan. The frame is just the row.
+pub struct TableReader {
+    scan: Scan,
+    cursor: Cursor,
+    pub frame: Frame,
+}
+
+impl TableReader {
+    pub fn new(scan: Scan) -> Self {
+        Self { frame: Frame::new(&[], scan.table.width()), scan, cursor: Cursor::Fresh }
+    }
+
+    pub fn whole(table: &Arc<Table>) -> Self {
+        Self::new(Scan::new(table.clone(), 0))
+    }
+
+    pub async fn next(&mut self, executor: &mut Executor<'_>) -> Flow<Option<&[Value]>> {
+        let has_row = !matches!(self.cursor, Cursor::Done)
+            && next_of_scan(executor, &self.scan, &mut self.cursor, &mut self.frame).await?;
+        Ok(has_row.then_some(&self.frame.slots))
+    }
+}
+
+pub(super) async fn next_of_scan(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    cursor: &mut Cursor,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    if matches!(cursor, Cursor::Fresh) && scan.is_point() {
+        *cursor = Cursor::Done;
+        return Ok(read_point(executor, scan, frame).await?
+            && executor.all_hold(&scan.filter, frame).await?
+            && (scan.wait == LockWait::Wait || Box::pin(take_row(executor, scan, frame)).await?));
+    }
+    let state = state!(cursor, Scan, Box::pin(open(executor, scan, frame)).await?);
+    loop {
+        if state.try_next(scan, executor, frame)? {
+            return Ok(true);
+        }
+        executor.tick().await?;
+        let is_ready = scan.access.path == Path::Primary && state.stored.is_none();
+        if is_ready && let Some((key, value)) = state.batch.get(state.position) {
+            state.position += 1;
+            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        } else if !Box::pin(advance(executor, scan, state, frame)).await? {
+            return Ok(false);
+        }
+        if executor.all_hold(&scan.filter, frame).await?
+            && (!scan.queues || Box::pin(take_row(executor, scan, frame)).await?)
+        {
+            return Ok(true);
+        }
+    }
+}
+
+fn is_plain(scan: &Scan) -> bool {
+    scan.access.path == Path::Primary
+        && !scan.queues
+        && !scan.filter.iter().any(Expression::has_task)
+}
+
+async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
+    let mut key = take(&mut executor.work.key);
+    key.clear();
+    for choices in &scan.access.equal {
+        let Choices::One(value) = choices else { unreachable!("a point has one key") };
+        key::encode(&executor.value(value, frame).await?, &mut key);
+    }
+    if executor.takes_places(frame) && scan.wait == LockWait::Wait && scan.queues {
+        Box::pin(executor.queue(scan.table.tree, &key)).await?;
+        Box::pin(executor.require_latest(scan.table.tree, &key)).await?;
+    }
+    // No primary key holds a null, so looking one up finds nothing, as it should.
+    let is_found = read_row(executor, scan, &key, frame).await?;
+    executor.work.key = key;
+    Ok(is_found)
+}
+
+async fn read_row(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    key: &[u8],
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let Some(value) =
+        executor.get(&scan.table, scan.table.tree, key, scan.intent, frame.as_of).await?
+    else {
+        return Ok(false);
+    };
+    scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+    Ok(true)
+}
+
+/// Locks the row that has just been found. Returns false if it is to be skipped.
+async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Flow<bool> {
+    if scan.wait == LockWait::Wait && !executor.takes_places(frame) {
+        return Ok(true);
+    }
+    let mut key = Vec::new();
+    scan.table.encode_key(&frame.slots[scan.row()], &mut key);
+    if scan.wait == LockWait::Wait {
+        executor.queue(scan.table.tree, &key).await?;
+        return executor.require_latest(scan.table.tree, &key).await.map(|()| true);
+    }
+    let is_free = executor.work.transaction.try_queue_for(scan.table.tree, &key).await?;
+    if !is_free && scan.wait == LockWait::NoWait {
+        fail!(
+            LOCK_NOT_AVAILABLE,
+            "could not obtain lock on row in relation \"{}\"",
+            scan.table.name
+        );
+    }
+    if is_free {
+        executor.require_latest(scan.table.tree, &key).await?;
+    }
+    Ok(is_free)
+}
+
+async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
+    let prefixes = prefixes(executor, scan, frame).await?;
+    start(executor, scan, prefixes, frame).await
+}
+
+/// A cursor for the keys that begin with these bytes, in place of the scan's equalities.
+pub(super) async fn open_at(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<Cursor> {
+    if !executor.work.transaction.is_on_snapshot()
+        && !executor.is_still(&scan.table)
+        && prefixes.len() > 1
+    {
+        for wave in prefixes.chunks(WAVE) {
+            let (mut access_set, tree) =
+                (AccessSet::default(), scan.table.tree_of(scan.access.path));
+            let keys = wave.iter().filter(|key| key.len() <= KEY_LENGTH_MAX);
+            keys.for_each(|key| access_set.add_key(tree, key, scan.intent));
+            executor.work.transaction.warm_runs(&access_set).await;
+            executor.work.transaction.prefetch(&access_set).await?;
+        }
+    }
+    Ok(Cursor::Scan(Box::new(start(executor, scan, prefixes, frame).await?)))
+}
+
+/// Cuts the scan's one range at some of the keys of its table's sample.
+pub(super) async fn divide(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    together: Option<&[Slot]>,
+    frame: &mut Frame,
+) -> Flow<Vec<Cursor>> {
+    let (prefixes, bounds) =
+        (prefixes(executor, scan, frame).await?, bounds(executor, scan, frame).await?);
+    let whole = prefixes.first().zip(bounds).and_then(|(prefix, bounds)| range(prefix, &bounds));
+    let Some(KeyRange { mut low, high }) = whole else { return Ok(vec![Cursor::Done]) };
+    let is_inside = |cut: &&[u8]| low[..] < **cut && high.as_deref().is_none_or(|high| *cut < high);
+    let mut cuts: Vec<_> =
+        scan.cuts.iter().map(|cut| shorten(scan, cut, together)).filter(is_inside).collect();
+    cuts.dedup();
+    let step = cuts.len().div_ceil(PARTS_PER_WORKER * executor.engine.worker_count()).max(1);
+    let part = |high: Option<Vec<u8>>| {
+        let range =
+            KeyRange { low: std::mem::replace(&mut low, high.clone().unwrap_or_default()), high };
+        let (snapshot, cursor) =
+            (executor.work.transaction.fork(), cursor_over(scan, &range).long());
+        let stretches = vec![Stretch::Part(Box::new(PartReader { snapshot, cursor }))];
+        Cursor::Scan(Box::new(ScanState {
+            stretches,
+
+            is_plain: is_plain(scan),
+            ..ScanState::default()
+        }))
+    };
+    Ok(cuts
+        .into_iter()
+        .step_by(step)
+        .map(|cut| Some(cut.to_vec()))
+        .chain([high])
+        .map(part)
+        .collect())
+}
+
+/// As much of a key as all rows share that are equal in the slots `together`.
+fn shorten<'k>(scan: &Scan, key: &'k [u8], together: Option<&[Slot]>) -> &'k [u8] {
+    let Some(together) = together else { return key };
+    let mut rest = key;
+    for (position, &column) in scan.table.key.iter().enumerate() {
+        let is_shared =
+            position < scan.access.equal.len() || together.contains(&(scan.base + column));
+        if !is_shared {
+            break;
+        } else if key::decode(scan.table.columns[column].declared.base, &mut rest).is_err() {
+            return &[];
+        }
+    }
+    &key[..key.len() - rest.len()]
+}
+
+async fn start(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<ScanState> {
+    let needed = rows_needed(executor, scan.enough.as_ref(), frame).await?;
+    let mut state = ScanState {
+        stretches: stretches(executor, scan, prefixes, frame).await?,
+        is_plain: is_plain(scan),
+        batch_size: needed.unwrap_or(FIRST_BATCH).clamp(1, LAST_BATCH),
+        ..ScanState::default()
+    };
+    if frame.is_disturbed {
+        let mut rows = RowStore::default();
+        while advance(executor, scan, &mut state, frame).await? {
+            rows.push(frame.slots[scan.row()].iter().cloned(), executor.engine)?;
+            executor.tick().await?;
+        }
+        state = ScanState { stored: Some(rows), ..ScanState::default() };
+    }
+    Ok(state)
+}
+
+async fn prefixes(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<Vec<Vec<u8>>> {
+    let access = &scan.access;
+    let mut prefixes = vec![Vec::new()];
+    for choices in &access.equal {
+        let values = match choices {
+            Choices::One(value) => vec![executor.value(value, frame).await?],
+            Choices::List(values) => executor.values(values, frame).await?,
+            Choices::Subquery(task) => members(executor, task, frame).await?,
+        };
+        let present = || values.iter().filter(|value| !value.is_null());
+        prefixes = prefixes
+            .iter()
+            .flat_map(|prefix| present().map(|value| extended(prefix, value)))
+            .collect();
+        // They are sorted too, however few rows the scan then gives.
+        executor.note_copied(256 * prefixes.len().max(values.len()).saturating_sub(4));
+    }
+    Ok(prefixes)
+}
+
+/// Nothing is within a bound that is null.
+async fn bounds(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<Option<[Option<(Value, bool)>; 2]>> {
+    let mut bounds = [None, None];
+    for (bound, given) in bounds.iter_mut().zip([&scan.access.lower, &scan.access.upper]) {
+        if let Some((value, inclusive)) = given {
+            *bound = Some((executor.value(value, frame).await?, *inclusive));
+        }
+    }
+    Ok(Some(bounds).filter(|bounds| !bounds.iter().flatten().any(|(value, _)| value.is_null())))
+}
+
+async fn stretches(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    mut prefixes: Vec<Vec<u8>>,
+    frame: &mut Frame,
+) -> Flow<Vec<Stretch>> {
+    prefixes.sort_unstable();
+    prefixes.dedup();
+    let Some(bounds) = bounds(executor, scan, frame).await? else { return Ok(Vec::new()) };
+    let (is_forward, transaction) =
+        (scan.access.direction == Direction::Forward, &executor.work.transaction);
+    if is_forward && prefixes.len() > 1 && scan.intent == Intent::Read {
+        let snapshot = transaction.can_fork().then_some(transaction);
+        if snapshot.is_some() || executor.is_still(&scan.table) {
+            let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds)).collect();
+            let sweep = Sweep::new(snapshot, scan, ranges);
+            return Ok(vec![Stretch::Sweep(Box::new(sweep))]);
+        }
+    }
+    if is_forward {
+        prefixes.reverse();
+    }
+    if scan.has_whole_keys() {
+        return Ok(stretches_of_keys(prefixes, executor.work.is_draft()));
+    }
+    let ranges = prefixes.iter().filter_map(|prefix| range(prefix, &bounds));
+    Ok(ranges
+        .map(|range| Stretch::Range(Box::new(cursor_over(scan, &range).as_of(frame.as_of))))
+        .collect())
+}
+
+/// A draft's look-ups each ask every member, which for a long list would take minutes on a slow network.
+fn stretches_of_keys(mut keys: Vec<Vec<u8>>, is_draft: bool) -> Vec<Stretch> {
+    let mut stretches = Vec::with_capacity(keys.len());
+    for wave in keys.chunks_mut(WAVE) {
+        stretches.extend(wave.iter_mut().map(take).map(Stretch::Key));
+        stretches.extend((is_draft && wave.len() > 1).then_some(Stretch::Wave(wave.len())));
+    }
+    stretches
+}
+
+async fn read_wave(executor: &mut Executor<'_>, tree: TreeId, wave: &[Stretch]) -> Flow<()> {
+    let keys =
+        wave.iter().filter_map(|it| if let Stretch::Key(key) = it { Some(&key[..]) } else { None });
+    Ok(executor.work.transaction.read_ahead(tree, &Vec::from_iter(keys)).await?)
+}
+
+fn cursor_over(scan: &Scan, KeyRange { low, high }: &KeyRange) -> transaction::Cursor {
+    let tree = scan.table.tree_of(scan.access.path);
+    transaction::Cursor::new(tree, low, high.as_deref(), scan.access.direction, scan.intent)
+}
+
+/// Reads the next row, whatever the filter will say of it.
+async fn advance(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    state: &mut ScanState,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    if let Some(rows) = &state.stored {
+        state.position += 1;
+        return Ok(rows
+            .get(state.position - 1)
+            .map(|row| frame.restore(scan.row(), row))
+            .is_some());
+    }
+    let tree = scan.table.tree_of(scan.access.path);
+    loop {
+        if let Some((key, value)) = state.batch.get(state.position) {
+            state.position += 1;
+            return follow(executor, scan, key, value, frame).await;
+        }
+        match state.stretches.pop() {
+            None => return Ok(false),
+            Some(Stretch::Key(key)) => {
+                executor.tick().await?;
+                if let Some(value) =
+                    executor.get(&scan.table, tree, &key, scan.intent, frame.as_of).await?
+                {
+                    let value = value.to_vec();
+                    return follow(executor, scan, &key, &value, frame).await;
+                }
+            }
+            Some(Stretch::Wave(count)) => {
+                let wave = &state.stretches[state.stretches.len() - count..];
+                Box::pin(read_wave(executor, tree, wave)).await?;
+            }
+            Some(Stretch::Range(mut cursor)) => {
+                let rows = read_batch(executor, scan, &mut cursor, state.batch_size, frame).await?;
+                executor.count_read(rows.len());
+                state.stretches.extend((!rows.is_empty()).then_some(Stretch::Range(cursor)));
+                (state.batch, state.position) = (Batch::Rows(rows), 0);
+                state.batch_size = LAST_BATCH.min(state.batch_size * 4);
+            }
+            Some(Stretch::Part(reader)) => state.stretches.push(reader.read_ahead(executor)),
+            Some(Stretch::Ahead(reading)) => {
+                let outcome = executor.await_workers(reading).await?;
+                let (reader, rows) = outcome.map_err(|_| transaction::Error::Unavailable)??;
+                executor.count_read(rows.len());
+                state.stretches.extend((!rows.is_empty()).then(|| reader.read_ahead(executor)));
+                (state.batch, state.position) = (Batch::Rows(rows), 0);
+            }
+            Some(Stretch::Sweep(mut sweep)) => {
+                let Some(entries) = Box::pin(sweep.next(executor)).await? else { return Ok(false) };
+                executor.count_read(entries.len());
+                state.stretches.push(Stretch::Sweep(sweep));
+                let all = (0..entries.len()).filter_map(|position| entries.get(position));
+                if !executor.is_still(&scan.table) {
+                    fetch_rows(executor, scan, all.collect()).await?;
+                }
+                (state.batch, state.position) = (Batch::Swept(entries), 0);
+            }
+        }
+    }
+}
+
+async fn read_batch(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    cursor: &mut transaction::Cursor,
+    size: usize,
+    frame: &Frame,
+) -> Flow<Rows> {
+    // A row may be changed only once the transaction itself has read it.
+    let verifies = frame.verifies && !executor.work.is_draft();
+    if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
+        return Ok(executor.engine.database().scan_still(cursor).await?);
+    }
+    while executor.work.transaction.advance_long_scan(cursor).await? {
+        executor.note_long_read()?;
+    }
+    let rows = executor.work.transaction.scan(cursor, size).await?;
+    if scan.access.path != Path::Primary {
+        Box::pin(fetch_rows(executor, scan, rows.iter().collect())).await?;
+    }
+    Ok(rows)
+}
+
+/// The rows behind an index's entries lie anywhere, so this fetches their pages together.
+async fn fetch_rows(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    entries: Vec<(&[u8], &[u8])>,
+) -> Flow<()> {
+    let (Path::Index(index), 2..) = (scan.access.path, entries.len()) else { return Ok(()) };
+    let (table, transaction) = (&scan.table, &mut executor.work.transaction);
+    let mut keys = Vec::with_capacity(entries.len());
+    for (key, value) in entries {
+        keys.push(table.row_key_in(&table.indexes[index], key, value)?);
+    }
+    if transaction.is_on_snapshot() {
+        return Ok(Box::pin(transaction.read_ahead(table.tree, &keys)).await?);
+    }
+    let mut access_set = AccessSet::default();
+    keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
+    transaction.warm_runs(&access_set).await;
+    Ok(transaction.prefetch(&access_set).await?)
+}
+
+/// Reads the row that an entry of the scanned tree is, or leads to.
+async fn follow(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    key: &[u8],
+    value: &[u8],
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let table = &scan.table;
+    let Path::Index(index) = scan.access.path else {
+        table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        return Ok(true);
+    };
+    let index = &table.indexes[index];
+    // Most likely the entry was read just before a change; then this error is never confirmed.
+    if !read_row(executor, scan, table.row_key_in(index, key, value)?, frame).await? {
+        fail!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name);
+    }
+    Ok(true)
+}
+
+fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {
+    let mut key = prefix.to_vec();
+    key::encode(value, &mut key);
+    key
+}
+
+/// The keys that begin with `prefix` and go on within the bounds, if there can be any.
+fn range(prefix: &[u8], [lower, upper]: &[Option<(Value, bool)>; 2]) -> Option<KeyRange> {
+    // A bound too long to be a key is widened, which is safe because the filter applies it too.
+    let cut = |mut key: Vec<u8>| {
+        key.truncate(KEY_LENGTH_MAX);
+        key
+    };
+    let low = match lower {
+        _ if prefix.len() > KEY_LENGTH_MAX => return None,
+        None => prefix.to_vec(),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => cut(key),
+            key => prefix_end(&key)?,
+        },
+    };
+    let high = match upper {
+        None => prefix_end(prefix),
+        Some((value, inclusive)) => match extended(prefix, value) {
+            key if *inclusive || key.len() > KEY_LENGTH_MAX => prefix_end(&cut(key)),
+            key => Some(key),
+        },
+    };
+    high.as_ref().is_none_or(|high| low < *high).then_some(KeyRange { low, high })
+}

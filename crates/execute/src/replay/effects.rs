@@ -1,0 +1,121 @@
+//! What one run does outside its transaction, and when that takes effect (invariant 13).
+
+use conclave_plan::protocol::ChangeStage;
+use conclave_plan::stop::{Flow, Stop};
+
+use super::tape::Positions;
+use crate::executor::stream::FinishedPortals;
+use crate::executor::{Executor, Origin};
+use crate::locks::advisory::Claims;
+use crate::locks::hold::Locked;
+use crate::sequence::Drawn;
+use crate::sequence::order::Order;
+use crate::sequence::place::{Pending, Places};
+use crate::sequence::renewal::Renewals;
+use crate::work::Work;
+
+#[derive(Default)]
+pub struct Effects {
+    pub(crate) order: Order,
+    pub(crate) places: Places,
+    /// The advisory locks that it takes the session to have, if it has taken or given up any.
+    pub locks: Option<Claims>,
+    pub finished_portals: FinishedPortals,
+    /// How often its client has gone back to a savepoint.
+    pub rollbacks: u64,
+    /// The tables that its statements have locked, and whether each of those has been rolled back.
+    pub(crate) locked: Vec<Locked>,
+    /// The routines of which a call has been excused (`oversight`).
+    pub(crate) excused_routines: std::collections::BTreeSet<conclave_plan::catalog::Oid>,
+}
+
+/// How things stood before a step that may be interrupted.
+pub struct BeforeStep {
+    statement: u32,
+    positions: Positions,
+    drawn: Drawn,
+    pending: Pending,
+    locks: Option<Claims>,
+}
+
+impl Work {
+    pub fn before_step(&self) -> BeforeStep {
+        BeforeStep {
+            statement: self.statement + 1,
+            positions: self.tape.draws.positions(),
+            drawn: self.drawn.clone(),
+            pending: self.effects.places.pending.clone(),
+            locks: self.effects.locks.clone(),
+        }
+    }
+
+    /// No later run will repeat the step, so this one goes on as if it had not begun.
+    pub fn forget_step(&mut self, before: BeforeStep) {
+        self.tape.forget_since(&before.positions, before.statement, |_| true);
+        (self.drawn, self.effects.locks) = (before.drawn, before.locks);
+        (self.effects.places.pending, self.effects.order.writes) = (before.pending, None);
+        self.tape.signals.forget_from(before.statement);
+        self.catalog.forget_unsettled_absences();
+    }
+}
+
+impl Executor<'_> {
+    /// Must follow the last of the new steps. Fails unless the run has all that earlier ones have done
+    /// for good, and believes in nothing else.
+    pub fn require_effects(&self) -> Flow<()> {
+        if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
+            return Err(Stop::Diverged);
+        }
+        self.require_locks()
+    }
+
+    pub fn has_effects_to_commit(&self) -> bool {
+        self.has_places_or_guards() || !self.catalog().changes.is_empty()
+    }
+
+    fn has_places_or_guards(&self) -> bool {
+        let work = &*self.work;
+        !work.drawn.own.is_empty()
+            || work.has_pending_setval()
+            || work.has_guards()
+            || work.has_set_by_row()
+            || work.is_behind_its_setvals()
+    }
+
+    /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
+    pub async fn commit_effects(&mut self) -> Flow<()> {
+        if self.has_places_or_guards() {
+            self.commit_places_and_guards().await?;
+        }
+        if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
+    }
+
+    async fn commit_places_and_guards(&mut self) -> Flow<()> {
+        if self.work.is_behind_its_setvals() {
+            return Err(Stop::Again);
+        }
+        self.follow_reserved_moves().await?;
+        self.work.adopt_moves();
+        if !self.work.is_draft() {
+            if !self.work.check_guards(None).await? {
+                return Err(Stop::Conflict);
+            }
+            Renewals::prepare(self).await?.apply(self.work).await?;
+        }
+        self.store_places().await
+    }
+
+    /// Has the changes of schema in the audit log before they can be committed.
+    async fn announce_changes(&mut self) -> Flow<()> {
+        let Origin { client, identity } = self.origin.as_mut().ok_or(Stop::Declined)?;
+        let log = async { identity.audit(&self.work.catalog, ChangeStage::Committing, *client) };
+        self.engine.runtime().aside(log).await;
+        Ok(())
+    }
+
+    /// Carries out those that no rollback undoes.
+    pub async fn outlast_rollback(&mut self) -> Flow<()> {
+        self.work.transaction.confirm().await?;
+        self.store_places_apart().await
+    }
+}

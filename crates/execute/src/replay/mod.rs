@@ -1,0 +1,7 @@
+//! What lets a transaction run again without its client being able to tell (invariant 13).
+
+pub mod effects;
+pub mod sights;
+pub mod signal;
+pub mod spending;
+pub mod tape;

@@ -1,0 +1,60 @@
+//! What the runs of one request have used up between them. Its client sees only one, so its limits are for all.
+
+use std::time::Duration;
+
+use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_runtime::Instant;
+use smallvec::SmallVec;
+
+/// The last resort. The measures against conflicts, and the limits of a draft, all come long before.
+const LOST_MAX: u32 = 1024;
+
+#[derive(Default)]
+pub struct Spending {
+    /// Since the last one that did something for good.
+    lost_runs: u32,
+    /// The time of each new step, if it has a timeout.
+    by_step: SmallVec<[Duration; 2]>,
+    running: Option<(usize, Instant)>,
+}
+
+impl Spending {
+    /// Must precede every run but the first.
+    pub fn lose_run(&mut self) -> Flow<()> {
+        self.lost_runs += 1;
+        if self.lost_runs > LOST_MAX {
+            return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
+        }
+        Ok(())
+    }
+
+    /// For a run that has got further than any before it, and must end for that very reason.
+    pub(crate) fn note_progress(&mut self) {
+        self.lost_runs = 0;
+    }
+
+    /// For a run that the running step ends by its own doing. The others have met no conflict, and will be repeated
+    /// only for its sake.
+    pub fn forgive_other_steps(&mut self) {
+        let running = self.running.map(|(step, _)| step);
+        for (step, spent) in self.by_step.iter_mut().enumerate() {
+            if Some(step) != running {
+                *spent = Duration::ZERO;
+            }
+        }
+    }
+
+    /// Charges the step for the time until the next statement begins, in this run or the next. Returns what it
+    /// has had so far.
+    pub(crate) fn begin_step(&mut self, step: usize, now: Instant) -> Duration {
+        self.by_step.resize(self.by_step.len().max(step + 1), Duration::ZERO);
+        self.running = Some((step, now));
+        self.by_step[step]
+    }
+
+    pub(crate) fn end_step(&mut self, now: impl FnOnce() -> Instant) {
+        if let Some((step, since)) = self.running.take() {
+            self.by_step[step] += now().duration_since(since);
+        }
+    }
+}

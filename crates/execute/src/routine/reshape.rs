@@ -1,0 +1,65 @@
+//! A record has the fields of the row that it was last given, which the text cannot always tell. An
+//! instruction that finds others than it expects has its routine compiled again, for this call alone.
+
+use std::sync::Arc;
+
+use conclave_plan::memory::Charge;
+use conclave_plan::routine::variables::Record;
+use conclave_plan::routine::{Findings, Program};
+use conclave_plan::stop::{Flow, unsupported};
+
+use crate::executor::{Executor, Frame};
+
+#[derive(Default)]
+pub(super) struct Reshaping {
+    pub findings: Findings,
+    /// For the program that is this call's own.
+    charge: Charge,
+}
+
+impl Reshaping {
+    /// The program for the records in the frame, if the instruction at `position` expects others.
+    pub fn fit(
+        &mut self,
+        executor: &mut Executor,
+        (program, position): (&Program, usize),
+        frame: &Frame,
+    ) -> Flow<Option<Arc<Program>>> {
+        let mut is_other = false;
+        for &(slot, expected) in &program.records[position] {
+            let shape = frame.slots[slot].as_int().filter(|&it| it != 0 && it != expected);
+            let Some(shape) = shape else { continue };
+            let found = self.findings.entry(position).or_default();
+            found.retain(|record| record.slot != slot);
+            found.push(Record { slot, fields: program.source.shapes.fields(shape), shape });
+            is_other = true;
+        }
+        if !is_other {
+            return Ok(None);
+        }
+        let new = recompile(program, executor, position, &self.findings)?;
+        executor.note_copied(new.memory_bytes);
+        self.charge.resize_for_role(new.memory_bytes, executor.engine)?;
+        // Otherwise the old one stays, and refuses to read the record.
+        Ok(Some(new).filter(|new| new.is_within(program)))
+    }
+}
+
+/// The same routine for another catalog or other records, to go on from `position`.
+pub(super) fn recompile(
+    old: &Program,
+    executor: &Executor,
+    position: usize,
+    findings: &Findings,
+) -> Flow<Arc<Program>> {
+    let compile = || Program::for_records(executor.catalog(), &old.source, findings);
+    let program = executor.interrupts().run(compile)?;
+    executor.check_interrupts()?;
+    let mut pairs = old.borrowed_types.iter().zip(&program.borrowed_types);
+    if pairs.any(|((declared_at, before), (_, after))| {
+        *declared_at < position && !(before == after && before.base.is_same_version(after.base))
+    }) {
+        unsupported!("changing the type of a column while a variable has that type");
+    }
+    Ok(Arc::new(program))
+}

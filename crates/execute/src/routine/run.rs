@@ -1,0 +1,718 @@
+//! Runs compiled routines.
+
+use std::mem::replace;
+use std::sync::Arc;
+
+use conclave_plan::bind::bind;
+use conclave_plan::catalog::{NEW_OID, Routine, RoutineId};
+use conclave_plan::memory::Charge;
+use conclave_plan::plan::effort::PART_FUEL;
+use conclave_plan::plan::{Body, Call, Expression, Moment, Plan, Slot};
+use conclave_plan::protocol::{Field, Outcome, Severity};
+use conclave_plan::routine::{
+    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Source, Target,
+    Targets, compile,
+};
+use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
+use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
+use conclave_value::{Collation, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
+use futures::future::BoxFuture;
+
+use super::dispatch;
+use super::loops::Loop;
+use super::path::CallersPath;
+use super::reshape::{Reshaping, recompile};
+use crate::Engine;
+use crate::executor::{Executor, Frame, Principal, RowStore};
+use crate::work::Mark;
+
+/// In the units of a plan's nesting. It keeps recursion well within a thread's stack.
+const DEPTH_MAX: usize = 1500;
+const CALL_DEPTH: usize = 8;
+/// What a conversion that has failed counts for, since it leaves no value to tell how far it got.
+const FAILED_CONVERSION_BYTES: usize = 64 << 10;
+
+/// What one running routine has, besides its frame.
+#[derive(Default)]
+struct Activation {
+    position: usize,
+    /// Those over rows that are around `position`, the innermost last.
+    loops: Vec<Loop>,
+    /// The blocks with handlers that were entered, the innermost last. Some may have been left.
+    guards: Vec<(Protection, Mark)>,
+    caught: Vec<(Slot, SqlError)>,
+    reshaping: Reshaping,
+    /// Those of a `DO`, or of a routine in SQL, which PostgreSQL plans anew each time.
+    readings: Readings,
+    /// Its caller can ask for one row at a time.
+    may_pause: bool,
+    /// So it stops after each.
+    pauses: bool,
+    /// The program that it has paused in, which goes on whatever has changed meanwhile.
+    paused_in: Option<Arc<Program>>,
+    charge: Charge,
+}
+
+impl Activation {
+    /// Charges a role for its marks and its errors. A handler could do nothing about a refusal.
+    fn weigh(&mut self, engine: &Engine) -> Flow<()> {
+        if engine.role().is_none() {
+            return Ok(());
+        }
+        let marks = self.guards.iter().map(|(_, mark)| mark.memory_bytes(None));
+        // The message is in `SQLERRM` too.
+        let errors = self.caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
+        self.charge.resize(marks.chain(errors).sum(), engine).map_err(Stop::Lost)
+    }
+
+    /// Whether a procedure that this instruction calls could not commit in PostgreSQL.
+    fn confines(&self, program: &Program, position: usize) -> bool {
+        match program.instructions[position] {
+            Instruction::Execute(_) => true,
+            Instruction::Run { .. } => {
+                self.guards.iter().any(|(it, _)| it.body.contains(&position))
+            }
+            _ => false,
+        }
+    }
+
+    fn error(&self, state: Slot) -> &SqlError {
+        &self.caught.iter().find(|(own, _)| *own == state).expect("it was caught").1
+    }
+}
+
+/// Whether it is a refusal, or comes of one of our limits. PostgreSQL would most likely have done what
+/// was asked, so a handler that went on would give another answer, or commit other rows.
+fn is_our_own(error: &SqlError) -> bool {
+    let is_limit = ["53", "54"].iter().any(|class| error.state.as_str().starts_with(class));
+    !error.is_raised && (is_limit || error.state == SqlState::FEATURE_NOT_SUPPORTED)
+}
+
+fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
+    match field {
+        ErrorField::State => Some(error.state.as_str()),
+        ErrorField::Message => Some(&error.message),
+        ErrorField::Detail => error.detail.as_deref(),
+        ErrorField::Hint => error.hint.as_deref(),
+        ErrorField::Table => error.table.as_deref(),
+        ErrorField::Column => error.column.as_deref(),
+        ErrorField::Constraint => error.constraint.as_deref(),
+    }
+}
+
+/// Calls a routine with arguments from the caller's frame, and adds its result to `rows`. A function
+/// that gives no set may add nothing, which stands for a null.
+pub fn call<'s>(
+    executor: &'s mut Executor<'_>,
+    (id, collation): (RoutineId, Collation),
+    arguments: &'s [Expression],
+    caller: &'s mut Frame,
+    rows: &'s mut RowStore,
+) -> BoxFuture<'s, Flow<()>> {
+    Box::pin(async move {
+        let Some((program, mut frame)) = prepare(executor, id, arguments, caller).await? else {
+            return Ok(());
+        };
+        let state = (&mut frame, &mut Activation::default());
+        enter(executor, (id, collation), &program, state, caller, rows).await
+    })
+}
+
+/// A function that has more rows to give.
+pub struct Paused {
+    callee: (RoutineId, Collation),
+    program: Arc<Program>,
+    frame: Frame,
+    activation: Activation,
+    /// Those of the transaction when it began.
+    rollbacks: u64,
+}
+
+/// The same as [`call`], but a function in SQL that is called by a select list adds only its first row,
+/// if anything could tell that the others had been worked out.
+pub fn call_for_rows<'s>(
+    executor: &'s mut Executor<'_>,
+    call: &'s Call,
+    caller: &'s mut Frame,
+    rows: &'s mut RowStore,
+) -> BoxFuture<'s, Flow<Option<Box<Paused>>>> {
+    Box::pin(async move {
+        let prepared = prepare(executor, call.routine, &call.arguments, caller).await?;
+        let Some((program, frame)) = prepared else { return Ok(None) };
+        let may_pause = call.is_selected && program.source.routine.may_pause();
+        let activation = Activation { may_pause, ..Activation::default() };
+        let (callee, rollbacks) = ((call.routine, call.collation), executor.work.effects.rollbacks);
+        let paused = Box::new(Paused { callee, program, frame, activation, rollbacks });
+        paused.resume(executor, caller, rows).await
+    })
+}
+
+impl Paused {
+    /// Adds its next row to `rows`, which is empty. Returns itself unless it has ended.
+    pub fn resume<'s>(
+        mut self: Box<Self>,
+        executor: &'s mut Executor<'_>,
+        caller: &'s Frame,
+        rows: &'s mut RowStore,
+    ) -> BoxFuture<'s, Flow<Option<Box<Self>>>> {
+        Box::pin(async move {
+            let Self { callee, program, frame, activation, rollbacks } = &mut *self;
+            // The point as of which it reads may be gone.
+            if *rollbacks != executor.work.effects.rollbacks {
+                unsupported!("reading on in the rows of this function after ROLLBACK TO");
+            }
+            enter(executor, *callee, program, (frame, activation), caller, rows).await?;
+            Ok((activation.pauses && !rows.is_empty()).then_some(self))
+        })
+    }
+}
+
+/// Returns a frame with the arguments, unless the routine is strict and one of them is null.
+async fn prepare(
+    executor: &mut Executor<'_>,
+    id: RoutineId,
+    arguments: &[Expression],
+    caller: &mut Frame,
+) -> Flow<Option<(Arc<Program>, Frame)>> {
+    let (mut program, changes) =
+        (executor.program_in(executor.catalog(), id)?, executor.work.catalog_changes);
+    let mut frame = Frame::new(&[], program.slot_count);
+    for (slot, argument) in arguments.iter().enumerate() {
+        frame.slots[slot] = match argument.copy(&caller.slots) {
+            Some(copy) => copy,
+            None => executor.value(argument, caller).await?,
+        };
+    }
+    if changes != executor.work.catalog_changes {
+        program = executor.program_in(executor.catalog(), id)?;
+    }
+    let routine = &program.source.routine;
+    let is_skipped =
+        routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null());
+    Ok((!is_skipped).then_some((program, frame)))
+}
+
+/// Runs a routine with its own rights and path, until it ends or pauses.
+async fn enter(
+    executor: &mut Executor<'_>,
+    (id, collation): (RoutineId, Collation),
+    program: &Arc<Program>,
+    (frame, activation): (&mut Frame, &mut Activation),
+    caller: &Frame,
+    rows: &mut RowStore,
+) -> Flow<()> {
+    let routine = &program.source.routine;
+    let path = CallersPath::replace(executor, &program.source)?;
+    let before = (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone);
+    executor.runs_alone &= routine.is_procedure
+        && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
+    executor.as_of = caller.as_of.filter(|_| !routine.volatile);
+    // It must not see what a volatile function that it calls has changed.
+    if !routine.volatile
+        && executor.as_of.is_none()
+        && !program.callees.is_empty()
+        && executor.may_write(&[id])
+    {
+        executor.as_of = Some(executor.work.transaction.savepoint());
+    }
+    let owner = routine.security_definer.then(|| program.source.owner.as_deref());
+    let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
+    let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
+    let outer = own.map(|own| replace(&mut executor.authority.principal, own));
+    executor.open_statements += usize::from(caller.reads_tables);
+    // What a procedure reads reaches its client only through its outputs.
+    executor.queues &=
+        !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
+    let program = match activation.paused_in.take() {
+        Some(program) => Ok(program),
+        None if path.is_some() && !program.is_for(executor.catalog()) => {
+            compiled_for_path(executor, &program.source)
+        }
+        None => Ok(program.clone()),
+    };
+    let is_ascii = collation.is_ascii(&executor.work.context);
+    let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
+    let result = match program {
+        Ok(program) => {
+            let mut interpreter = Interpreter { executor, activation };
+            interpreter.interpret(program, caller.nesting, frame, rows).await
+        }
+        Err(stop) => Err(stop),
+    };
+    executor.work.context.is_called_with_name = was_ascii;
+    path.inspect(|path| path.restore(executor.work));
+    (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
+    if let Some(outer) = outer {
+        executor.authority.principal = outer;
+    }
+    result
+}
+
+#[cold]
+fn compiled_for_path(executor: &Executor, source: &Arc<Source>) -> Flow<Arc<Program>> {
+    executor.interrupts().run(|| Arc::new(Program::by_path_of(executor.catalog(), source)))
+}
+
+pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
+    let program = executor.interrupts().run(|| Program::of_source(executor.catalog(), source))?;
+    let mut charge = Charge::default();
+    charge.resize_for_role(
+        program.memory_bytes + program.slot_count * size_of::<Value>(),
+        executor.engine,
+    )?;
+    let queues = std::mem::take(&mut executor.queues);
+    let was_ascii = std::mem::take(&mut executor.work.context.is_called_with_name);
+    let result = Interpreter { executor, activation: &mut Activation::default() }
+        .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
+        .await;
+    (executor.queues, executor.work.context.is_called_with_name) = (queues, was_ascii);
+    result.map(|()| Outcome::of("DO"))
+}
+
+fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
+    executor.note_copied(4 * PART_FUEL * targets.len());
+    for Target { slot, field, value } in targets {
+        let (value, old) = (executor.convert(value, row)?, &frame.slots[*slot]);
+        executor.note_copied(value.handling_size());
+        let value = match *field {
+            None => value,
+            Some((base, position)) => {
+                let fields = base.fields().unwrap_or_default();
+                fuel::note(4 * PART_FUEL * fields.len());
+                executor.check_interrupts()?;
+                let mut values =
+                    old.items().map_or_else(|| vec![Value::Null; fields.len()], <[_]>::to_vec);
+                values[position] = value;
+                Value::record(fields.iter().map(|(name, _)| name.clone()).collect(), values)?
+            }
+        };
+        frame.store(*slot, value, executor.engine)?;
+    }
+    Ok(())
+}
+
+/// Runs one call of a routine.
+struct Interpreter<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+    activation: &'e mut Activation,
+}
+
+impl Interpreter<'_, '_> {
+    async fn interpret(
+        &mut self,
+        mut program: Arc<Program>,
+        nesting: usize,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        let (outer_depth, depth) =
+            (self.executor.depth, self.executor.depth + nesting + CALL_DEPTH);
+        if depth > DEPTH_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        let mut catalog_changes = self.executor.work.catalog_changes;
+        frame.slots.resize(program.slot_count, Value::Null);
+        while self.activation.position < program.instructions.len()
+            && (!self.activation.pauses || rows.is_empty())
+        {
+            self.executor.depth = depth;
+            self.executor.tick().await?;
+            let position = self.activation.position;
+            self.activation.position += 1;
+            if !program.records[position].is_empty()
+                && let Some(new) =
+                    self.activation.reshaping.fit(self.executor, (&program, position), frame)?
+            {
+                program = new;
+                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+            }
+            while self.activation.loops.pop_if(|it| !it.turns.contains(&position)).is_some() {}
+            let runs_alone = self.executor.runs_alone;
+            self.executor.runs_alone = runs_alone && !self.activation.confines(&program, position);
+            let outcome = self.execute(&program, position, frame, rows).await;
+            self.executor.runs_alone = runs_alone;
+            // It may have changed the time zone between two readings of a literal.
+            match outcome.and_then(|()| self.check_literal_times(&program, position)) {
+                Ok(()) => {}
+                Err(Stop::Error(mut error)) => {
+                    self.executor.redact(&mut error);
+                    rows.drop_unfinished();
+                    self.catch(error, &program, position, frame)?;
+                }
+                Err(stop) => return Err(stop),
+            }
+            if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
+                && !program.is_for(self.executor.catalog())
+            {
+                let Activation { position, reshaping, .. } = &*self.activation;
+                program = recompile(&program, self.executor, *position, &reshaping.findings)?;
+                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+            }
+        }
+        self.activation.paused_in = self.activation.pauses.then_some(program);
+        self.executor.depth = outer_depth;
+        Ok(())
+    }
+
+    /// Readies the frame for an instruction's expressions.
+    fn begin(&mut self, program: &Program, position: usize, frame: &mut Frame) -> Flow<()> {
+        self.check_literal_times(program, position)?;
+        if let Some(uses) = &program.uses[position] {
+            self.executor.enter(uses, frame)?;
+            // PostgreSQL runs such an expression as a query of one row, which `ROW_COUNT` shows.
+            if uses.has_written_subqueries {
+                frame.slots[program.found + 1] = Value::Int(1);
+            }
+        }
+        Ok(())
+    }
+
+    async fn execute(
+        &mut self,
+        program: &Program,
+        position: usize,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        self.begin(program, position, frame)?;
+        match &program.instructions[position] {
+            Instruction::Assign(slot, value) => {
+                frame.slots[*slot] = self.executor.value(value, frame).await?
+            }
+            Instruction::Jump(target) => self.activation.position = *target,
+            Instruction::JumpUnless(condition, target) => {
+                if !self.executor.value(condition, frame).await?.is_true() {
+                    self.activation.position = *target;
+                }
+            }
+            Instruction::Run { plan, into, strict } => {
+                let mut result = RowStore::default();
+                let enough = if into.is_some() { 1 + usize::from(*strict) } else { usize::MAX };
+                let outcome =
+                    dispatch::run(self.executor, plan, frame, &mut result, enough).await?;
+                if let (Some(count), true) =
+                    (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
+                {
+                    frame.slots[program.found] = Value::Bool(count > 0);
+                }
+                if !matches!(plan.body, Body::Call(_) | Body::Block(_)) {
+                    frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
+                }
+                if let Some(targets) = into {
+                    let is_change = matches!(plan.body, Body::Modify(_));
+                    if result.len() > 1 && (*strict || is_change && !program.source.routine.is_sql)
+                    {
+                        fail!(TOO_MANY_ROWS, "query returned more than one row");
+                    }
+                    self.take_result(plan, &result, targets, *strict, frame)?;
+                }
+            }
+            Instruction::Open { plan, returned } => {
+                let count =
+                    Box::pin(self.open_loop((program, plan), returned.as_ref(), frame, rows))
+                        .await?;
+                if returned.is_some() {
+                    frame.slots[program.found + 1] = Value::Int(count as i64);
+                }
+            }
+            Instruction::Fetch { shape, into, clears, exit } => {
+                if !self.fetch(*exit, shape, (into, *clears), frame).await? {
+                    self.activation.position = *exit;
+                }
+            }
+            Instruction::Emit(values) => self.executor.add_row(values, frame, rows).await?,
+            Instruction::Execute(command) => {
+                Box::pin(self.run_dynamic(program, command, frame, rows)).await?
+            }
+            Instruction::Raise(raise) => Box::pin(self.raise(raise, frame)).await?,
+            Instruction::Reraise(state) => {
+                return Err(self.activation.error(*state).clone().into());
+            }
+            Instruction::Diagnose(state, field, targets) => {
+                let text = field_of(self.activation.error(*state), *field).unwrap_or_default();
+                store(self.executor, targets, &[Value::text(text)], frame)?;
+            }
+            Instruction::Protect(protection) => self.protect(protection, position)?,
+            Instruction::Unprotect => self.activation.guards.clear(),
+            Instruction::Fail(error) => return Err(error.clone().into()),
+        }
+        Ok(())
+    }
+
+    fn check_literal_times(&mut self, program: &Program, position: usize) -> Flow<()> {
+        let Some(literals) = program.moments.get(&position) else { return Ok(()) };
+        self.require_same_times((&program.source.routine, position), literals)
+    }
+
+    #[cold]
+    fn require_same_times(
+        &mut self,
+        place: (&Arc<Routine>, usize),
+        literals: &[Expression],
+    ) -> Flow<()> {
+        let context = &self.executor.work.context;
+        match place.0.oid == NEW_OID || place.0.is_sql {
+            true => self.activation.readings.require_same(place, literals, context),
+            false => {
+                self.executor.identity()?.readings.lock().require_same(place, literals, context)
+            }
+        }
+    }
+
+    fn protect(&mut self, protection: &Protection, position: usize) -> Flow<()> {
+        let conditions = protection.handlers.iter().map(|(all, _)| 8 + all.len());
+        self.executor.note_copied(PART_FUEL * conditions.sum::<usize>());
+        self.activation.guards.retain(|(guard, _)| guard.body.contains(&position));
+        self.activation.guards.push((protection.clone(), self.executor.work.mark()));
+        self.activation.weigh(self.executor.engine)
+    }
+
+    async fn run_dynamic(
+        &mut self,
+        program: &Program,
+        command: &Dynamic,
+        frame: &mut Frame,
+        rows: &mut RowStore,
+    ) -> Flow<()> {
+        let (text, mut arguments) = (self.executor.value(&command.text, frame).await?, Vec::new());
+        let Some(text) = text.as_str() else {
+            fail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        };
+        for argument in &command.using {
+            arguments.push(self.executor.value(argument, frame).await?);
+        }
+        // A role pays for the statement as for one that it sends.
+        let mut charge = Charge::default();
+        charge.resize(64 * text.len(), self.executor.engine)?;
+        let types: Vec<_> = command.using.iter().map(Expression::base).collect();
+        let (mut result, mut fields, routine) =
+            (RowStore::default(), Vec::new(), &program.source.routine);
+        let mut has_rows = false;
+        frame.slots[program.found + 1] = Value::Int(0);
+        for statement in self.executor.interrupts().run(|| conclave_syntax::parse_paced(text))?? {
+            self.executor.tick().await?;
+            let now = Moment::of(&self.executor.work.context);
+            let bind = || bind(self.executor.catalog(), &statement.tree, &types, Some(&now));
+            let plan = self.executor.interrupts().run(bind)??;
+            plan.pay(self.executor.engine)?;
+            if plan.writes() && !routine.volatile {
+                fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");
+            }
+            (result, fields) = (RowStore::default(), plan.fields.clone().unwrap_or_default());
+            has_rows = plan.fields.is_some();
+            let mut own = Frame::new(&arguments, plan.slot_count);
+            let outcome =
+                dispatch::run(self.executor, &plan, &mut own, &mut result, usize::MAX).await?;
+            frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
+        }
+        if !has_rows && !command.into.is_empty() {
+            fail!(SYNTAX_ERROR, "INTO used with a command that cannot return data");
+        }
+        let (catalog, into) = (self.executor.catalog(), &command.into);
+        let fill = || match command.mode {
+            DynamicMode::Return => compile::fill_result(catalog, routine, into, &fields),
+            DynamicMode::First { .. } => compile::fill(catalog, into, &fields),
+        };
+        let targets = self.executor.interrupts().run(fill)??;
+        match (command.mode, result.len()) {
+            (DynamicMode::First { strict: true }, 0) => {
+                fail!(NO_DATA_FOUND, "query returned no rows")
+            }
+            (DynamicMode::First { strict: true }, 2..) => {
+                fail!(TOO_MANY_ROWS, "query returned more than one row")
+            }
+            (DynamicMode::First { .. }, _) => store(
+                self.executor,
+                &targets,
+                result.get(0).unwrap_or(&vec![Value::Null; fields.len()]),
+                frame,
+            ),
+            (DynamicMode::Return, count) => {
+                frame.slots[program.found] = Value::Bool(count > 0);
+                for row in (0..count).filter_map(|position| result.get(position)) {
+                    self.executor.tick().await?;
+                    store(self.executor, &targets, row, frame)?;
+                    rows.push(
+                        command.into.iter().map(|it| frame.slots[it.slot].clone()),
+                        self.executor.engine,
+                    )?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns how many of the loop's rows have been worked out.
+    async fn open_loop(
+        &mut self,
+        (program, plan): (&Program, &Arc<Plan>),
+        returned: Option<&Targets>,
+        frame: &mut Frame,
+        result: &mut RowStore,
+    ) -> Flow<usize> {
+        let start = self.activation.position;
+        let is_lazy = self.activation.may_pause;
+        if (returned.is_none() || is_lazy) && self.executor.loop_could_tell(plan, program) {
+            let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_lazy)?;
+            self.activation.loops.push(cursor);
+            self.activation.pauses = is_lazy;
+            return Ok(0);
+        }
+        let mut rows = RowStore::default();
+        let outcome = dispatch::run(self.executor, plan, frame, &mut rows, usize::MAX).await;
+        if let (Err(Stop::Error(_)), Some(targets)) = (&outcome, returned) {
+            // If the error is caught, the rows before it are part of the result.
+            for row in (0..).map_while(|position| rows.get(position)) {
+                self.executor.tick().await?;
+                let values = targets.iter().map(|it| self.executor.convert(&it.value, row));
+                result.push(values.collect::<Flow<Vec<_>>>()?, self.executor.engine)?;
+            }
+        }
+        let failure = match outcome {
+            Err(Stop::Error(error)) if returned.is_none() && self.may_put_off(&error, plan) => {
+                Some(error)
+            }
+            outcome => outcome.map(|_| None)?,
+        };
+        let count = rows.len();
+        self.activation.loops.push(Loop::over_rows(self.executor, start, plan, rows, failure));
+        Ok(count)
+    }
+
+    /// Whether the error is that of one row, which the loop may never reach, and has left nothing behind.
+    fn may_put_off(&self, error: &SqlError, plan: &Plan) -> bool {
+        let is_of_row = [SqlState::DATA_EXCEPTION, SqlState::CARDINALITY_VIOLATION]
+            .iter()
+            .any(|it| it.covers(error.state));
+        (is_of_row || error.is_raised)
+            && !plan.writes()
+            && !self.executor.may_write(&plan.uses.routines)
+    }
+
+    /// Stores a loop's next row, if it has one.
+    async fn fetch(
+        &mut self,
+        exit: usize,
+        shape: &[Field],
+        (into, clears): (&Targets, bool),
+        frame: &mut Frame,
+    ) -> Flow<bool> {
+        let state = self.activation.loops.last_mut().expect("it was opened");
+        state.turns.end = exit;
+        if state.shape != shape {
+            unsupported!("changing the columns of a query within a loop over it");
+        }
+        let Some(row) = state.next_row(self.executor).await? else {
+            if clears && !state.has_turned {
+                store(self.executor, into, &vec![Value::Null; shape.len()], frame)?;
+            }
+            return Ok(false);
+        };
+        store(self.executor, into, row, frame).map(|()| true)
+    }
+
+    fn take_result(
+        &mut self,
+        plan: &Plan,
+        result: &RowStore,
+        targets: &Targets,
+        strict: bool,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        match result.get(0) {
+            Some(row) => store(self.executor, targets, row, frame),
+            None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
+            None => store(
+                self.executor,
+                targets,
+                &vec![Value::Null; plan.fields.as_ref().map_or(0, Vec::len)],
+                frame,
+            ),
+        }
+    }
+
+    /// Hands an error at `position` to the innermost handler that wants it, or else to the caller.
+    fn catch(
+        &mut self,
+        error: SqlError,
+        program: &Program,
+        position: usize,
+        frame: &mut Frame,
+    ) -> Flow<()> {
+        self.executor.note_copied(error.memory_size());
+        let wants = |condition: &Condition| match condition {
+            Condition::Others => {
+                ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state)
+                    && !is_our_own(&error)
+            }
+            Condition::State(state) => state.covers(error.state),
+        };
+        while let Some((guard, mark)) = self.activation.guards.pop() {
+            let handler =
+                guard.handlers.iter().find(|(conditions, _)| conditions.iter().any(wants));
+            if let Some((_, start)) = handler.filter(|_| guard.body.contains(&position)) {
+                if SqlState::DATA_EXCEPTION.covers(error.state)
+                    || error.state == SqlState::PROGRAM_LIMIT_EXCEEDED
+                {
+                    self.executor.note_copied(FAILED_CONVERSION_BYTES);
+                }
+                self.executor.work.roll_back_to(&mark);
+                self.executor.set_loading(false);
+                self.activation.position = *start;
+                frame.slots[guard.state] = Value::text(error.state.as_str());
+                frame.slots[guard.state + 1] = Value::text(error.message.as_str());
+                self.activation.caught.retain(|(own, _)| *own != guard.state);
+                self.activation.caught.push((guard.state, error));
+                return self.activation.weigh(self.executor.engine);
+            }
+        }
+        let routine = &program.source.routine;
+        let language = if routine.is_sql { "SQL" } else { "PL/pgSQL" };
+        Err(error.with_context(format_args!("{language} function {}", routine.name)).into())
+    }
+
+    async fn raise(&mut self, raise: &Raise, frame: &mut Frame) -> Flow<()> {
+        let mut message = String::new();
+        for part in &raise.message {
+            match self.executor.value(part, frame).await? {
+                Value::Null => message.push_str("<NULL>"),
+                value => message.push_str(&value.to_text(&self.executor.work.context)),
+            }
+            if message.len() > VALUE_SIZE_MAX {
+                fail!(PROGRAM_LIMIT_EXCEEDED, "a message can have at most {VALUE_SIZE_MAX} bytes");
+            }
+        }
+        let mut options = [None, None, None];
+        for (text, option) in options.iter_mut().zip([&raise.detail, &raise.hint, &raise.code]) {
+            if let Some(value) = option {
+                *text = Some(
+                    self.executor.value(value, frame).await?.to_text(&self.executor.work.context),
+                );
+            }
+        }
+        let [detail, hint, code] = options;
+        let unknown =
+            |code| error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{code}\"");
+        let state = code
+            .as_ref()
+            .map(|code| SqlState::parse(code).ok_or_else(|| unknown(code)))
+            .transpose()?;
+        let state = state.or(raise.state).filter(|it| *it != SqlState::SUCCESSFUL_COMPLETION);
+        let state = state.unwrap_or(match raise.level {
+            RaiseLevel::Exception => SqlState::RAISE_EXCEPTION,
+            RaiseLevel::Warning => SqlState::WARNING,
+            _ => SqlState::SUCCESSFUL_COMPLETION,
+        });
+        let mut error =
+            SqlError::new(state, code.filter(|_| message.is_empty()).unwrap_or(message));
+        (error.detail, error.hint, error.is_raised) = (detail, hint, true);
+        match raise.level {
+            RaiseLevel::Debug | RaiseLevel::Log => {}
+            RaiseLevel::Info => self.executor.notice(Severity::Info, error)?,
+            RaiseLevel::Notice => self.executor.notice(Severity::Notice, error)?,
+            RaiseLevel::Warning => self.executor.notice(Severity::Warning, error)?,
+            RaiseLevel::Exception => return Err(error.into()),
+        }
+        self.executor.relieve(false).await
+    }
+}

@@ -1,0 +1,621 @@
+//! Binds calls of functions and procedures.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{Expr, ExprKind, FunctionCall, Privilege, schema_of, unqualified};
+use conclave_value::{
+    Coercion, Function, NoChoice, Resolved, Result, SqlError, Type, Value, choose_overload,
+    is_aggregate, resolve_function,
+};
+
+use super::scalar::types_of;
+use super::scope::Scope;
+use super::{Binder, parts};
+use crate::catalog::{Object, Routine, parse_name};
+use crate::plan::{
+    Builtin, Call, Expression, ListSource, LockRequest, Node, Operation, Series, Task,
+};
+use crate::protocol::Field;
+use crate::stop::{error, fail, unsupported};
+use crate::system;
+
+const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
+    use Type::*;
+    &[
+        ("random", &[], Float8, Builtin::Random),
+        ("gen_random_uuid", &[], Uuid, Builtin::RandomUuid),
+        ("uuid_generate_v4", &[], Uuid, Builtin::RandomUuid),
+        ("clock_timestamp", &[], TimestampTz, Builtin::Clock),
+        ("pg_sleep", &[Float8], Void, Builtin::Sleep),
+        ("nextval", &[Text], Int8, Builtin::NextValue),
+        ("currval", &[Text], Int8, Builtin::CurrentValue),
+        ("lastval", &[], Int8, Builtin::LastValue),
+        ("setval", &[Text, Int8], Int8, Builtin::SetValue),
+        ("setval", &[Text, Int8, Bool], Int8, Builtin::SetValue),
+        ("current_setting", &[Text], Text, Builtin::CurrentSetting),
+        ("current_setting", &[Text, Bool], Text, Builtin::CurrentSetting),
+        ("set_config", &[Text, Text, Bool], Text, Builtin::SetSetting),
+        ("current_user", &[], Name, Builtin::CurrentUser),
+        ("current_role", &[], Name, Builtin::CurrentUser),
+        ("user", &[], Name, Builtin::CurrentUser),
+        ("nextval", &[RegClass], Int8, Builtin::NextValue),
+        ("currval", &[RegClass], Int8, Builtin::CurrentValue),
+        ("setval", &[RegClass, Int8], Int8, Builtin::SetValue),
+        ("setval", &[RegClass, Int8, Bool], Int8, Builtin::SetValue),
+        ("pg_sequence_last_value", &[RegClass], Int8, Builtin::SequencePlace),
+        ("pg_blocking_pids", &[Int4], Array(&Int4), Builtin::BlockingPids),
+        ("pg_cancel_backend", &[Int4], Bool, Builtin::CancelBackend),
+        ("pg_terminate_backend", &[Int4], Bool, Builtin::TerminateBackend),
+    ]
+};
+
+/// Whether a built-in function has this name and just these parameters.
+pub fn is_built_in(name: &str, parameters: &[Type]) -> bool {
+    let is_system = system::function(name, parameters).ok().flatten();
+    conclave_value::has_function(name, parameters)
+        || BUILTINS.iter().any(|it| (it.0, it.1) == (name, parameters))
+        || is_system.is_some_and(|function| function.parameters == parameters)
+}
+
+/// What a call of a function comes to.
+pub(super) enum Called {
+    Value(Expression),
+    /// The value of a routine, and the name of its `OUT` parameter.
+    Named(String, Expression),
+    /// Rows, and the names and values of their columns.
+    Rows(Node, Vec<(String, Expression)>),
+}
+
+/// A routine that a call might mean, and the parameter that each of its arguments would go to.
+struct Candidate {
+    routine: Arc<Routine>,
+    positions: Vec<usize>,
+    /// The variadic parameter, if the call gives its elements one by one.
+    spread: Option<usize>,
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &FunctionCall) -> Result<Expression> {
+        if call.over.is_some() {
+            return self.window_function(call);
+        }
+        if is_aggregate(&call.name) {
+            return self.aggregate(call);
+        }
+        match self.plain_function(call)? {
+            Called::Value(value) | Called::Named(_, value) => Ok(value),
+            Called::Rows(..) if self.scope().forbids_windows.is_some() => {
+                unsupported!("a set-returning function here")
+            }
+            Called::Rows(Node::Routine { call, .. }, _)
+                if let Some(routine) = self.catalog.routine(call.routine)
+                    && !routine.returns_set =>
+            {
+                self.row_of_outputs(routine, call)
+            }
+            Called::Rows(mut node, mut columns) => {
+                if let Node::Routine { call, .. } = &mut node {
+                    call.is_selected = true;
+                }
+                let scope = self.scope();
+                scope.set_count += 1;
+                scope.set_function = Some(parts::zip(scope.set_function.take(), node)?);
+                if columns.len() == 1 {
+                    return Ok(columns.remove(0).1);
+                }
+                let (names, values): (Vec<_>, Vec<_>) =
+                    columns.into_iter().map(|(name, value)| (name.into(), value)).unzip();
+                match system::row_type_of(&call.name, &names, &values) {
+                    Some(base) => self.convert_row(values, base, Coercion::Implicit),
+                    None => Ok(parts::row(values, names)),
+                }
+            }
+        }
+    }
+
+    /// A call is part of its expression, and so is made only if that needs it. Its copies share one task.
+    fn row_of_outputs(&mut self, routine: &Routine, call: Call) -> Result<Expression> {
+        let task = Task::Routine {
+            id: routine.id,
+            is_volatile: routine.volatile,
+            collation: call.collation,
+        };
+        let outputs = self.task(task, call.arguments, Type::Record);
+        let (mut names, mut values) = (Vec::new(), Vec::new());
+        for ((name, base), declared) in
+            routine.results().into_iter().zip(routine.result_declarations())
+        {
+            let operands = vec![self.copy(&outputs)?];
+            let value = Expression::new(Operation::Field(values.len()), operands, base);
+            values.push(self.convert(value, declared, Coercion::Assignment)?);
+            names.push(name.into());
+        }
+        Ok(parts::unless_null(outputs, parts::row(values, names)))
+    }
+
+    pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
+        let name = unqualified(&call.name);
+        require_plain(name, call)?;
+        let mut arguments = self.arguments(call)?;
+        // JDBC marks the place of a function's result with a parameter of this type.
+        arguments.retain(|argument| argument.base() != Type::Void || argument.as_slot().is_none());
+        let types = types_of(&arguments);
+        let built_in = resolve_function(name, &types);
+        if let Some(candidate) = self.choose_routine(call, &types)?
+            && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
+        {
+            return self.routine_function(candidate, arguments);
+        }
+        require_built_in(call, &types)?;
+        match (name, &types[..]) {
+            ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
+            ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
+            _ => {}
+        }
+        if let Some(request) = LockRequest::named(name) {
+            let forms: [&[Type]; 3] = [&[], &[Type::Int8], &[Type::Int4, Type::Int4]];
+            let forms = if request.takes_key() { &forms[1..] } else { &forms[..1] };
+            let form = choose_overload(forms, &types)
+                .map_err(|why| no_routine("function", name, &types, why))?;
+            let arguments = self.convert_all(arguments, forms[form])?;
+            return Ok(Called::Value(self.task(
+                Task::Builtin(Builtin::Lock(request)),
+                arguments,
+                request.result(),
+            )));
+        }
+        if let Some(function) = system::function(name, &types)? {
+            let arguments = self.convert_all(arguments, function.parameters)?;
+            let value = self.task(Task::System(function), arguments, function.result);
+            let columns =
+                function.yields.iter().map(|(name, base)| ((*name).to_owned(), (*base).into()));
+            return Ok(match function.yields {
+                [] => Called::Value(value),
+                _ => self.unnest(ListSource::Array(value), columns.collect()),
+            });
+        }
+        if name == "generate_series" {
+            return self.series(arguments);
+        }
+        let fits = |(own, parameters, ..): &&(&str, &[Type], _, _)| {
+            *own == name && choose_overload(&[parameters], &types).is_ok()
+        };
+        Ok(Called::Value(match BUILTINS.iter().find(fits) {
+            Some(&(_, parameters, result, builtin)) => {
+                let builtin = self.note_sequence(builtin, &arguments);
+                let arguments = self.convert_all(arguments, parameters)?;
+                self.task(Task::Builtin(builtin), arguments, result)
+            }
+            None => return self.built_in(name, built_in?, arguments),
+        }))
+    }
+
+    /// Whether a call that both fit means the user's routine, and not the built-in function.
+    fn prefers(
+        &self,
+        call: &FunctionCall,
+        candidate: &Candidate,
+        built_in: Option<&Resolved<&'static Function>>,
+        types: &[Type],
+    ) -> Result<bool> {
+        let (own, name) = (candidate.types(), unqualified(&call.name));
+        let rival = built_in.map(|it| it.arguments.clone()).or_else(|| other_form(name, types));
+        let is_open = schema_of(&call.name).is_none() && call.named_arguments.is_empty();
+        let Some(rival) = rival.filter(|_| is_open) else { return Ok(true) };
+        // It would be hidden if it were declared just so, and came later in the search path.
+        if own == rival {
+            return Ok(own == candidate.routine.input_types());
+        } else if built_in.is_some() && !conclave_value::has_function(name, &rival) {
+            // No argument counts as a match for a parameter that takes any type.
+            let is_akin = |(&given, &wanted): (&Type, &Type)| {
+                given == wanted
+                    || (wanted == Type::Text && (given.is_string() || given == Type::Unknown))
+            };
+            if !types.iter().zip(&own).all(is_akin) {
+                unsupported!("choosing between the function {} and the built-in one", call.name);
+            }
+            return Ok(true);
+        }
+        let chosen = choose_overload(&[&own, &rival], types);
+        Ok(chosen.map_err(|why| no_routine("function", &call.name, types, why))? == 0)
+    }
+
+    /// A call is taken for an aggregate by its name, before its types tell whether it means the user's function.
+    /// `wanted` are the types of the aggregate that fits.
+    pub(super) fn refuse_rival_of_aggregate(
+        &self,
+        call: &FunctionCall,
+        types: &[Type],
+        wanted: Option<&[Type]>,
+    ) -> Result<()> {
+        let Some(rival) = self.choose_routine(call, types)? else { return Ok(()) };
+        let takes_any_type = call.name == "count"
+            || call.name.ends_with("_agg")
+            || types.iter().any(|it| it.element().is_some() || it.user().is_some());
+        if takes_any_type || wanted != Some(types) || rival.types() == types {
+            unsupported!("choosing between the function {} and the aggregate", call.name);
+        }
+        Ok(())
+    }
+
+    /// Notes the sequence that the call names, if any, and returns the function to call.
+    fn note_sequence(&mut self, builtin: Builtin, arguments: &[Expression]) -> Builtin {
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue)
+            && arguments[0].base() == Type::Unknown
+            && let Some(Value::Text(name)) = arguments[0].as_constant()
+        {
+            self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
+            self.trace(|trace| trace.note_conversion(&arguments[0], Type::RegClass));
+        }
+        let is_stored = builtin == Builtin::NextValue && self.is_in_view;
+        if is_stored { Builtin::StoredNextValue } else { builtin }
+    }
+
+    fn built_in(
+        &mut self,
+        name: &str,
+        resolved: Resolved<&'static Function>,
+        arguments: Vec<Expression>,
+    ) -> Result<Called> {
+        let (function, types) = (resolved.function, resolved.arguments.clone());
+        let value = self.apply(resolved, arguments)?;
+        Ok(match function.yields {
+            None => Called::Value(value),
+            Some(_) => self.set_function(name, function, value, &types),
+        })
+    }
+
+    /// `unnest` of several arrays.
+    fn unnest_each(&mut self, arrays: Vec<Expression>) -> Result<Called> {
+        let (mut all, mut columns) = (None, Vec::new());
+        for array in arrays {
+            let resolved = resolve_function("unnest", &[array.base()])?;
+            if let Called::Rows(node, own) = self.built_in("unnest", resolved, vec![array])? {
+                all = Some(parts::zip(all, node)?);
+                columns.extend(own);
+            }
+        }
+        Ok(Called::Rows(all.unwrap_or_default(), columns))
+    }
+
+    pub(super) fn task(
+        &mut self,
+        task: Task,
+        operands: Vec<Expression>,
+        result: Type,
+    ) -> Expression {
+        self.uses.has_effects |= !task.is_reproducible();
+        self.uses.has_calls |=
+            !matches!(task, Task::Builtin(Builtin::Random | Builtin::RandomUuid));
+        self.note_order(&task, &operands);
+        self.uses.reads_session |= matches!(
+            task,
+            Task::Builtin(
+                Builtin::CurrentValue
+                    | Builtin::LastValue
+                    | Builtin::CurrentSetting
+                    | Builtin::CurrentUser
+            )
+        );
+        if let Task::Builtin(Builtin::SetSetting) = task {
+            self.note_setting(operands[0].as_constant().and_then(Value::as_str));
+        }
+        let expression = Expression::task(task, operands, result);
+        self.volatile_count += usize::from(expression.is_volatile());
+        expression
+    }
+
+    /// Notes what the task does or asks that makes it matter when it is performed.
+    fn note_order(&mut self, task: &Task, operands: &[Expression]) {
+        use Builtin::*;
+        let sequence = || {
+            let name = operands.first()?.as_constant()?.as_str()?;
+            Some(unqualified(&parse_name(name)).to_owned())
+        };
+        match task {
+            Task::Identity | Task::Builtin(NextValue | StoredNextValue) => {
+                self.uses.sequences.push(sequence())
+            }
+            Task::Builtin(CurrentValue | LastValue | SequencePlace) => {
+                self.uses.recalled.push(sequence())
+            }
+            Task::Builtin(Clock) => self.uses.reads_clock = true,
+            Task::Builtin(Random | RandomUuid | CurrentSetting | CurrentUser) => {}
+            Task::Builtin(_) => self.uses.acts = true,
+            Task::Subquery(_) | Task::Routine { .. } | Task::IsUnchanged(_) | Task::System(_) => {}
+        }
+    }
+
+    fn type_of(&self, call: &FunctionCall, value: &Expression) -> Result<Expression> {
+        let (base, spell) = (value.base(), |key| self.catalog.spell(key));
+        let is_made = matches!(&call.arguments[..], [Expr { kind: ExprKind::Row(_), .. }]);
+        let name = match (self.catalog.domain_of(value.declared), base.user()) {
+            (Some(domain), _) => spell(&domain.name),
+            (_, Some(user)) => spell(&user.name) + base.element().map_or("", |_| "[]"),
+            // It may be a table's whole row, which has forgotten its table.
+            _ if base.element().unwrap_or(base) == Type::Record && !is_made => {
+                unsupported!("the type of a whole row")
+            }
+            _ => base.to_string(),
+        };
+        Ok(Expression::constant(Value::labeled(value.declared.oid().into(), name), Type::RegType))
+    }
+
+    /// Without a `name`, it may set anything. The role decides what `$user` means.
+    pub(super) fn note_setting(&mut self, name: Option<&str>) {
+        self.uses.may_set_path |= name.is_none_or(|name| {
+            ["search_path", "role"].iter().any(|it| it.eq_ignore_ascii_case(name))
+        });
+    }
+
+    fn arguments(&mut self, call: &FunctionCall) -> Result<Vec<Expression>> {
+        let named = call.named_arguments.iter().map(|(_, value)| value);
+        call.arguments.iter().chain(named).map(|argument| self.expression(argument)).collect()
+    }
+
+    fn series(&mut self, mut arguments: Vec<Expression>) -> Result<Called> {
+        let form = series_form(&types_of(&arguments))?;
+        arguments.resize(3, Expression::constant(Value::Int(1), Type::Int4));
+        let base = form[0];
+        let bounds = self.convert_all(arguments, &[base, base, *form.get(2).unwrap_or(&base)])?;
+        let slot = self.allocate(2).start;
+        let (value, step) =
+            (Expression::slot(slot, base), Expression::slot(slot + 1, bounds[2].base()));
+        let successor = self.operator("+", Some(value.clone()), step)?;
+        let bounds = bounds.try_into().unwrap_or_else(|_| unreachable!("there are three"));
+        let node = Node::Series(Box::new(Series { bounds, slot, successor }));
+        Ok(Called::Rows(node, vec![("generate_series".to_owned(), value)]))
+    }
+
+    fn choose_routine(&self, call: &FunctionCall, types: &[Type]) -> Result<Option<Candidate>> {
+        // Stored text has the schema of each of the user's functions that it meant written in.
+        if self.is_in_view && schema_of(&call.name).is_none() {
+            return Ok(None);
+        }
+        let named = self.catalog.visible_routines(&call.name).into_iter();
+        let named = named.filter(|it| !call.is_built_in && !self.catalog.is_hidden(it, &call.name));
+        let mut candidates: Vec<_> =
+            named.filter_map(|routine| Candidate::of(routine, call, types.len())).collect();
+        // Of two that take the same types, the one in the earlier schema is meant.
+        let homes = Vec::from_iter(candidates.iter().map(|it| (it.types(), it.routine.clone())));
+        candidates.retain(|it| {
+            let types = it.types();
+            let first = homes.iter().find(|(other, _)| *other == types);
+            first.is_some_and(|(_, first)| first.name == it.routine.name)
+        });
+        // Within one schema, it is the one that needs no expanding.
+        let plain: Vec<_> =
+            candidates.iter().filter(|it| it.spread.is_none()).map(Candidate::types).collect();
+        candidates.retain(|it| it.spread.is_none() || !plain.contains(&it.types()));
+        let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
+        match choose_overload(&signatures.iter().map(Vec::as_slice).collect::<Vec<_>>(), types) {
+            Ok(chosen) => Ok(Some(candidates.swap_remove(chosen))),
+            Err(NoChoice::NoneFits) => Ok(None),
+            Err(why) => Err(no_routine(candidates[0].routine.kind(), &call.name, types, why)),
+        }
+    }
+
+    /// Puts the arguments in the order of the parameters, and fills in the defaults.
+    fn routine_call(&mut self, candidate: &Candidate, given: Vec<Expression>) -> Result<Call> {
+        let routine = &candidate.routine;
+        let mut arguments = vec![None; routine.parameters.len()];
+        let as_passed =
+            |(it, base): (&Expression, _)| Expression::null(base).collated(it.collation).collation;
+        let collation =
+            given.iter().zip(candidate.types()).map(as_passed).max().unwrap_or_default();
+        for ((&position, argument), base) in
+            candidate.positions.iter().zip(given).zip(candidate.types())
+        {
+            if candidate.spread == Some(position) {
+                let empty = || {
+                    Expression::new(Operation::Array, Vec::new(), routine.parameters[position].base)
+                };
+                arguments[position]
+                    .get_or_insert_with(empty)
+                    .operands
+                    .push(self.widen(argument, base)?);
+            } else {
+                arguments[position] = Some(argument);
+            }
+        }
+        let complete = routine.declared_parameters().zip(arguments).map(
+            |((parameter, declared), argument)| match (argument, &parameter.default) {
+                (Some(argument), _) if parameter.is_input && declared.domain().is_some() => {
+                    self.convert(argument, declared, Coercion::Assignment)
+                }
+                (Some(argument), _) if parameter.is_input => self.widen(argument, parameter.base),
+                (None, Some(text)) => {
+                    let default = self.stored_expression(text, parameter.base)?;
+                    self.convert(default, declared, Coercion::Assignment)
+                }
+                _ => Ok(Expression::null(parameter.base)),
+            },
+        );
+        let arguments = complete.collect::<Result<_>>()?;
+        self.need(Object::Routine(routine.clone()), Privilege::Execute);
+        self.trace(|trace| trace.meaning.uses.push(super::Use::Routine(routine.oid)));
+        self.uses.routines.push(routine.id);
+        self.uses.has_calls = true;
+        Ok(Call { routine: routine.id, arguments, collation, is_selected: false })
+    }
+
+    /// Binds a text from the catalog, which sees none of the statement's names.
+    /// A literal is read as `base` at once, but fitted to a length or a scale only when it is used.
+    pub fn stored_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
+        self.isolated(|binder| binder.default_expression(text, base))
+    }
+
+    pub(super) fn default_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
+        let expr = conclave_syntax::parse_expression(text)?;
+        let value = self
+            .within(Scope::default(), "DEFAULT expressions", |binder| binder.expression(&expr))?;
+        if value.base() == Type::Unknown { self.widen(value, base) } else { Ok(value) }
+    }
+
+    fn routine_function(&mut self, candidate: Candidate, given: Vec<Expression>) -> Result<Called> {
+        let routine = &candidate.routine;
+        if routine.is_procedure {
+            let error = error!(WRONG_OBJECT_TYPE, "{} is a procedure", routine.name);
+            return Err(error.with_hint("To call a procedure, use CALL."));
+        }
+        if routine.returns == Some(Type::Trigger) {
+            unsupported!("calling a trigger function but as a trigger");
+        }
+        let call = self.routine_call(&candidate, given)?;
+        let (results, declarations) = (routine.results(), routine.result_declarations());
+        let collation = call.collation;
+        if let (false, [(name, base)]) = (routine.returns_set, &results[..]) {
+            let task = Task::Routine { id: routine.id, is_volatile: routine.volatile, collation };
+            let value = self.task(task, call.arguments, *base).collated(collation);
+            let value = self.convert(value, declarations[0], Coercion::Assignment)?;
+            return Ok(match routine.names_its_result() {
+                true => Called::Named(name.clone(), value),
+                false => Called::Value(value),
+            });
+        }
+        self.volatile_count += usize::from(routine.volatile);
+        let slots = self.allocate(results.len());
+        // The fields of a row have their own.
+        let collation = if results.len() == 1 { collation } else { Default::default() };
+        let column = |(((name, base), declared), slot)| {
+            let value = Expression::slot(slot, base).collated(collation);
+            Ok((name, self.convert(value, declared, Coercion::Assignment)?))
+        };
+        let columns = results.into_iter().zip(declarations).zip(slots.clone()).map(column);
+        let columns = columns.collect::<Result<_>>()?;
+        Ok(Called::Rows(Node::Routine { call, slots }, columns))
+    }
+
+    pub(super) fn procedure_call(&mut self, call: &FunctionCall) -> Result<(Call, Vec<Field>)> {
+        let (candidate, given) = self.choose_procedure(call)?;
+        let results = candidate.routine.results().into_iter();
+        let fields = results.map(|(name, base)| Field { name, declared: base.into() }).collect();
+        Ok((self.routine_call(&candidate, given)?, fields))
+    }
+
+    /// For each output parameter of the procedure that `call` means, the position of its argument.
+    pub(crate) fn output_arguments(mut self, call: &FunctionCall) -> Result<Vec<Option<usize>>> {
+        let (Candidate { routine, positions, .. }, _) = self.choose_procedure(call)?;
+        let outputs = routine.arguments().filter(|(_, parameter)| parameter.is_output);
+        Ok(outputs.map(|(output, _)| positions.iter().position(|&at| at == output)).collect())
+    }
+
+    fn choose_procedure(&mut self, call: &FunctionCall) -> Result<(Candidate, Vec<Expression>)> {
+        require_plain(unqualified(&call.name), call)?;
+        let given =
+            self.within(Scope::default(), "CALL arguments", |binder| binder.arguments(call))?;
+        let is_subquery = |part: &Expression| matches!(&part.operation, Operation::Task(task) if matches!(**task, Task::Subquery(_)));
+        if given.iter().any(|argument| argument.any(&is_subquery)) {
+            unsupported!("a subquery in a CALL argument");
+        }
+        let types = types_of(&given);
+        match self.choose_routine(call, &types)? {
+            Some(candidate) if candidate.routine.is_procedure => Ok((candidate, given)),
+            Some(_) => Err(error!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name)
+                .with_hint("To call a function, use SELECT.")),
+            None => Err(no_routine("procedure", &call.name, &types, NoChoice::NoneFits)),
+        }
+    }
+}
+
+impl Candidate {
+    /// `count` is that of all the arguments, the named ones included.
+    fn of(routine: &Arc<Routine>, call: &FunctionCall, count: usize) -> Option<Self> {
+        let unnamed = count.checked_sub(call.named_arguments.len())?;
+        let leading = routine.arguments().take(unnamed);
+        let mut positions: Vec<_> = leading.map(|(position, _)| position).collect();
+        let variadic = routine.parameters.iter().position(|parameter| parameter.is_variadic);
+        let spread = variadic.filter(|it| !call.variadic && positions.last() == Some(it));
+        if let Some(spread) = spread {
+            positions.resize(unnamed, spread);
+        }
+        if positions.len() < unnamed
+            || (variadic.is_some() && !call.variadic && !call.named_arguments.is_empty())
+        {
+            return None;
+        }
+        for (name, _) in &call.named_arguments {
+            let mut free =
+                routine.arguments().filter(|(position, _)| !positions.contains(position));
+            let (position, _) =
+                free.find(|(_, parameter)| parameter.name.as_ref() == Some(name))?;
+            positions.push(position);
+        }
+        let mut parameters = routine.arguments();
+        parameters
+            .all(|(position, parameter)| {
+                positions.contains(&position) || parameter.default.is_some()
+            })
+            .then(|| Self { routine: routine.clone(), positions: positions.clone(), spread })
+    }
+
+    fn types(&self) -> Vec<Type> {
+        let base = |&position: &usize| match self.routine.parameters[position].base {
+            array if self.spread == Some(position) => array.element().unwrap_or(array),
+            base => base,
+        };
+        self.positions.iter().map(base).collect()
+    }
+}
+
+fn series_form(types: &[Type]) -> Result<Vec<Type>> {
+    use Type::{Int4, Int8, Numeric, Timestamp, TimestampTz};
+    let steps = |base| match base {
+        Timestamp | TimestampTz => vec![base, base, Type::Interval],
+        _ => vec![base; types.len().clamp(2, 3)],
+    };
+    let forms = [Int4, Int8, Numeric, Timestamp, TimestampTz].map(steps);
+    let chosen = choose_overload(&forms.each_ref().map(Vec::as_slice), types);
+    Ok(forms[chosen.map_err(|why| no_routine("function", "generate_series", types, why))?].clone())
+}
+
+/// The parameters of the built-in function that fits, of those that are more than functions of values.
+fn other_form(name: &str, types: &[Type]) -> Option<Vec<Type>> {
+    if name == "generate_series" {
+        return series_form(types).ok();
+    }
+    let system = system::function(name, types).ok().flatten().map(|it| it.parameters);
+    let own = BUILTINS.iter().filter(|it| it.0 == name).map(|it| it.1);
+    system.into_iter().chain(own).find(|it| choose_overload(&[it], types).is_ok()).map(Vec::from)
+}
+
+fn no_routine(kind: &str, name: &str, types: &[Type], why: NoChoice) -> SqlError {
+    let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
+    match why {
+        NoChoice::NoneFits => error!(UNDEFINED_FUNCTION, "{kind} {name}({types}) does not exist"),
+        NoChoice::Ambiguous => error!(AMBIGUOUS_FUNCTION, "{kind} {name}({types}) is not unique"),
+    }
+    .with_hint("You might need to add explicit type casts.")
+}
+
+fn require_plain(name: &str, call: &FunctionCall) -> Result<()> {
+    if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+        fail!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function");
+    }
+    Ok(())
+}
+
+/// For a call that means none of the user's routines: nothing that it says may be passed over.
+fn require_built_in(call: &FunctionCall, types: &[Type]) -> Result<()> {
+    /// PostgreSQL has these in extensions, which may be in any schema.
+    const OF_EXTENSIONS: [&str; 2] = ["gen_random_uuid", "uuid_generate_v4"];
+    let name = unqualified(&call.name);
+    let is_known = conclave_value::is_built_in(name) || OF_EXTENSIONS.contains(&name);
+    if (schema_of(&call.name).is_some() && !OF_EXTENSIONS.contains(&name))
+        || !(is_known || call.named_arguments.is_empty())
+    {
+        return Err(no_routine("function", &call.name, types, NoChoice::NoneFits));
+    } else if super::grouping::is_window_function(name) {
+        fail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+    } else if call.variadic {
+        unsupported!("VARIADIC in a call of {name}");
+    }
+    refuse_named_arguments(call)
+}
+
+pub(super) fn refuse_named_arguments(call: &FunctionCall) -> Result<()> {
+    if !call.named_arguments.is_empty() {
+        unsupported!("naming the arguments of {}", call.name);
+    }
+    Ok(())
+}

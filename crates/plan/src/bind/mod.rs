@@ -1,0 +1,524 @@
+//! Resolves the names and types of a statement against a catalog, and makes its [`Plan`].
+//!
+//! **Whatever a statement says is heeded or refused.** A qualifier, a clause or an argument's name that
+//! matches nothing is an error, and never dropped: what is left would mean other rows.
+
+mod call;
+mod from;
+mod grouping;
+mod locks;
+mod modify;
+mod parts;
+mod query;
+mod recursion;
+mod scalar;
+mod scope;
+mod spool;
+mod trace;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_syntax::ast::{CopyDirection, Privilege, Statement};
+use conclave_syntax::{Referent, ast};
+use conclave_types::HashSet;
+use conclave_value::fuel::Ration;
+use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fuel};
+
+pub use self::call::is_built_in;
+use self::locks::Locks;
+pub use self::parts::{field, fields, row};
+use self::scope::{CommonTable, Names, Scope};
+pub use self::trace::*;
+use crate::catalog::{Catalog, Column, Object, Table, View};
+use crate::plan::{
+    Body, Expression, Modify, Moment, Node, Plan, Query, Slot, Uses, effort, optimize, prune,
+};
+use crate::protocol::Field;
+use crate::routine::{Source, Variables};
+use crate::stop::{fail, unsupported};
+
+/// Binding, optimizing and executing all recurse, on a stack of fixed size.
+const DEPTH_MAX: usize = 256;
+/// Views and `WITH` tables are expanded at each use, so a short text can mean a huge plan.
+const RELATIONS_MAX: usize = 256;
+const PARTS_MAX: usize = 1 << 20;
+/// Lists grow by doubling, and a query may be kept as it was bound too.
+const PART_BYTES: usize = 4 * size_of::<Expression>();
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    /// Those of the routine that the statement is part of.
+    variables: Option<&'a Variables>,
+    /// The types of the first slots. Those that are unknown are inferred from their use.
+    parameters: Vec<Type>,
+    slot_count: usize,
+    /// From the outermost query inwards.
+    scopes: Vec<Scope>,
+    common_tables: Vec<CommonTable>,
+    /// The column slots that expressions read, in the order in which they were bound.
+    references: Vec<Slot>,
+    /// How many expressions bound so far are volatile.
+    volatile_count: usize,
+    preludes: Vec<Arc<Modify>>,
+    uses: Uses,
+    /// Within a view or other stored text, which may read what its user may not.
+    is_in_view: bool,
+    /// That of the innermost view, unless it is the administrator.
+    view_owner: Option<String>,
+    /// The literals of stored text whose meaning could depend on the time or the time zone.
+    moments: Vec<Expression>,
+    /// See `Template::read_at`.
+    read_at: Option<&'a Moment>,
+    /// The sequences that stored text names.
+    sequences: Vec<String>,
+    /// Notes what the names and literals of stored text come to, if anyone asks.
+    trace: Option<Box<Trace>>,
+    /// Set until the outermost query of a loop is reached; and then see [`Plan::locked`].
+    is_loop: bool,
+    locked: Vec<Arc<Table>>,
+    locks: Locks,
+    depth: usize,
+    relation_count: usize,
+    part_count: usize,
+    /// For the constants that it computes.
+    ration: Ration,
+}
+
+/// Binds a client's statement. `parameters` has one type for each, which may be unknown.
+pub fn bind(
+    catalog: &Catalog,
+    statement: &Statement,
+    parameters: &[Type],
+    read_at: Option<&Moment>,
+) -> Result<Plan> {
+    if parameters.len() > PARAMETERS_MAX {
+        fail!(PROGRAM_LIMIT_EXCEEDED, "a statement can have at most {PARAMETERS_MAX} parameters");
+    }
+    if let Statement::Declare { name, is_held, query } = statement {
+        let inner =
+            Arc::new(bind_cursor(catalog, &Statement::Query(query.clone()), parameters, read_at)?);
+        let parameters = inner.parameters.clone();
+        let mut plan =
+            Plan::new(Body::Declare { name: name.clone(), is_held: *is_held, inner }, None);
+        (plan.slot_count, plan.parameters) = (parameters.len(), parameters);
+        return Ok(plan);
+    }
+    Binder { read_at, ..Binder::new(catalog, parameters.to_vec()) }.plan(statement)
+}
+
+/// Binds a query whose transaction may run other statements between its rows.
+pub fn bind_cursor(
+    catalog: &Catalog,
+    statement: &Statement,
+    parameters: &[Type],
+    read_at: Option<&Moment>,
+) -> Result<Plan> {
+    Binder { read_at, ..Binder::new(catalog, parameters.to_vec()) }.plan_cursor(statement)
+}
+
+/// The insert of the rows of `query`, which is part of `plan`, into a table made for them.
+pub fn bind_filling(
+    catalog: &Catalog,
+    (plan, query): (&Plan, &Query),
+    table: Arc<Table>,
+) -> Result<Plan> {
+    let (slot_count, uses) = (plan.slot_count, plan.uses.clone());
+    let mut binder = Binder { slot_count, uses, ..Binder::new(catalog, Vec::new()) };
+    let (columns, Query { node, outputs }) =
+        (Vec::from_iter(0..table.columns.len()), query.clone());
+    let modify = binder.insertion(table, &columns, (node, outputs))?;
+    let mut filling = Plan::new(Body::Modify(Box::new(modify)), None);
+    filling.parameters.clone_from(&plan.parameters);
+    (filling.slot_count, filling.uses) = binder.finish();
+    Ok(filling)
+}
+
+/// The columns of a query that is to define a view.
+pub fn bind_view(catalog: &Catalog, query: &ast::Query) -> Result<Vec<Field>> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    let (_, fields) = binder.result(query)?;
+    if !binder.preludes.is_empty() {
+        unsupported!("a data-modifying WITH in the definition of a view");
+    }
+    Ok(fields)
+}
+
+/// Fails unless the view can be kept as text.
+pub fn bind_stored_view(catalog: &Catalog, view: &View, context: &Context) -> Result<()> {
+    let mut binder = Binder::new(catalog, Vec::new());
+    binder.view(view)?;
+    binder.require_lasting(context)
+}
+
+/// Binds an expression over a frame that is just a row of these `columns`, which it may use by
+/// these `names`. Returns also the positions of those that it does.
+pub fn bind_formula(
+    columns: &[Column],
+    text: &str,
+    names: &[(String, usize)],
+    is_condition: bool,
+    context: &Context,
+) -> Result<(Expression, Vec<usize>)> {
+    // It is bound whenever its table is loaded, and so may rest on nothing else in the catalog.
+    let catalog = Catalog::of_columns(columns);
+    let mut binder = Binder::of_formula(&catalog, columns, names);
+    let (expr, is_foreign) =
+        (conclave_syntax::parse_expression(text)?, std::cell::Cell::new(false));
+    // What the user has defined has had its schema written before it.
+    conclave_syntax::rewrite(text, |referent, name| {
+        let is_object = matches!(referent, Referent::Function | Referent::Type)
+            && ast::schema_of(name).is_some();
+        is_foreign
+            .set(is_foreign.get() || is_object && !catalog.is_name_taken(&catalog.resolve(name)));
+        None
+    })?;
+    if is_foreign.get() {
+        unsupported!(
+            "a user's function, or a type that no column has, in a constraint or an index"
+        );
+    }
+    let condition = binder.row_by_row("constraints and indexes", |binder| match is_condition {
+        true => binder.condition(&expr, "CHECK"),
+        false => binder.expression(&expr),
+    })?;
+    if condition.has_task() {
+        unsupported!("a subquery or a volatile function in a constraint or an index");
+    }
+    binder.require_lasting(context)?;
+    Ok((condition, binder.references))
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a Catalog, parameters: Vec<Type>) -> Self {
+        Self {
+            catalog,
+            variables: None,
+            slot_count: parameters.len(),
+            parameters,
+            scopes: Vec::new(),
+            common_tables: Vec::new(),
+            references: Vec::new(),
+            volatile_count: 0,
+            preludes: Vec::new(),
+            uses: Uses::default(),
+            is_in_view: false,
+            view_owner: None,
+            moments: Vec::new(),
+            read_at: None,
+            sequences: Vec::new(),
+            trace: None,
+            is_loop: false,
+            locked: Vec::new(),
+            locks: Locks::default(),
+            depth: 0,
+            relation_count: 0,
+            part_count: 0,
+            ration: Ration::new(effort::FOLDING_FUEL),
+        }
+    }
+
+    fn of_formula(catalog: &'a Catalog, columns: &[Column], names: &[(String, usize)]) -> Self {
+        let mut binder = Self { is_in_view: true, ..Self::new(catalog, Vec::new()) };
+        binder.allocate(columns.len() + 1);
+        binder.scopes.push(Scope::new(Names::of_formula(columns, names)));
+        binder
+    }
+
+    pub(crate) fn in_routine(catalog: &'a Catalog, variables: &'a Variables) -> Self {
+        fuel::note(variables.types().len());
+        Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
+    }
+
+    /// The query of one that `is_cursor` may be overtaken by its turns.
+    pub(crate) fn plan_loop(self, statement: &Statement, is_cursor: bool) -> Result<Plan> {
+        let locks = if is_cursor { Locks::of_cursor() } else { Locks::default() };
+        Self { is_loop: matches!(statement, Statement::Query(_)), locks, ..self }.plan(statement)
+    }
+
+    pub(crate) fn plan_cursor(self, statement: &Statement) -> Result<Plan> {
+        Self { locks: Locks::of_cursor(), ..self }.plan(statement)
+    }
+
+    pub fn plan(mut self, statement: &Statement) -> Result<Plan> {
+        if let Statement::Explain { analyze: true, statement, .. } = statement {
+            return self.plan(statement).and_then(analyzed);
+        }
+        let (body, mut fields) = self.body(statement)?;
+        let memory_bytes = self.memory_bytes();
+        let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
+        fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
+        let mut plan = Plan::new(body, fields);
+        plan.locked = self.locked;
+        if let Some(position) = self.parameters.iter().position(|&base| base == Type::Unknown) {
+            fail!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                position + 1
+            );
+        }
+        let main = if let Body::Modify(modify) = &plan.body { Some(&**modify) } else { None };
+        self.uses.rereads = self.preludes.iter().map(Arc::as_ref).chain(main).any(|modify| {
+            let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
+            uses.count() > 1
+                || !self.uses.routines.is_empty()
+                || modify.table.has_enabled_triggers()
+        });
+        plan.memory_bytes = memory_bytes + (self.slot_count - self.parameters.len()) * PART_BYTES;
+        plan.parameters = self.parameters;
+        (plan.slot_count, plan.preludes, plan.uses) = (self.slot_count, self.preludes, self.uses);
+        Ok(plan)
+    }
+
+    /// Binds an expression that stands alone, converted for assignment to `target` if there is one.
+    pub fn value(&mut self, expr: &ast::Expr, target: Option<DeclaredType>) -> Result<Expression> {
+        let value =
+            self.within(Scope::default(), "this place", |binder| binder.expression(expr))?;
+        match target {
+            Some(target) => self.convert(value, target, Coercion::Procedural),
+            None => self.settle(value),
+        }
+    }
+
+    /// For expressions of a table's row, which is in the first slots.
+    pub fn of_row(catalog: &'a Catalog, table: &Table) -> Self {
+        Self::of_row_as(catalog, table, &table.name)
+    }
+
+    fn of_row_as(catalog: &'a Catalog, table: &Table, alias: &str) -> Self {
+        let mut binder = Self::new(catalog, Vec::new());
+        let names = Names::of_table(table, alias, binder.allocate(table.width()).start);
+        binder.scopes.push(Scope::new(names));
+        binder
+    }
+
+    pub fn value_of_row(&mut self, expr: &ast::Expr) -> Result<Expression> {
+        self.row_by_row("this place", |binder| binder.expression(expr))
+    }
+
+    /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read
+    /// it in the default context, which is the same only if its definer's `context` agrees.
+    pub fn require_lasting(&self, context: &Context) -> Result<()> {
+        self.sequences.iter().try_for_each(|name| self.catalog.sequence(name).map(drop))?;
+        let differs = |moment: &Expression| {
+            moment.evaluate(&[], context) != moment.evaluate(&[], &Context::default())
+        };
+        if self.moments.iter().any(differs) {
+            return Err(SqlError::unsupported(
+                "storing a literal that depends on the time or the time zone",
+            )
+            .with_hint("Use now() or current_date, or write the time zone into the literal."));
+        }
+        Ok(())
+    }
+
+    /// How many slots the expressions bound so far need, and what they use.
+    pub fn finish(self) -> (usize, Uses) {
+        (self.slot_count, self.uses)
+    }
+
+    fn body(&mut self, statement: &Statement) -> Result<(Body, Option<Vec<Field>>)> {
+        Ok(match statement {
+            Statement::Query(query) => {
+                let (query, fields) = self.result(query)?;
+                (Body::Query(query), Some(fields))
+            }
+            Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => {
+                let (modify, fields) = self.modification(statement)?;
+                (Body::Modify(Box::new(modify)), Some(fields).filter(|fields| !fields.is_empty()))
+            }
+            Statement::Call(call) => {
+                let (call, fields) = self.procedure_call(call)?;
+                (Body::Call(call), Some(fields).filter(|fields| !fields.is_empty()))
+            }
+            Statement::Do(block) => (Body::Block(Arc::new(Source::anonymous(block))), None),
+            Statement::Copy(copy) => match &copy.direction {
+                CopyDirection::In { table, columns } => {
+                    (Body::Modify(Box::new(self.copy_in(table, columns, &copy.options)?)), None)
+                }
+                CopyDirection::OutOfTable(query, name) => {
+                    let (mut query, mut fields) = self.result(query)?;
+                    if let Ok(table) = self.catalog.table(&self.catalog.resolve(name)) {
+                        let columns = Vec::from_iter(table.live_columns().map(|(_, it)| it));
+                        for at in
+                            (0..columns.len()).rev().filter(|&at| columns[at].formula().is_some())
+                        {
+                            drop((query.outputs.remove(at), fields.remove(at)));
+                        }
+                    }
+                    (Body::CopyOut(query, copy.options.clone()), Some(fields))
+                }
+                CopyDirection::Out(query) => {
+                    let (query, fields) = self.result(query)?;
+                    (Body::CopyOut(query, copy.options.clone()), Some(fields))
+                }
+            },
+            Statement::Explain { statement, .. } => {
+                let mut explained = Plan::new(self.body(statement)?.0, None);
+                explained.preludes = std::mem::take(&mut self.preludes);
+                (Body::Explain(explained.explain(None)), Some(plan_fields()))
+            }
+            Statement::CreateTableAs { query, .. } => {
+                let source = self.result(query)?;
+                if !self.preludes.is_empty() {
+                    unsupported!("a data-modifying WITH in the definition of a table");
+                }
+                (Body::Define(Box::new(statement.clone()), Some(source)), None)
+            }
+            definition => {
+                if let Statement::Set { name, .. } | Statement::Reset(Some(name)) = definition {
+                    self.uses.acts = true;
+                    self.note_setting(Some(name));
+                }
+                (Body::Define(Box::new(definition.clone()), None), None)
+            }
+        })
+    }
+
+    /// Binds a query whose rows leave the statement.
+    fn result(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
+        let (Query { node, outputs }, fields) = self.logical(query)?;
+        Ok((Query { node: self.optimize(node, Some(&outputs), &[])?, outputs }, fields))
+    }
+
+    fn logical(&mut self, query: &ast::Query) -> Result<(Query, Vec<Field>)> {
+        let (query, names) = self.query(query)?;
+        let mut outputs = self.settle_all(query.outputs)?;
+        let mut node = self.compute_subqueries(query.node, &mut outputs);
+        self.prune(&mut node);
+        let fields = fields_of(names, &outputs);
+        Ok((Query { node, outputs }, fields))
+    }
+
+    /// Has the node compute the values that have correlated subqueries, which a join may then take over.
+    fn compute_subqueries<'e>(
+        &mut self,
+        node: Node,
+        values: impl IntoIterator<Item = &'e mut Expression>,
+    ) -> Node {
+        let is_correlated =
+            |part: &Expression| part.as_subquery().is_some_and(|it| it.is_correlated);
+        let (row, mut assignments) = (node.slots(), Vec::new());
+        for value in values {
+            if value.any(&is_correlated) && value.reads_any(&row) && value.is_portable() {
+                let slot = self.allocate(1).start;
+                assignments.push((slot, std::mem::replace(value, value.kept_in(slot))));
+            }
+        }
+        node.projected(assignments, false)
+    }
+
+    /// Must come after everything that may read the node's slots has been bound.
+    fn prune(&self, node: &mut Node) {
+        let used: HashSet<Slot> = self.references.iter().copied().collect();
+        prune(node, &|slot| used.contains(&slot));
+    }
+
+    /// Unless `outputs` are given, any of its slots may be read.
+    fn optimize(
+        &mut self,
+        node: Node,
+        outputs: Option<&[Expression]>,
+        outer: &[Slot],
+    ) -> Result<Node> {
+        let needed = outputs.map(|outputs| {
+            let mut slots = Vec::new();
+            outputs.iter().for_each(|output| output.add_reads(&mut slots));
+            slots
+        });
+        let node = optimize(node, needed, outer, self.variables.is_some());
+        if node.takes_rows_too_early(false, false) {
+            unsupported!("NOWAIT or SKIP LOCKED with a limit, in an order that no index has,");
+        }
+        self.uses.scans |= node.has_range_scan();
+        Ok(node)
+    }
+
+    fn allocate(&mut self, count: usize) -> Range<Slot> {
+        self.slot_count += count;
+        self.slot_count - count..self.slot_count
+    }
+
+    /// Runs `bind` one level deeper.
+    fn descend<T>(&mut self, cost: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.depth += cost;
+        self.count_parts(1)?;
+        if self.depth > DEPTH_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
+        }
+        self.uses.nesting = self.uses.nesting.max(self.depth + 2 * self.relation_count);
+        let bound = bind(self)?;
+        self.depth -= cost;
+        Ok(bound)
+    }
+
+    /// Whatever makes more of a plan than its text spells out must call this, before it goes on.
+    fn count_parts(&mut self, count: usize) -> Result<()> {
+        self.part_count += count;
+        fuel::burn(count * effort::BINDING_FUEL)?;
+        if self.part_count > PARTS_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
+        }
+        Ok(())
+    }
+
+    fn copy(&mut self, expression: &Expression) -> Result<Expression> {
+        self.count_parts(scalar::size_of(expression)).map(|()| expression.clone())
+    }
+
+    /// What has been bound so far, and what a plan keeps of the variables.
+    pub fn memory_bytes(&self) -> usize {
+        self.part_count * PART_BYTES + size_of_val(&self.parameters[..])
+    }
+
+    fn count_relation(&mut self) -> Result<()> {
+        self.relation_count += 1;
+        self.uses.nesting += 2;
+        if self.relation_count > RELATIONS_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {RELATIONS_MAX} parts");
+        }
+        Ok(())
+    }
+
+    /// Stored text reads with its owner's rights, but calls routines with its user's.
+    fn need(&mut self, object: Object, privilege: Privilege) {
+        if !self.is_in_view {
+            self.uses.needs.extend(self.catalog.usage_for(object.name()));
+        }
+        if !self.is_in_view || privilege == Privilege::Execute {
+            self.uses.needs.push((object, privilege));
+        } else if !self
+            .catalog
+            .rights_of_owner(self.view_owner.as_deref())
+            .cover(&object, privilege)
+        {
+            self.uses.forbidden.get_or_insert(object);
+        } else if let Some(owner) = &self.view_owner {
+            self.uses.lent.push((owner.clone(), (object, privilege)));
+        }
+    }
+}
+
+fn plan_fields() -> Vec<Field> {
+    vec![Field { name: "QUERY PLAN".to_owned(), declared: Type::Text.into() }]
+}
+
+/// The plan that runs this one, and says what it did.
+fn analyzed(inner: Plan) -> Result<Plan> {
+    if !matches!(inner.body, Body::Query(_) | Body::Modify(_)) {
+        unsupported!("EXPLAIN ANALYZE of this statement");
+    }
+    let (parameters, slot_count, memory_bytes) =
+        (inner.parameters.clone(), inner.slot_count, inner.memory_bytes);
+    let uses = inner.uses.clone();
+    let mut plan = Plan::new(Body::Analyze(Box::new(inner)), Some(plan_fields()));
+    (plan.parameters, plan.slot_count, plan.memory_bytes, plan.uses) =
+        (parameters, slot_count, memory_bytes, uses);
+    Ok(plan)
+}
+
+fn fields_of(names: Vec<String>, outputs: &[Expression]) -> Vec<Field> {
+    let field = |(name, output): (_, &Expression)| Field { name, declared: output.kept_type() };
+    names.into_iter().zip(outputs).map(field).collect()
+}

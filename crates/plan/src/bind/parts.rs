@@ -1,0 +1,348 @@
+//! Binds the values that have parts, arrays and rows, and the functions that give sets.
+
+use conclave_syntax::ast;
+use conclave_syntax::ast::Expr;
+use conclave_value::{
+    Cast, Coercion, Collation, Comparison, DeclaredType, Function, Resolved, Result, Text, Type,
+    Value, resolve_aggregate, resolve_function, resolve_operator,
+};
+
+use super::Binder;
+use super::call::Called;
+use super::scalar::{Bound, size_of, subquery_task, types_of};
+use crate::plan::*;
+use crate::stop::{error, fail, unsupported};
+use crate::system;
+
+/// A row of no declared type.
+pub fn row(values: Vec<Expression>, names: Vec<Text>) -> Expression {
+    Expression::new(Operation::Row(names.into()), values, Type::Record)
+}
+
+/// The row of a relation, or null if an outer join has left its `witness` null.
+pub(super) fn optional_row(witness: Slot, row: Expression) -> Expression {
+    unless_null(Expression::slot(witness, Type::Void), row)
+}
+
+/// `witness` is such a slot, or the call whose outputs the row has.
+pub(super) fn unless_null(witness: Expression, row: Expression) -> Expression {
+    let is_absent = Expression::condition(Operation::IsNull, vec![witness]);
+    Expression::new(
+        Operation::Case,
+        vec![is_absent, Expression::null(Type::Record), row],
+        Type::Record,
+    )
+}
+
+/// Undoes [`unless_null`], for those to whom a row of nulls is as good as none.
+fn with_fields(mut row: Expression) -> Expression {
+    let is_witness = |it: &Expression| match &it.operation {
+        Operation::Task(task) => {
+            matches!(**task, Task::Routine { .. }) && it.base() == Type::Record
+        }
+        _ => it.as_slot().is_some() && it.base() == Type::Void,
+    };
+    match (&row.operation, &row.operands[..]) {
+        (Operation::Case, [test, _, _]) if test.operands.first().is_some_and(is_witness) => {
+            row.operands.remove(2)
+        }
+        _ => row,
+    }
+}
+
+pub fn field(row: Expression, name: &str) -> Result<Expression> {
+    let (base, mut row) = (row.base(), with_fields(row));
+    if let Operation::Row(names) = &row.operation
+        && let Some(position) = names.iter().position(|own| own == name)
+    {
+        return Ok(row.operands.swap_remove(position));
+    }
+    let Some(fields) = base.fields() else {
+        if base == Type::Record {
+            unsupported!("selecting a field of a row whose type is not declared");
+        }
+        fail!(WRONG_OBJECT_TYPE, "column notation .{name} applied to type {base}");
+    };
+    let position = fields.iter().position(|(own, _)| own == name).ok_or_else(|| {
+        error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {base}")
+    })?;
+    Ok(Expression::new(Operation::Field(position), vec![row], fields[position].1))
+}
+
+/// One expression for each field of a row whose type is declared. The row is evaluated for each.
+pub fn fields(row: &Expression) -> Option<Vec<(String, Expression)>> {
+    let select = |(position, (name, declared)): (_, &(Text, DeclaredType))| {
+        (
+            name.to_string(),
+            Expression::new(Operation::Field(position), vec![row.clone()], *declared),
+        )
+    };
+    Some(row.base().fields()?.iter().enumerate().map(select).collect())
+}
+
+/// The elements of a short array that the statement spells out, if it has any.
+fn listed(array: &Expression) -> Option<Vec<Expression>> {
+    let element = array.base().element()?;
+    let items = match &array.operation {
+        Operation::Array => array.operands.clone(),
+        Operation::Constant(value) => {
+            let items = value.items().filter(|items| items.len() <= 64)?;
+            items.iter().map(|item| Expression::constant(item.clone(), element)).collect()
+        }
+        _ => return None,
+    };
+    (!items.is_empty()).then_some(items)
+}
+
+fn array_type(element: DeclaredType) -> Result<DeclaredType> {
+    match element.base.array() {
+        Some(base) => Ok(DeclaredType { base, ..element.without_domain() }),
+        None => unsupported!("an array of {element}"),
+    }
+}
+
+impl Binder<'_> {
+    /// `element` is given if the array is cast at once.
+    pub(super) fn array(
+        &mut self,
+        items: &[Expr],
+        element: Option<DeclaredType>,
+    ) -> Result<Expression> {
+        let items = self.expressions(items)?;
+        let (items, element) = match element {
+            Some(element) => {
+                let items =
+                    items.into_iter().map(|it| self.convert(it, element, Coercion::Explicit));
+                (items.collect::<Result<_>>()?, element)
+            }
+            None if items.is_empty() => {
+                fail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+            }
+            None => self.unify(items, "ARRAY")?,
+        };
+        let array = Expression::new(Operation::Array, items, array_type(element)?);
+        self.fold(&array).unwrap_or(Ok(array))
+    }
+
+    /// Collects the rows in the order in which the query gives them.
+    pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Expression> {
+        let (Bound { query: Query { node, outputs }, logical }, outside, _) =
+            self.subquery(query)?;
+        if outputs.len() != 1 {
+            fail!(SYNTAX_ERROR, "subquery must return only one column");
+        }
+        let (declared, slot) = (array_type(outputs[0].declared)?, self.allocate(1).start);
+        let gathered = Expression::slot(slot, declared).collated(outputs[0].collation);
+        let call = AggregateCall {
+            slot,
+            name: "array_agg".to_owned(),
+            function: resolve_aggregate("array_agg", &types_of(&outputs))?.function,
+            arguments: outputs,
+            is_distinct: false,
+            order: Vec::new(),
+            filter: None,
+        };
+        let collected = |input| {
+            let ((keys, carried), calls) = (Default::default(), vec![call.clone()]);
+            Node::Aggregate(Box::new(Grouping { input, keys, calls, is_streamed: true, carried }))
+        };
+        let choices = vec![gathered, Expression::constant(Value::list([]), declared)];
+        let outputs = vec![Expression::new(Operation::Coalesce, choices, declared)];
+        let query = Bound {
+            query: Query { node: collected(node), outputs },
+            logical: (collected(logical.0), logical.1),
+        };
+        Ok(subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared))
+    }
+
+    pub(super) fn subscript(&mut self, array: &Expr, subscripts: &[Expr]) -> Result<Expression> {
+        let mut arguments = vec![self.expression(array)?];
+        let declared = arguments[0].declared;
+        if declared.base == Type::Jsonb {
+            unsupported!("a subscript of jsonb");
+        }
+        let letter =
+            (declared.base == Type::Name && subscripts.len() == 1).then_some(Type::Letter.into());
+        let Some(element) = declared.element().or(letter) else {
+            fail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {declared} because it does not support subscripting"
+            );
+        };
+        for subscript in self.expressions(subscripts)? {
+            arguments.push(self.argument_of("a subscript", subscript, Type::Int4)?);
+        }
+        if letter.is_some() {
+            let function = resolve_function("name[]", &[Type::Text, Type::Int4])?.function;
+            return Ok(Expression::new(Operation::Function(function), arguments, element));
+        }
+        let name = if subscripts.len() == 1 { "[]" } else { "[:]" };
+        let Resolved { function, result, .. } = resolve_function(name, &types_of(&arguments))?;
+        let declared = DeclaredType { base: result, ..element };
+        Ok(Expression::new(Operation::Function(function), arguments, declared))
+    }
+
+    pub(super) fn quantified_array(
+        &mut self,
+        left: &Expr,
+        symbol: &str,
+        all: bool,
+        array: &Expr,
+    ) -> Result<Expression> {
+        let left = self.expression(left)?;
+        let (first_reference, array) = (self.references.len(), self.expression(array)?);
+        let Some(element) =
+            array.base().element().or(Some(array.base()).filter(|it| *it == Type::Unknown))
+        else {
+            fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        };
+        let resolved = resolve_operator(symbol, Some(left.base()), element)?;
+        if resolved.result != Type::Bool {
+            fail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        // An aggregate, a window function or a function that gives a set has a slot, but is no reference.
+        let is_fixed = self.references.len() == first_reference
+            && !array.reads(|slot| slot >= self.parameters.len())
+            && !array.is_volatile();
+        let function = resolved.function.collated(left.collation.max(array.collation));
+        let left = self.widen(left, resolved.arguments[0])?;
+        let is_membership = match resolved.function.comparison() {
+            Some(Comparison::Equal) => !all,
+            Some(Comparison::NotEqual) => all,
+            _ => false,
+        };
+        if let (true, Some(items)) = (is_membership, listed(&array)) {
+            let items = items.into_iter().map(|item| self.widen(item, resolved.arguments[1]));
+            let operands = std::iter::once(Ok(left)).chain(items).collect::<Result<_>>()?;
+            let is_member = Expression::condition(Operation::In, operands);
+            return Ok(if all { is_member.negated() } else { is_member });
+        }
+        let array = self.widen(array, array_type(resolved.arguments[1].into())?.base)?;
+        // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
+        if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
+            let operation = Operation::Quantified(function, all);
+            return Ok(Expression::condition(operation, vec![left, array]));
+        }
+        let tests = vec![resolve_operator("=", Some(left.base()), left.base())?.function];
+        let (kind, query) = (
+            SubqueryKind::Quantified { tests, all: false },
+            Query { node: Node::Once, outputs: vec![array] },
+        );
+        let subquery = Subquery { is_array: true, ..Subquery::new(kind, query, false) };
+        self.uses.has_subqueries = true;
+        let is_member = Expression::task(Task::Subquery(subquery), vec![left], Type::Bool);
+        Ok(if all { is_member.negated() } else { is_member })
+    }
+
+    /// A row is null if all its fields are, and not null if none is.
+    pub(super) fn null_test(&mut self, operand: &Expr, is_null: bool) -> Result<Expression> {
+        let test = |value| match Expression::condition(Operation::IsNull, vec![value]) {
+            test if is_null => test,
+            test => test.negated(),
+        };
+        let operand = with_fields(self.expression(operand)?);
+        let values = match (&operand.operation, operand.base().fields()) {
+            (Operation::Row(_), _) => operand.operands,
+            _ if !operand.base().is_row() => return Ok(test(operand)),
+            (_, Some(own)) if !operand.has_task() => {
+                self.count_parts(own.len() * (size_of(&operand) + 2))?;
+                fields(&operand).into_iter().flatten().map(|(_, it)| it).collect()
+            }
+            _ => unsupported!("IS NULL of this row"),
+        };
+        Ok(Expression::condition(Operation::And, values.into_iter().map(test).collect()))
+    }
+
+    /// Makes a row of a declared type from one value for each of its fields.
+    pub(crate) fn convert_row(
+        &mut self,
+        values: Vec<Expression>,
+        target: Type,
+        coercion: Coercion,
+    ) -> Result<Expression> {
+        let fields = target.fields().unwrap_or_default();
+        if values.len() != fields.len() {
+            fail!(CANNOT_COERCE, "cannot cast type record to {target}");
+        }
+        let coercion = coercion.max(Coercion::Assignment);
+        let values = values
+            .into_iter()
+            .zip(fields)
+            .map(|(value, field)| self.convert(value, field.1, coercion));
+        let names = fields.iter().map(|(name, _)| name.clone()).collect();
+        Ok(Expression::new(Operation::Row(names), values.collect::<Result<_>>()?, target))
+    }
+
+    /// To `regclass` or one of its relatives, by way of the object's name or its identifier.
+    pub(super) fn convert_to_reference(
+        &mut self,
+        value: Expression,
+        target: Type,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        if Cast::find(value.base(), target, coercion).is_none() {
+            return Ok(None);
+        }
+        let is_name = value.base().is_string() || value.base() == Type::Unknown;
+        let value =
+            self.convert(value, if is_name { Type::Text } else { Type::Oid }, Coercion::Explicit)?;
+        Ok(Some(self.task(Task::System(system::cast_to(target)), vec![value], target)))
+    }
+
+    /// The rows of a built-in function that gives a set as an array.
+    pub(super) fn set_function(
+        &mut self,
+        name: &str,
+        function: &Function,
+        array: Expression,
+        arguments: &[Type],
+    ) -> Called {
+        let column = |&(own, declared): &(&str, Type)| {
+            (
+                if own.is_empty() { name } else { own }.to_owned(),
+                function.instantiate(declared, arguments).into(),
+            )
+        };
+        self.unnest(
+            ListSource::Array(array),
+            function.yields.unwrap_or_default().iter().map(column).collect(),
+        )
+    }
+
+    pub(super) fn unnest(
+        &mut self,
+        source: ListSource,
+        columns: Vec<(String, DeclaredType)>,
+    ) -> Called {
+        let (slots, ordinal) = (self.allocate(columns.len()), self.allocate(1).start);
+        let collation = match &source {
+            ListSource::Array(array) => {
+                Expression::collation_of(array.operands.iter().chain([array]))
+            }
+            ListSource::System(_) | ListSource::Sequence(_) => Collation::Default,
+        };
+        let list = List { source, slots: slots.clone(), is_spread: columns.len() > 1 };
+        let column = |((name, declared), slot): ((_, DeclaredType), _)| {
+            (name, Expression::slot(slot, declared).collated(collation))
+        };
+        let columns = columns.into_iter().zip(slots).map(column).collect();
+        Called::Rows(Node::Unnest(Box::new(Unnest { lists: vec![list], ordinal })), columns)
+    }
+}
+
+/// Makes the rows of two functions go side by side.
+pub(super) fn zip(first: Option<Node>, second: Node) -> Result<Node> {
+    match (first, second) {
+        (None, only) => Ok(only),
+        (Some(Node::Unnest(mut both)), Node::Unnest(second)) => {
+            let written: Vec<_> = both.lists.iter().flat_map(|list| list.slots.clone()).collect();
+            let is_nested = |list: &List| matches!(&list.source, ListSource::Array(it) if it.reads_any(&written));
+            if second.lists.iter().any(is_nested) {
+                unsupported!("a set-returning function inside another");
+            }
+            both.lists.extend(second.lists);
+            Ok(Node::Unnest(both))
+        }
+        _ => unsupported!("this set-returning function beside another"),
+    }
+}

@@ -1,0 +1,719 @@
+//! Binds expressions, but for calls of functions.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast;
+use conclave_syntax::ast::{Expr, ExprKind};
+use conclave_value::{
+    Cast, Coercion, Collation, Comparison, Context, DeclaredType, Function, Resolved, Result, Type,
+    Value, common_type, is_aggregate, resolve_operator,
+};
+
+use super::Binder;
+use super::parts::{field, row};
+use crate::catalog::Domain;
+use crate::plan::{
+    Expression, Moment, Node, Operation, Query, Slot, Subquery, SubqueryKind, Task, effort,
+};
+use crate::protocol::Field;
+use crate::stop::{error, fail, unsupported};
+
+impl Binder<'_> {
+    pub(super) fn expression(&mut self, expr: &Expr) -> Result<Expression> {
+        let bound = self.descend(1, |binder| binder.expression_kind(&expr.kind));
+        bound.map(|it| self.trace_literal(it, expr)).map_err(|error| error.at(expr.position))
+    }
+
+    pub(super) fn expressions(&mut self, exprs: &[Expr]) -> Result<Vec<Expression>> {
+        exprs.iter().map(|expr| self.expression(expr)).collect()
+    }
+
+    fn expression_kind(&mut self, kind: &ExprKind) -> Result<Expression> {
+        let test = |operation, operand| Expression::condition(operation, vec![operand]);
+        match kind {
+            ExprKind::Literal(value, base) => Ok(Expression::constant(value.clone(), *base)),
+            ExprKind::Parameter(position) => self.parameter(*position),
+            ExprKind::Column { table, name } => self.named(|it| it.column(table.as_deref(), name)),
+            ExprKind::ColumnIn(names) => self.named(|it| it.column_in(names)),
+            ExprKind::WholeRow(name) => self.named(|it| it.row_named(name)),
+            ExprKind::Default => fail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
+            ExprKind::Operator { symbol, left, right } => {
+                if let ("<" | "<=" | ">" | ">=", Some(ExprKind::Row(lefts)), ExprKind::Row(rights)) =
+                    (&**symbol, left.as_ref().map(|it| &it.kind), &right.kind)
+                    && !lefts.is_empty()
+                    && lefts.len() == rights.len()
+                {
+                    return self.order_of_rows(symbol, lefts, rights);
+                }
+                let left = left.as_ref().map(|left| self.expression(left)).transpose()?;
+                let right = self.expression(right)?;
+                self.operator(symbol, left, right)
+            }
+            ExprKind::And(operands) => self.connective(Operation::And, operands, "AND"),
+            ExprKind::Or(operands) => self.connective(Operation::Or, operands, "OR"),
+            ExprKind::Not(operand) => Ok(self.condition(operand, "NOT")?.negated()),
+            ExprKind::IsNull(operand) => self.null_test(operand, true),
+            ExprKind::IsNotNull(operand) => self.null_test(operand, false),
+            ExprKind::IsTruth(operand, truth) => {
+                Ok(test(Operation::IsTruth(*truth), self.condition(operand, "IS")?))
+            }
+            ExprKind::IsDistinctFrom(left, right) => self.is_distinct(left, right),
+            ExprKind::InList(sought, list) => self.in_list(sought, list),
+            ExprKind::Quantified { left, symbol, all, query } => {
+                self.quantified(left, symbol, *all, query)
+            }
+            ExprKind::QuantifiedArray { left, symbol, all, array } => {
+                self.quantified_array(left, symbol, *all, array)
+            }
+            ExprKind::Array(items) => self.array(items, None),
+            ExprKind::ArrayOf(query) => self.array_of(query),
+            ExprKind::Subscript(array, subscripts) => self.subscript(array, subscripts),
+            ExprKind::Field(row, name) => self.expression(row).and_then(|row| field(row, name)),
+            ExprKind::Exists(query) => self.exists(query),
+            ExprKind::Subquery(query) => Ok(self.scalar_subquery(query)?.0),
+            ExprKind::Row(items) => Ok(row(self.expressions(items)?, Vec::new())),
+            ExprKind::Case { operand, branches, otherwise } => self.without_sets("CASE", |it| {
+                it.case(operand.as_deref(), branches, otherwise.as_deref())
+            }),
+            ExprKind::Cast(operand, target) => {
+                let target = &self.catalog.declared(target)?;
+                let operand = match (&operand.kind, target.element()) {
+                    (ExprKind::Array(items), element @ Some(_)) => self.array(items, element)?,
+                    _ => self.expression(operand)?,
+                };
+                self.convert(operand, *target, Coercion::Explicit)
+            }
+            ExprKind::Collate(operand, collation) => self.collate(operand, *collation),
+            ExprKind::Coalesce(operands) => self.without_sets("COALESCE", |it| {
+                it.of_one_type(Operation::Coalesce, operands, "COALESCE")
+            }),
+            ExprKind::Greatest(operands) => {
+                self.of_one_type(Operation::Greatest, operands, "GREATEST")
+            }
+            ExprKind::Least(operands) => self.of_one_type(Operation::Least, operands, "LEAST"),
+            ExprKind::NullIf(left, right) => self.null_if(left, right),
+            ExprKind::Function(call) => self.function(call),
+        }
+    }
+
+    fn collate(&mut self, operand: &Expr, collation: Collation) -> Result<Expression> {
+        let value = self.expression(operand)?;
+        match value.base().element().unwrap_or(value.base()) {
+            Type::Name if collation == Collation::Chosen => {
+                unsupported!("the default collation for a name")
+            }
+            // Its type is yet to be inferred, and the conversion keeps this.
+            Type::Unknown => Ok(Expression { collation, ..value }),
+            base if base == Type::Name || base.is_string() => Ok(value.collated(collation)),
+            base => fail!(DATATYPE_MISMATCH, "collations are not supported by type {base}"),
+        }
+    }
+
+    /// Counts the parts of what a name means, since it may be a whole row.
+    fn named(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expression>) -> Result<Expression> {
+        let value = bind(self)?;
+        self.count_parts(size_of(&value) - 1).map(|()| value)
+    }
+
+    /// A function that gives a set would multiply the rows even where its branch is not taken.
+    fn without_sets(
+        &mut self,
+        construct: &str,
+        bind: impl FnOnce(&mut Self) -> Result<Expression>,
+    ) -> Result<Expression> {
+        let before = self.scope().set_count;
+        let bound = bind(self)?;
+        if self.scope().set_count > before {
+            unsupported!("a set-returning function in {construct}");
+        }
+        Ok(bound)
+    }
+
+    fn parameter(&self, position: usize) -> Result<Expression> {
+        let (slot, collation) = match self.variables {
+            Some(variables) => (variables.numbered.get(position).copied(), Collation::OfCall),
+            None => {
+                (Some(position).filter(|_| position < self.parameters.len()), Collation::Default)
+            }
+        };
+        let Some(slot) = slot.filter(|_| !self.is_in_view) else {
+            fail!(UNDEFINED_PARAMETER, "there is no parameter ${}", position + 1);
+        };
+        Ok(Expression::slot(slot, self.parameters[slot]).collated(collation))
+    }
+
+    pub(super) fn condition(&mut self, expr: &Expr, construct: &str) -> Result<Expression> {
+        let bound = self.expression(expr)?;
+        self.argument_of(construct, bound, Type::Bool).map_err(|error| error.at(expr.position))
+    }
+
+    pub(super) fn argument_of(
+        &mut self,
+        construct: &str,
+        value: Expression,
+        target: Type,
+    ) -> Result<Expression> {
+        let found = value.base();
+        self.try_convert(value, target.into(), Coercion::Assignment)?.ok_or_else(|| {
+            error!(
+                DATATYPE_MISMATCH,
+                "argument of {construct} must be type {target}, not type {found}"
+            )
+        })
+    }
+
+    fn connective(
+        &mut self,
+        operation: Operation,
+        exprs: &[Expr],
+        name: &str,
+    ) -> Result<Expression> {
+        let operands = exprs.iter().map(|expr| self.condition(expr, name));
+        Ok(Expression::condition(operation, operands.collect::<Result<_>>()?))
+    }
+
+    /// Converts a value, and gives a parameter whose type is unknown that of its first use.
+    pub(super) fn try_convert(
+        &mut self,
+        mut value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        let target = target.without_collation();
+        if value.base() == Type::Unknown
+            && let Some(parameter) = value.as_slot().and_then(|slot| self.parameters.get_mut(slot))
+        {
+            if *parameter == Type::Unknown {
+                // Only the catalog can read the name of an object.
+                *parameter = if target.base.is_reference() { Type::Text } else { target.base };
+            }
+            let collation = value.collation;
+            value = Expression { declared: (*parameter).into(), ..value }.collated(collation);
+        }
+        if self.catalog.domain_of(target).is_some() {
+            return self.convert_to_domain(value, target, coercion);
+        }
+        // A row that is made of its fields has had each converted.
+        let is_checked = matches!(value.operation, Operation::Row(_))
+            || (value.base() == target.base && !self.is_from_client(&value));
+        let converted = self.convert_base(value, target, coercion)?;
+        Ok(if is_checked { converted } else { converted.map(|it| self.check_fields(it)) })
+    }
+
+    fn is_from_client(&self, value: &Expression) -> bool {
+        self.variables.is_none() && value.as_slot().is_some_and(|it| it < self.parameters.len())
+    }
+
+    /// What has the domain already may break a constraint that is not valid, and is left to.
+    fn convert_to_domain(
+        &mut self,
+        value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        let (has_it, catalog) = (value.declared == target, self.catalog);
+        let check = |value, domain: &Arc<Domain>| {
+            let checked = if has_it { domain.without_unproven() } else { domain.clone() };
+            Expression::new(Operation::Check(checked), vec![value], domain.declared())
+        };
+        let domains = Vec::from_iter(catalog.domains_of(target));
+        let converted = self.try_convert(value, catalog.underlying(target), coercion)?;
+        Ok(converted.map(|value| domains.into_iter().rev().fold(value, check)))
+    }
+
+    /// For a row of a table's type, or an array of them, that was read from text.
+    fn check_fields(&self, value: Expression) -> Expression {
+        let row = value.base().element().unwrap_or(value.base());
+        let mut checks = Vec::new();
+        for (position, (_, declared)) in row.fields().unwrap_or_default().iter().enumerate() {
+            checks.extend(self.catalog.domains_of(*declared).map(|it| (position, it.clone())));
+        }
+        if checks.is_empty() {
+            return value;
+        }
+        let declared = value.declared;
+        Expression::new(Operation::CheckFields(checks), vec![value], declared)
+    }
+
+    fn convert_base(
+        &mut self,
+        value: Expression,
+        target: DeclaredType,
+        coercion: Coercion,
+    ) -> Result<Option<Expression>> {
+        if value.declared == target {
+            return Ok(Some(value));
+        }
+        self.trace(|trace| trace.note_conversion(&value, target.base));
+        if target.base.is_reference() {
+            return self.convert_to_reference(value, target.base, coercion);
+        } else if let (Type::Array(Type::RegClass | Type::RegType), Type::Unknown) =
+            (target.base, value.base())
+            && let Some(function) = crate::system::function(&target.to_string(), &[Type::Unknown])?
+        {
+            let names = self.convert(value, function.parameters[0], coercion)?;
+            return Ok(Some(self.task(Task::System(function), vec![names], target.base)));
+        } else if let (Operation::Row(_), Type::Record, Some(_)) =
+            (&value.operation, value.base(), target.base.fields())
+        {
+            return self.convert_row(value.operands, target.base, coercion).map(Some);
+        }
+        let Some(cast) = Cast::find(value.base(), target, coercion) else { return Ok(None) };
+        if cast.is_noop() {
+            let collation = value.collation;
+            return Ok(Some(Expression { declared: target, ..value }.collated(collation)));
+        }
+        self.uses.reads_context |= !cast.is_immutable();
+        let is_literal = value.base() == Type::Unknown;
+        let converted = Expression::new(Operation::Cast(cast), vec![value], target);
+        // A bad literal is an error now, even if its value has to wait for the session's time zone.
+        Ok(Some(match self.fold(&converted) {
+            Some(Ok(folded)) if cast.is_immutable() => folded,
+            Some(Ok(folded)) if is_literal && self.is_in_view => {
+                self.moments.push(converted);
+                folded
+            }
+            Some(Ok(_)) if is_literal => self.moment(converted),
+            Some(Err(error)) if is_literal => return Err(error),
+            _ => converted,
+        }))
+    }
+
+    /// A literal is read as its statement runs, unless that has a moment of its own.
+    fn moment(&mut self, literal: Expression) -> Expression {
+        if !Moment::matters_to(&literal) {
+            return literal;
+        }
+        if let Some(Ok(value)) = self.read_at.map(|it| literal.evaluate(&[], &it.context())) {
+            return Expression::constant(value, literal.declared);
+        }
+        self.uses.moments.push(literal.clone());
+        literal
+    }
+
+    pub fn convert(
+        &mut self,
+        value: Expression,
+        target: impl Into<DeclaredType>,
+        coercion: Coercion,
+    ) -> Result<Expression> {
+        let (found, target) = (value.base(), target.into());
+        self.try_convert(value, target, coercion)?
+            .ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type {found} to {target}"))
+    }
+
+    pub(super) fn convert_all(
+        &mut self,
+        values: Vec<Expression>,
+        targets: &[Type],
+    ) -> Result<Vec<Expression>> {
+        let pairs = values.into_iter().zip(targets);
+        pairs.map(|(value, &target)| self.widen(value, target)).collect()
+    }
+
+    /// Converts to a type that a resolution has chosen. A modifier is kept if the type is.
+    pub(super) fn widen(&mut self, value: Expression, target: Type) -> Result<Expression> {
+        if value.base() == target && self.is_from_client(&value) {
+            Ok(self.check_fields(value))
+        } else if value.base() == target {
+            Ok(value)
+        } else {
+            self.convert(value, target, Coercion::Explicit)
+        }
+    }
+
+    /// What is still of unknown type is text.
+    pub(super) fn settle(&mut self, mut value: Expression) -> Result<Expression> {
+        if value.base() == Type::Unknown {
+            let inferred = value.as_slot().and_then(|slot| self.parameters.get(slot).copied());
+            let target = inferred.filter(|&base| base != Type::Unknown).unwrap_or(Type::Text);
+            value = self.widen(value, target)?;
+        }
+        Ok(value)
+    }
+
+    pub(super) fn settle_all(&mut self, values: Vec<Expression>) -> Result<Vec<Expression>> {
+        values.into_iter().map(|value| self.settle(value)).collect()
+    }
+
+    /// Converts the values to their common type.
+    pub(super) fn unify(
+        &mut self,
+        values: Vec<Expression>,
+        construct: &str,
+    ) -> Result<(Vec<Expression>, DeclaredType)> {
+        let base = common_type(&types_of(&values), construct)?;
+        let values: Vec<_> =
+            values.into_iter().map(|v| self.widen(v, base)).collect::<Result<_>>()?;
+        let agree = values.iter().all(|value| value.declared == values[0].declared);
+        let declared = values.first().filter(|_| agree).map_or(base.into(), |first| first.declared);
+        Ok((values, declared))
+    }
+
+    pub fn operator(
+        &mut self,
+        symbol: &str,
+        left: Option<Expression>,
+        right: Expression,
+    ) -> Result<Expression> {
+        // What a name is compared with is cut to the length of one.
+        let is_name = left.as_ref().is_some_and(|it| it.base() == Type::Name);
+        let right = match (is_name, symbol, right.base()) {
+            (true, "=" | "<>" | "<" | "<=" | ">" | ">=", Type::Unknown) => {
+                self.widen(right, Type::Name)?
+            }
+            _ => right,
+        };
+        let resolved = resolve_operator(symbol, left.as_ref().map(Expression::base), right.base())?;
+        self.apply(resolved, left.into_iter().chain([right]).collect())
+    }
+
+    pub(super) fn apply(
+        &mut self,
+        mut resolved: Resolved<&'static Function>,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        resolved.function = resolved.function.collated(Expression::collation_of(&arguments));
+        let arguments = self.convert_all(arguments, &resolved.arguments)?;
+        let call =
+            Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
+        self.uses.reads_context |= !resolved.function.is_immutable();
+        let folded = resolved.function.is_immutable().then(|| self.fold(&call)).flatten();
+        Ok(folded.and_then(Result::ok).unwrap_or(call))
+    }
+
+    /// Counts the constant that it makes, and makes none once the plan is too large or has taken too long.
+    pub(super) fn fold(&mut self, expression: &Expression) -> Option<Result<Expression>> {
+        let pads = matches!(&expression.operation, Operation::Cast(it) if it.padded_length() > PADDING_MAX);
+        if pads || self.count_parts(0).is_err() {
+            return None;
+        }
+        // Stored text is the administrator's, and its literals must all be read now.
+        let folded = if self.is_in_view {
+            fold(expression)?
+        } else {
+            self.ration.run(|| fold(expression))??
+        };
+        let constant = folded.as_ref().ok().and_then(Expression::as_constant);
+        self.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
+        Some(folded)
+    }
+
+    /// Binds `left = right` without folding it, so that its two converted sides can be taken out.
+    fn equality(&mut self, left: Expression, right: Expression) -> Result<Expression> {
+        let resolved = resolve_operator("=", Some(left.base()), right.base())?;
+        let sides = self.convert_all(vec![left, right], &resolved.arguments)?;
+        Ok(Expression::condition(Operation::Function(resolved.function), sides))
+    }
+
+    fn is_distinct(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let equality = self.equality(left, right)?;
+        if equality.as_comparison().is_none() {
+            unsupported!("IS DISTINCT FROM between values of different types");
+        }
+        Ok(Expression::condition(Operation::IsDistinct, equality.operands))
+    }
+
+    fn null_if(&mut self, left: &Expr, right: &Expr) -> Result<Expression> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        // PostgreSQL compares these across types, and so does not convert the result.
+        let is_moment = matches!(left.base(), Type::Date | Type::Timestamp);
+        let unconverted = (is_moment || (left.base().is_integer() && right.base().is_integer()))
+            .then(|| left.clone());
+        let equality = self.equality(left, right)?;
+        let value = unconverted.unwrap_or_else(|| equality.operands[0].clone());
+        let (declared, collation) = (value.declared, Expression::collation_of(&equality.operands));
+        self.count_parts(size_of(&value))?;
+        if size_of(&value) > COPIED_SIZE_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the first argument of NULLIF is too large");
+        }
+        Ok(Expression::new(
+            Operation::Case,
+            vec![equality, Expression::null(declared).collated(collation), value],
+            declared,
+        ))
+    }
+
+    /// An operand that is compared with `count` values, and so is copied that often.
+    fn compared_operand(&mut self, expr: &Expr, count: usize) -> Result<Expression> {
+        let operand = self.expression(expr)?;
+        if count > 1 && size_of(&operand) > COPIED_SIZE_MAX {
+            fail!(STATEMENT_TOO_COMPLEX, "the expression that is compared is too large");
+        }
+        Ok(operand)
+    }
+
+    /// As in PostgreSQL, items that name no column are given one type if they are several. Any other
+    /// is compared as `=` would compare it.
+    fn in_list(&mut self, sought: &Expr, list: &[Expr]) -> Result<Expression> {
+        let (sought, mut fixed, mut others) =
+            (self.compared_operand(sought, list.len())?, Vec::new(), Vec::new());
+        for item in list {
+            let (before, item) = (self.references.len(), self.expression(item)?);
+            let own = self.scopes.last().map(|scope| &scope.names);
+            let is_own = |&slot: &Slot| own.is_some_and(|names| names.owner_of(slot).is_some());
+            if self.references[before..].iter().any(is_own) { &mut others } else { &mut fixed }
+                .push(item);
+        }
+        let common = common_type(&[vec![sought.base()], types_of(&fixed)].concat(), "IN");
+        if let (Ok(common), 2..) = (common, fixed.len()) {
+            fixed = fixed.into_iter().map(|it| self.widen(it, common)).collect::<Result<_>>()?;
+        }
+        // Items that are compared as the same type share a list, which may give a scan its keys.
+        let mut tests: Vec<Expression> = Vec::new();
+        for item in fixed.into_iter().chain(others) {
+            let compared = resolve_operator("=", Some(sought.base()), item.base())?;
+            let (is_plain, base) =
+                (compared.function.comparison().is_some(), compared.arguments[1]);
+            let fits = |it: &&mut Expression| {
+                is_plain && matches!(it.operation, Operation::In) && it.operands[0].base() == base
+            };
+            if let Some(list) = tests.last_mut().filter(fits) {
+                list.operands.push(self.widen(item, base)?);
+                continue;
+            }
+            let test = self.copy(&sought).and_then(|sought| self.equality(sought, item))?;
+            tests.push(if is_plain {
+                Expression::condition(Operation::In, test.operands)
+            } else {
+                test
+            });
+        }
+        Ok(if tests.len() == 1 {
+            tests.remove(0)
+        } else {
+            Expression::condition(Operation::Or, tests)
+        })
+    }
+
+    /// `<`, `<=`, `>` or `>=` between two rows: the first pair that differs decides. Each field is
+    /// bound once, so that its copies share its calls.
+    fn order_of_rows(
+        &mut self,
+        symbol: &str,
+        lefts: &[Expr],
+        rights: &[Expr],
+    ) -> Result<Expression> {
+        let (lefts, rights) = (self.expressions(lefts)?, self.expressions(rights)?);
+        let mut compare = |symbol, at: usize| {
+            let (left, right) = (self.copy(&lefts[at])?, self.copy(&rights[at])?);
+            self.operator(symbol, Some(left), right)
+        };
+        let mut deciders = Vec::new();
+        for at in 0..lefts.len() {
+            let mut tests =
+                (0..at).map(|before| compare("=", before)).collect::<Result<Vec<_>>>()?;
+            tests.push(compare(if at + 1 == lefts.len() { symbol } else { &symbol[..1] }, at)?);
+            deciders.push(Expression::condition(Operation::And, tests));
+        }
+        let exact = Expression::condition(Operation::Or, deciders);
+        // The bound lets an index narrow the search, but is then evaluated apart from the rest.
+        let bound = compare(if symbol.starts_with('<') { "<=" } else { ">=" }, 0)?;
+        Ok(if bound.is_steady() {
+            Expression::condition(Operation::And, vec![bound, exact])
+        } else {
+            exact
+        })
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[(Expr, Expr)],
+        otherwise: Option<&Expr>,
+    ) -> Result<Expression> {
+        let operand =
+            operand.map(|expr| self.compared_operand(expr, branches.len())).transpose()?;
+        let operand = operand.map(|operand| self.settle(operand)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for (condition, result) in branches {
+            conditions.push(match &operand {
+                Some(operand) => {
+                    let (operand, value) = (self.copy(operand)?, self.expression(condition)?);
+                    self.equality(operand, value)?
+                }
+                None => self.condition(condition, "CASE/WHEN")?,
+            });
+            results.push(self.expression(result)?);
+        }
+        // As in PostgreSQL, the last result has the first say in their common type.
+        results
+            .insert(0, otherwise.map_or(Ok(Expression::default()), |expr| self.expression(expr))?);
+        let (mut results, declared) = self.unify(results, "CASE")?;
+        let otherwise = results.remove(0);
+        let pairs = conditions.into_iter().zip(results).flat_map(|(when, then)| [when, then]);
+        Ok(Expression::new(Operation::Case, pairs.chain([otherwise]).collect(), declared))
+    }
+
+    fn of_one_type(
+        &mut self,
+        operation: Operation,
+        exprs: &[Expr],
+        name: &str,
+    ) -> Result<Expression> {
+        let operands = self.expressions(exprs)?;
+        let (operands, declared) = self.unify(operands, name)?;
+        Ok(Expression::new(operation, operands, declared))
+    }
+
+    /// Binds and optimizes a subquery. Returns also the slots that it reads from outside.
+    pub(super) fn subquery(
+        &mut self,
+        query: &ast::Query,
+    ) -> Result<(Bound, Vec<Expression>, Vec<Field>)> {
+        let (first_slot, first_reference) = (self.slot_count, self.references.len());
+        let (Query { node: logical, outputs }, fields) = self.logical(query)?;
+        (self.uses.has_subqueries, self.uses.has_written_subqueries) = (true, true);
+        let outside = self.outer_references(first_slot, first_reference);
+        let node = self.optimize(logical.clone(), Some(&outputs), &outside)?;
+        let logical = (logical, self.allocate(outputs.len().max(2)).start);
+        let query = Bound { query: Query { node, outputs }, logical };
+        let outside = outside.into_iter().map(|slot| Expression::slot(slot, Type::Void));
+        Ok((query, outside.collect(), fields))
+    }
+
+    /// The slots of outer queries that have been read since a query began.
+    pub(super) fn outer_references(&self, first_slot: Slot, first_reference: usize) -> Vec<Slot> {
+        let mut outside: Vec<Slot> = self.references[first_reference..].to_vec();
+        outside.retain(|&slot| slot < first_slot);
+        outside.sort_unstable();
+        outside.dedup();
+        outside
+    }
+
+    fn exists(&mut self, query: &ast::Query) -> Result<Expression> {
+        let (query, outside, _) = self.subquery(query)?;
+        Ok(subquery_task(SubqueryKind::Exists, query, Vec::new(), outside, Type::Bool.into()))
+    }
+
+    /// In `(SELECT sum(x))`, the aggregate belongs to the query that `x` does.
+    fn own_aggregate_in<'q>(&mut self, query: &'q ast::Query) -> Result<Option<&'q Expr>> {
+        let ast::QueryBody::Select(select) = &query.body else { return Ok(None) };
+        let ([ast::SelectItem::Expr { expr, .. }], []) = (&select.items[..], &select.from[..])
+        else {
+            return Ok(None);
+        };
+        let ExprKind::Function(call) = &expr.kind else { return Ok(None) };
+        if !is_aggregate(&call.name) || call.over.is_some() {
+            return Ok(None);
+        }
+        let bare = ast::Select { items: select.items.clone(), ..Default::default() };
+        if *query != ast::QueryBody::Select(Box::new(bare)).into() {
+            return Ok(None);
+        }
+        let first = self.references.len();
+        self.expressions(&call.arguments)?;
+        let is_own =
+            |slot: &Slot| self.scopes.last().is_some_and(|it| it.names.owner_of(*slot).is_some());
+        Ok(self.references[first..].iter().any(is_own).then_some(expr))
+    }
+
+    /// Returns also the name of its column.
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<(Expression, String)> {
+        if let Some(call) = self.own_aggregate_in(query)? {
+            return Ok((
+                self.expression(call)?,
+                query.first_column_name().unwrap_or_default().to_owned(),
+            ));
+        }
+        let (query, outside, fields) = self.subquery(query)?;
+        let Ok([Field { name, declared }]) = <[_; 1]>::try_from(fields) else {
+            fail!(SYNTAX_ERROR, "subquery must return only one column");
+        };
+        Ok((subquery_task(SubqueryKind::Scalar, query, Vec::new(), outside, declared), name))
+    }
+
+    fn quantified(
+        &mut self,
+        left: &Expr,
+        symbol: &str,
+        all: bool,
+        query: &ast::Query,
+    ) -> Result<Expression> {
+        let left = match &left.kind {
+            ExprKind::Row(_) if all || symbol != "=" => unsupported!("this comparison of rows"),
+            ExprKind::Row(items) => self.expressions(items)?,
+            _ => vec![self.expression(left)?],
+        };
+        let (mut bound, outside, _) = self.subquery(query)?;
+        let query = &mut bound.query;
+        if left.len() != query.outputs.len() {
+            let amount = if left.len() < query.outputs.len() { "many" } else { "few" };
+            fail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+        }
+        let (mut tests, mut operands) = (Vec::new(), Vec::new());
+        for (operand, output) in left.into_iter().zip(&mut query.outputs) {
+            let resolved = resolve_operator(symbol, Some(operand.base()), output.base())?;
+            if resolved.result != Type::Bool {
+                fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
+            }
+            tests.push(
+                resolved.function.collated(operand.collation.max(output.collation.implied())),
+            );
+            operands.push(self.widen(operand, resolved.arguments[0])?);
+            *output = self.widen(std::mem::take(output), resolved.arguments[1])?;
+        }
+        // "Unequal to all" is "not equal to any", which a hash table answers.
+        if all && tests[0].comparison() == Some(Comparison::NotEqual) {
+            let base = query.outputs[0].base();
+            let tests = vec![resolve_operator("=", Some(base), base)?.function];
+            let kind = SubqueryKind::Quantified { tests, all: false };
+            return Ok(subquery_task(kind, bound, operands, outside, Type::Bool.into()).negated());
+        }
+        let kind = SubqueryKind::Quantified { tests, all };
+        Ok(subquery_task(kind, bound, operands, outside, Type::Bool.into()))
+    }
+}
+
+/// A cast that pads to more is left to the evaluation, which can be cancelled and is charged for.
+const PADDING_MAX: usize = 1024;
+
+/// In parts. Without a limit, copies within copies would grow exponentially.
+const COPIED_SIZE_MAX: usize = 256;
+
+pub(super) fn size_of(expression: &Expression) -> usize {
+    1 + expression.operands.iter().map(size_of).sum::<usize>()
+}
+
+/// A subquery, and what [`Subquery::logical`] keeps of it.
+pub(super) struct Bound {
+    pub query: Query,
+    pub logical: (Node, Slot),
+}
+
+pub(super) fn subquery_task(
+    kind: SubqueryKind,
+    Bound { query, logical }: Bound,
+    mut operands: Vec<Expression>,
+    outside: Vec<Expression>,
+    declared: DeclaredType,
+) -> Expression {
+    let collation = Expression::collation_of(&query.outputs).implied();
+    let subquery =
+        Subquery { logical: Some(logical), ..Subquery::new(kind, query, !outside.is_empty()) };
+    operands.extend(outside);
+    Expression::task(Task::Subquery(subquery), operands, declared).collated(collation)
+}
+
+/// Computes an immutable operation now, if all its operands are constants.
+fn fold(expression: &Expression) -> Option<Result<Expression>> {
+    if let Operation::Function(function) = expression.operation
+        && effort::is_costly(
+            function,
+            expression.operands.iter().filter_map(Expression::as_constant),
+        )
+    {
+        return None;
+    }
+    let is_constant = expression.operands.iter().all(|operand| operand.as_constant().is_some());
+    let value: Result<Value> =
+        is_constant.then(|| expression.evaluate(&[], &Context::default()))?;
+    Some(value.map(|value| {
+        Expression::constant(value, expression.declared).collated(expression.collation)
+    }))
+}
+
+pub(super) fn types_of(values: &[Expression]) -> Vec<Type> {
+    values.iter().map(Expression::base).collect()
+}

@@ -1,0 +1,103 @@
+//! Domains. A value of one is a value of its base type, and only a declaration knows of the domain.
+//! Whatever is converted to that declaration is checked.
+
+use std::sync::Arc;
+
+use conclave_value::{Context, DeclaredType, Modifier, Result, Value};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Check, Column, Formula, NEW_OID, Object, Oid};
+use crate::bind::bind_formula;
+use crate::stop::{error, fail};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Domain {
+    pub oid: Oid,
+    pub name: String,
+    /// It may be another domain.
+    pub over: DeclaredType,
+    pub not_null: bool,
+    pub default: Option<String>,
+    /// In the order of their names. Each is over a row of one column, [`Domain::VALUE`].
+    pub checks: Vec<Check>,
+}
+
+impl Domain {
+    pub const VALUE: &str = "value";
+
+    /// As for any type, the identifier is the one after the object's.
+    pub fn declared(&self) -> DeclaredType {
+        DeclaredType { base: self.over.base, modifier: Some(Modifier::Domain(self.oid + 1)) }
+    }
+
+    pub fn formula(&self, text: &str, context: &Context) -> Result<Formula> {
+        let column = Column {
+            oid: NEW_OID,
+            name: Self::VALUE.to_owned(),
+            declared: self.over.without_domain(),
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+            is_dropped: false,
+        };
+        let columns = vec![(Self::VALUE.to_owned(), 0)];
+        let (bound, _) = bind_formula(&[column], text, &columns, true, context)?;
+        Ok(Formula { text: text.to_owned(), columns, bound })
+    }
+
+    pub(super) fn bind_formulas(&mut self) -> Result<()> {
+        for position in 0..self.checks.len() {
+            let text = &self.checks[position].condition.text;
+            self.checks[position].condition = self.formula(text, &Context::default())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn without_unproven(self: &Arc<Self>) -> Arc<Self> {
+        if self.checks.iter().all(|check| !check.is_unproven) {
+            return self.clone();
+        }
+        let mut proven = Self::clone(self);
+        proven.checks.retain(|check| !check.is_unproven);
+        Arc::new(proven)
+    }
+
+    /// Only its own constraints, not those of a domain that it is over.
+    pub fn check(&self, value: &Value, context: &Context) -> Result<()> {
+        let (name, row) = (&self.name, std::slice::from_ref(value));
+        if self.not_null && value.is_null() {
+            fail!(NOT_NULL_VIOLATION, "domain {name} does not allow null values");
+        }
+        for Check { name: check, condition, .. } in &self.checks {
+            if condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
+                let mut error = error!(
+                    CHECK_VIOLATION,
+                    "value for domain {name} violates check constraint \"{check}\""
+                );
+                error.constraint = Some(check.clone());
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    #[inline]
+    pub(crate) fn domain_of(&self, declared: DeclaredType) -> Option<&Arc<Domain>> {
+        if let Object::Domain(it) = self.owner_of(declared.domain()?)? { Some(it) } else { None }
+    }
+
+    /// That of the declaration, the one that that is over, and so on.
+    pub fn domains_of(&self, declared: DeclaredType) -> impl Iterator<Item = &Arc<Domain>> {
+        std::iter::successors(self.domain_of(declared), |domain| self.domain_of(domain.over))
+    }
+
+    pub fn underlying(&self, declared: DeclaredType) -> DeclaredType {
+        self.domains_of(declared).last().map_or(declared, |domain| domain.over)
+    }
+
+    pub fn default_of(&self, declared: DeclaredType) -> Option<&str> {
+        self.domain_of(declared)?.default.as_deref()
+    }
+}

@@ -1,0 +1,168 @@
+//! What a draft has asked of the catalog, so that it outlives changes to anything else.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use conclave_types::codec;
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
+
+use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid};
+
+/// A draft that has lost its identifiers leaves others so many times as many as they took meanwhile,
+/// within these limits. Those that they do not take are never given.
+const OID_GAP_FACTOR: Oid = 8;
+const OID_GAP_MIN: Oid = 64 * OID_STRIDE;
+const OID_GAP_MAX: Oid = (1 << 18) * OID_STRIDE;
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    names: BTreeSet<String>,
+    roles: BTreeSet<String>,
+    /// The names whose dependents it has asked for.
+    used: BTreeSet<String>,
+    /// The identifiers whose comments it has asked for.
+    commented: BTreeSet<Oid>,
+    /// It has asked what there is.
+    has_listed: bool,
+}
+
+pub(super) type Noted = Option<Arc<Mutex<Lookups>>>;
+
+impl Catalog {
+    /// The same catalog, but this one and those that are made from it note what they are asked,
+    /// and give only identifiers above `oid_floor`.
+    pub fn noting_lookups(&self, oid_floor: Oid) -> Self {
+        Self { lookups: Some(Arc::default()), oid_floor, ..self.with_path(self.path.clone()) }
+    }
+
+    #[inline]
+    pub fn note_name(&self, name: &str) {
+        if let Some(lookups) = &self.lookups {
+            let names = &mut lookups.lock().names;
+            if !names.contains(name) {
+                names.insert(name.to_owned());
+            }
+        }
+        if self.notes_absences() {
+            self.note_if_held(name);
+        }
+    }
+
+    /// Those of the names that were asked for whose tables `later` holds against readers.
+    pub fn lookups_held_in(&self, later: &Self) -> Vec<Absence> {
+        let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
+        lookups.names.iter().filter_map(|name| later.held_name(name)).collect()
+    }
+
+    pub(super) fn note_role(&self, name: &str) {
+        self.lookups.iter().for_each(|it| _ = it.lock().roles.insert(name.to_owned()));
+    }
+
+    pub(super) fn note_dependents(&self, name: &str) {
+        self.lookups.iter().for_each(|it| _ = it.lock().used.insert(name.to_owned()));
+    }
+
+    pub(super) fn note_comments(&self, oid: Oid) {
+        self.lookups.iter().for_each(|it| _ = it.lock().commented.insert(oid));
+    }
+
+    pub(super) fn note_object(&self, object: &Object) {
+        match object {
+            _ if self.lookups.is_none() => {}
+            Object::Role(role) => self.note_role(&role.name),
+            Object::Routine(routine) => self.note_name(&routine.name),
+            Object::Comment(comment) => self.note_comments(comment.oid),
+            Object::Hold(_) => {}
+            _ => match object.key() {
+                ObjectKey::Relation(name) => self.note_name(&name),
+                _ => self.note_listing(),
+            },
+        }
+        if let (Object::Table(table), Some(_)) = (object, &self.lookups) {
+            table.index_keys().for_each(|name| self.note_name(&name));
+        }
+    }
+
+    /// Has the identifiers that a draft gave above `base` and `floor` given again, if others have come
+    /// that far meanwhile. Returns false if that cannot be done.
+    pub fn renumber(&self, base: &Self, floor: Oid, new: &mut Object) -> bool {
+        let last = base.contents.last_oid.max(floor);
+        if self.contents.last_oid <= last {
+            return true;
+        }
+        if new.oids().into_iter().all(|oid| oid <= last) {
+            return !matches!(new, Object::Comment(it) if it.oid > last);
+        }
+        let Object::Table(table) = new else { return false };
+        Arc::make_mut(table).oids_mut().filter(|oid| **oid > last).for_each(|oid| *oid = NEW_OID);
+        true
+    }
+
+    /// One that others are unlikely to reach in another run as long as that which began at `base`.
+    pub fn oid_floor_after(&self, base: &Self) -> Oid {
+        let [then, now] = [base, self].map(|it| it.contents.last_oid.max(Self::LAST_SYSTEM_OID));
+        let gap = now.saturating_sub(then).saturating_mul(OID_GAP_FACTOR);
+        now + gap.clamp(OID_GAP_MIN, OID_GAP_MAX)
+    }
+
+    pub(super) fn note_listing(&self) {
+        self.lookups.iter().for_each(|it| it.lock().has_listed = true);
+    }
+
+    /// Whether `later` gives all the answers that `base` gave through this catalog.
+    pub fn lookups_stand(&self, base: &Self, later: &Self) -> bool {
+        let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
+        let (then, now) = (&base.contents, &later.contents);
+        let has_name =
+            |name| then.names.get(name).map(Arc::as_ptr) == now.names.get(name).map(Arc::as_ptr);
+        let has_role =
+            |name| then.roles.get(name).map(Arc::as_ptr) == now.roles.get(name).map(Arc::as_ptr);
+        let addresses =
+            |catalog: &Self| Vec::from_iter(catalog.objects().filter_map(Object::address));
+        let dependents =
+            |catalog: &Self, name| Vec::from_iter(catalog.dependents(name).map(Object::address));
+        let comments =
+            |catalog: &Self, oid| Vec::from_iter(catalog.comments_on(oid).map(Object::address));
+        lookups.names.iter().all(has_name)
+            && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
+            && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))
+            && lookups.roles.iter().all(has_role)
+            && (!lookups.has_listed || addresses(base) == addresses(later))
+    }
+
+    /// The objects among `keys` that are not as in `base`, as they were there and as they are here.
+    pub fn changes_since(&self, base: &Self, keys: &BTreeSet<ObjectKey>) -> Vec<Change> {
+        let change = |key: &ObjectKey| {
+            let [old, new] = [base, self].map(|it| it.contents.objects.get(key).cloned());
+            let addresses = [&old, &new].map(|it| it.as_ref().and_then(Object::address));
+            (addresses[0] != addresses[1]).then(|| Change { key: key.clone(), old, new })
+        };
+        keys.iter().filter_map(change).collect()
+    }
+}
+
+pub struct Change {
+    pub key: ObjectKey,
+    pub old: Option<Object>,
+    pub new: Option<Object>,
+}
+
+impl Object {
+    /// Tells one definition from another while both are alive. A hold is none.
+    fn address(&self) -> Option<usize> {
+        Some(match self {
+            Self::Table(it) => Arc::as_ptr(it).addr(),
+            Self::View(it) => Arc::as_ptr(it).addr(),
+            Self::Sequence(it) => Arc::as_ptr(it).addr(),
+            Self::Routine(it) => Arc::as_ptr(it).addr(),
+            Self::Role(it) => Arc::as_ptr(it).addr(),
+            Self::Schema(it) => Arc::as_ptr(it).addr(),
+            Self::Domain(it) => Arc::as_ptr(it).addr(),
+            Self::Comment(it) => Arc::as_ptr(it).addr(),
+            Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
+            Self::Hold(_) => return None,
+        })
+    }
+}

@@ -1,0 +1,509 @@
+//! The schema and the roles, as of one schema version.
+//!
+//! A catalog is made of persistent maps, so the next one shares with it all that did not change.
+//! A change therefore costs time and memory in proportion to itself, not to the schema.
+
+mod absences;
+mod basis;
+mod domain;
+mod identity;
+mod lookups;
+mod names;
+mod objects;
+mod rights;
+mod store;
+mod table;
+
+use std::sync::Arc;
+
+pub use absences::{ABSENCES_MAX, Absence};
+use arc_swap::ArcSwapOption;
+pub use basis::Basis;
+use conclave_transaction::TreeId;
+use conclave_types::number_type;
+use conclave_value::Result;
+pub use domain::Domain;
+pub use identity::Edit;
+pub use lookups::Change;
+pub use names::*;
+pub use objects::*;
+use parking_lot::Mutex;
+pub use rights::{Need, Rights, RoleId, permission_denied};
+use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
+pub use store::{read_hold, read_version, write_change};
+pub use table::*;
+
+use crate::routine::Program;
+use crate::stop::fail;
+use crate::system::Description;
+
+type HashMap<K, V> = rpds::HashTrieMapSync<K, V, rustc_hash::FxBuildHasher>;
+
+number_type! {
+    /// Rises by one with every change of an object.
+    SchemaVersion(u64)
+}
+
+/// Never changed once made: a change of schema makes a new one.
+#[derive(Default)]
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
+pub struct Catalog {
+    pub version: SchemaVersion,
+    /// Holds changes that are not committed, so its version may come to name another catalog.
+    pub is_private: bool,
+    /// It differs from session to session, and the rest is shared.
+    pub path: SearchPath,
+    /// Those that are not committed, the latest first, for the audit log.
+    pub changes: rpds::ListSync<String>,
+    /// The name of the object of each change that is not committed, the latest first.
+    changed_names: rpds::ListSync<String>,
+    contents: Contents,
+    /// Notes every lookup, during [`Catalog::derive`].
+    witness: Option<Mutex<Basis>>,
+    lookups: lookups::Noted,
+    /// A draft leaves the identifiers up to this to others, if they have taken its own before.
+    oid_floor: Oid,
+    absences: absences::Noted,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    objects: Map<ObjectKey, Object>,
+    /// The greatest that has ever been given.
+    last_oid: Oid,
+
+    // The rest is derived from the objects.
+    names: HashMap<String, Arc<Named>>,
+    routines: HashMap<RoutineId, Arc<Compiled>>,
+    sequences: HashMap<SequenceId, Arc<Sequence>>,
+    roles: HashMap<String, Arc<Role>>,
+    holds: HashMap<TreeId, Hold>,
+    /// A name, and an object that has it among its [`Object::used_names`].
+    dependents: Set<(String, ObjectKey)>,
+    /// Whose each is.
+    oids: HashMap<Oid, ObjectKey>,
+    description: Arc<Description>,
+}
+
+/// All that one name stands for. It is replaced whenever any of that changes.
+#[derive(Clone, Default)]
+struct Named {
+    relation: Option<Object>,
+    /// The table that has an index of this name.
+    indexed: Option<Arc<Table>>,
+    overloads: Vec<Arc<Routine>>,
+    referrers: Vec<Referrer>,
+}
+
+impl Named {
+    /// Tables, views, sequences and indexes share one set of names.
+    fn is_taken(&self) -> bool {
+        self.relation.is_some() || self.indexed.is_some()
+    }
+}
+
+enum Subject {
+    Routine(Arc<Routine>),
+    /// A trigger's function is compiled for its table.
+    Trigger(Arc<Table>, usize),
+    /// So is its `WHEN`.
+    Condition(Arc<Table>, usize),
+}
+
+/// A routine, with its latest programs: for a committed catalog, and for a private one.
+struct Compiled {
+    subject: Subject,
+    programs: [ArcSwapOption<Program>; 2],
+}
+
+/// A foreign key, seen from the table that it refers to.
+#[derive(Clone)]
+pub struct Referrer {
+    pub child: Arc<Table>,
+    pub position: usize,
+}
+
+impl Referrer {
+    pub fn key(&self) -> &ForeignKey {
+        &self.child.foreign_keys[self.position]
+    }
+}
+
+impl Contents {
+    /// Replaces, adds or removes one object.
+    fn set(&mut self, key: ObjectKey, object: Option<Object>) {
+        self.description = Arc::default();
+        if let Some(old) = self.objects.get(&key).cloned() {
+            self.objects.remove_mut(&key);
+            self.withdraw(&old);
+        }
+        if let Some(object) = object {
+            self.enter(&object);
+            self.objects.insert_mut(key, object);
+        }
+    }
+
+    /// The lists are kept sorted, so that all instances agree however they came by their catalogs.
+    fn enter(&mut self, object: &Object) {
+        for used in object.used_names() {
+            self.dependents.insert_mut((used, object.key()));
+        }
+        object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
+        if let ObjectKey::Relation(name) = object.key() {
+            self.edit(&name, |named| named.relation = Some(object.clone()));
+        }
+        match object {
+            Object::Table(table) => {
+                for name in table.index_keys() {
+                    self.edit(&name, |named| named.indexed = Some(table.clone()));
+                }
+                for (position, trigger) in table.triggers.iter().enumerate() {
+                    self.compile_later(
+                        trigger.routine(),
+                        Subject::Trigger(table.clone(), position),
+                    );
+                    if let Some(id) = trigger.condition_routine() {
+                        self.compile_later(id, Subject::Condition(table.clone(), position));
+                    }
+                }
+                for (position, key) in table.foreign_keys.iter().enumerate() {
+                    self.edit(&key.parent, |Named { referrers, .. }| {
+                        let at = referrers.partition_point(|it| it.key().oid <= key.oid);
+                        referrers.insert(at, Referrer { child: table.clone(), position });
+                    });
+                }
+            }
+            Object::Routine(routine) => {
+                self.compile_later(routine.id, Subject::Routine(routine.clone()));
+                self.edit(&routine.name, |Named { overloads, .. }| {
+                    let at = overloads.partition_point(|other| other.id < routine.id);
+                    overloads.insert(at, routine.clone());
+                });
+            }
+            Object::Sequence(sequence) => self.sequences.insert_mut(sequence.id, sequence.clone()),
+            Object::Role(role) => self.roles.insert_mut(role.name.clone(), role.clone()),
+            Object::Hold(hold) => self.holds.insert_mut(hold.tree, *hold),
+            _ => {}
+        }
+    }
+
+    /// What a rename has already given to another object is left alone.
+    fn withdraw(&mut self, object: &Object) {
+        for used in object.used_names() {
+            self.dependents.remove_mut(&(used, object.key()));
+        }
+        for oid in object.oids() {
+            if self.oids.get(&oid) == Some(&object.key()) {
+                self.oids.remove_mut(&oid);
+            }
+        }
+        if let ObjectKey::Relation(name) = object.key() {
+            self.edit(&name, |named| named.relation = None);
+        }
+        match object {
+            Object::Table(table) => {
+                let is_this = |other: &Arc<Table>| Arc::ptr_eq(other, table);
+                for name in table.index_keys() {
+                    self.edit(&name, |named| drop(named.indexed.take_if(|it| is_this(it))));
+                }
+                let conditions = table.triggers.iter().filter_map(Trigger::condition_routine);
+                for id in table.triggers.iter().map(Trigger::routine).chain(conditions) {
+                    let subject = self.routines.get(&id).map(|compiled| &compiled.subject);
+                    if matches!(subject, Some(Subject::Trigger(own, _) | Subject::Condition(own, _)) if is_this(own))
+                    {
+                        self.routines.remove_mut(&id);
+                    }
+                }
+                for key in &table.foreign_keys {
+                    self.edit(&key.parent, |it| it.referrers.retain(|it| !is_this(&it.child)));
+                }
+            }
+            Object::Routine(routine) => {
+                self.routines.remove_mut(&routine.id);
+                self.edit(&routine.name, |it| it.overloads.retain(|it| it.id != routine.id));
+            }
+            Object::Sequence(sequence)
+                if self.sequences.get(&sequence.id).is_some_and(|it| Arc::ptr_eq(it, sequence)) =>
+            {
+                self.sequences.remove_mut(&sequence.id);
+            }
+            Object::Role(role) => _ = self.roles.remove_mut(&role.name),
+            Object::Hold(hold) => _ = self.holds.remove_mut(&hold.tree),
+            _ => {}
+        }
+    }
+
+    fn compile_later(&mut self, id: RoutineId, subject: Subject) {
+        self.routines.insert_mut(id, Arc::new(Compiled { subject, programs: Default::default() }));
+    }
+
+    fn edit(&mut self, name: &str, change: impl FnOnce(&mut Named)) {
+        let mut named = self.names.get(name).map_or_else(Named::default, |it| Named::clone(it));
+        change(&mut named);
+        match &named {
+            Named { relation: None, indexed: None, overloads, referrers }
+                if overloads.is_empty() && referrers.is_empty() =>
+            {
+                self.names.remove_mut(name);
+            }
+            _ => self.names.insert_mut(name.to_owned(), Arc::new(named)),
+        }
+    }
+}
+
+impl Catalog {
+    /// Below this, PostgreSQL's tools take an object for one of the system's.
+    const LAST_SYSTEM_OID: Oid = 1 << 14;
+
+    /// This catalog with one object replaced, added or removed.
+    fn changed(&self, key: ObjectKey, object: Option<Object>) -> Self {
+        let mut changed = Self {
+            version: self.version.next(),
+            is_private: true,
+            ..self.with_path(self.path.clone())
+        };
+        let (verb, subject) = match (self.object(&key), &object) {
+            (None, new) => ("created", new.as_ref()),
+            (old, None) => ("dropped", old),
+            (_, new) => ("changed", new.as_ref()),
+        };
+        if let (Some(subject), ObjectKey::Relation(_) | ObjectKey::Routine(_)) = (subject, &key) {
+            changed.changed_names.push_front_mut(subject.name().to_owned());
+        }
+        if let Some(subject) = subject.filter(|it| !matches!(it, Object::Hold(_))) {
+            changed
+                .changes
+                .push_front_mut(format!("{verb} {}", subject.title().replace('\0', ".")));
+        }
+        object.iter().for_each(|new| self.note_object(new));
+        let oids = object.iter().flat_map(Object::oids);
+        changed.contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
+        changed.contents.set(key, object);
+        changed
+    }
+
+    /// Those of the relations, types and routines that were changed to make this catalog of `earlier`.
+    pub fn names_changed_since(&self, earlier: &Self) -> impl Iterator<Item = &str> + use<'_> {
+        let count = self.changed_names.len().saturating_sub(earlier.changed_names.len());
+        self.changed_names.iter().take(count).map(String::as_str)
+    }
+
+    pub fn with_path(&self, path: SearchPath) -> Self {
+        Self {
+            path,
+            changes: self.changes.clone(),
+            changed_names: self.changed_names.clone(),
+            contents: self.whole().clone(),
+            witness: None,
+            lookups: self.lookups.clone(),
+            absences: self.absences.clone(),
+            ..*self
+        }
+    }
+
+    pub fn next_oid(&self) -> Result<Oid> {
+        match self.whole().last_oid.max(self.oid_floor).max(Self::LAST_SYSTEM_OID) {
+            last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
+            _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
+        }
+    }
+
+    pub fn description(&self) -> &Description {
+        self.note_listing();
+        &self.whole().description
+    }
+
+    pub fn object(&self, key: &ObjectKey) -> Option<&Object> {
+        self.whole().objects.get(key).inspect(|it| self.note_object(it))
+    }
+
+    /// The object that has this identifier, or a part that has.
+    pub fn owner_of(&self, oid: Oid) -> Option<&Object> {
+        self.object(self.whole().oids.get(&(oid - oid % OID_STRIDE))?)
+    }
+
+    /// Those on an object or a part, on its columns, and on what goes with it.
+    pub fn comments_on(&self, oid: Oid) -> impl Iterator<Item = &Object> {
+        self.note_comments(oid);
+        let keys = ObjectKey::Comment(oid, 0)..ObjectKey::Comment(oid + OID_STRIDE, 0);
+        self.whole().objects.range(keys).map(|(_, comment)| comment)
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.note_listing();
+        self.whole().objects.values()
+    }
+
+    /// The schemas, relations and types whose keys begin so. A draft does not depend on the answer.
+    pub fn relations_from<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Object> {
+        let entries = self.whole().objects.range(ObjectKey::Relation(prefix.to_owned())..);
+        let has_prefix =
+            move |key: &_| matches!(key, ObjectKey::Relation(it) if it.starts_with(prefix));
+        entries.take_while(move |(key, _)| has_prefix(key)).map(|(_, object)| object)
+    }
+
+    /// What has the name, if that is a relation or an index.
+    #[inline]
+    fn taker_of(&self, name: &str) -> Option<&Named> {
+        let found = self.named(name).filter(|it| it.is_taken());
+        if found.is_none() {
+            self.note_missing(name);
+        }
+        found
+    }
+
+    /// A table, a view or a sequence.
+    pub fn relation(&self, name: &str) -> Result<&Object> {
+        match self.taker_of(name) {
+            Some(Named { relation: Some(object), .. }) => Ok(object),
+            Some(Named { indexed: Some(_), .. }) => {
+                fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")
+            }
+            _ => fail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
+        }
+    }
+
+    pub fn is_name_taken(&self, name: &str) -> bool {
+        self.taker_of(name).is_some()
+    }
+
+    pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
+        match self.relation(name)? {
+            Object::Table(table) => Ok(table),
+            _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"),
+        }
+    }
+
+    /// Whether it has the table, and just as it is here.
+    pub fn has_table(&self, table: &Arc<Table>) -> bool {
+        self.table(&table.name).is_ok_and(|it| Arc::ptr_eq(it, table))
+    }
+
+    pub fn sequence(&self, name: &str) -> Result<&Arc<Sequence>> {
+        match self.relation(name)? {
+            Object::Sequence(sequence) => Ok(sequence),
+            _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence"),
+        }
+    }
+
+    /// The table that has an index or a primary key of this name.
+    pub fn index(&self, name: &str) -> Option<&Arc<Table>> {
+        self.taker_of(name)?.indexed.as_ref()
+    }
+
+    pub fn overloads(&self, name: &str) -> &[Arc<Routine>] {
+        self.named(name).map_or(&[], |named| &named.overloads)
+    }
+
+    pub fn trigger_function(&self, name: &str) -> Option<&Arc<Routine>> {
+        self.overloads(name).iter().find(|routine| routine.parameters.is_empty())
+    }
+
+    pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
+        self.whole().sequences.get(&id).inspect(|it| self.note_name(&it.name))
+    }
+
+    /// In no order. A draft does not depend on the answer, but only on those that it goes on to use.
+    pub fn candidate_sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
+        self.whole().sequences.values()
+    }
+
+    pub fn sequence_count(&self) -> usize {
+        self.whole().sequences.size()
+    }
+
+    /// The objects that have this name among their [`Object::used_names`].
+    pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
+        self.note_dependents(name);
+        let first = (name.to_owned(), ObjectKey::Relation(String::new()));
+        let entries =
+            self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
+        entries.filter_map(|(_, dependent)| self.object(dependent))
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.objects().filter_map(|object| match object {
+            Object::Table(table) => Some(table),
+            _ => None,
+        })
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.objects().filter_map(|object| match object {
+            Object::View(view) => Some(view),
+            _ => None,
+        })
+    }
+
+    pub fn sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
+        self.objects().filter_map(|object| match object {
+            Object::Sequence(sequence) => Some(sequence),
+            _ => None,
+        })
+    }
+
+    pub fn routines(&self) -> impl Iterator<Item = &Arc<Routine>> {
+        self.objects().filter_map(|object| match object {
+            Object::Routine(routine) => Some(routine),
+            _ => None,
+        })
+    }
+
+    pub fn routine(&self, id: RoutineId) -> Option<&Arc<Routine>> {
+        match &self.whole().routines.get(&id)?.subject {
+            Subject::Routine(routine) => Some(routine).inspect(|it| self.note_name(&it.name)),
+            Subject::Trigger(table, at) => self.trigger_function(&table.triggers[*at].function),
+            Subject::Condition(..) => None,
+        }
+    }
+
+    /// The routine's compiled form, which is made when it is first wanted.
+    pub fn program(&self, id: RoutineId) -> Result<Arc<Program>> {
+        let Some(compiled) = self.whole().routines.get(&id) else {
+            fail!(UNDEFINED_FUNCTION, "a routine was dropped by the statement that calls it");
+        };
+        self.note_name(match &compiled.subject {
+            Subject::Routine(routine) => &routine.name,
+            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.name,
+        });
+        let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
+        if let Some(program) = kept.find(|program| program.basis.holds_in(self)) {
+            return Ok(program);
+        }
+        let program = match &compiled.subject {
+            Subject::Routine(routine) => Program::of_routine(self, routine),
+            Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
+            Subject::Condition(table, position) => Program::of_condition(self, table, *position),
+        };
+        // What was stopped must not be kept.
+        conclave_value::fuel::burn(0)?;
+        compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
+        Ok(program)
+    }
+
+    pub fn role(&self, name: &str) -> Option<&Arc<Role>> {
+        self.note_role(name);
+        self.whole().roles.get(name)
+    }
+
+    pub fn role_count(&self) -> usize {
+        self.contents.roles.size()
+    }
+
+    pub fn referrers(&self, table: &Table) -> &[Referrer] {
+        self.named(&table.name).map_or(&[], |named| &named.referrers)
+    }
+
+    pub fn hold_on(&self, tree: TreeId) -> Option<Hold> {
+        self.whole().holds.get(&tree).copied()
+    }
+
+    #[inline]
+    pub fn has_holds(&self) -> bool {
+        !self.whole().holds.is_empty()
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
+        self.whole().holds.values()
+    }
+}

@@ -1,0 +1,599 @@
+//! What the catalog holds, besides tables. All of it is stored by the position of its fields, and
+//! `store` says how one is added.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use conclave_syntax::ast;
+use conclave_syntax::ast::Privilege;
+use conclave_transaction::TreeId;
+use conclave_types::{Member, number_type};
+use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
+use serde::{Deserialize, Serialize};
+
+use super::{Column, Domain, Table, names_in};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Object {
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Sequence(Arc<Sequence>),
+    Routine(Arc<Routine>),
+    Role(Arc<Role>),
+    Hold(Hold),
+    /// An enum or a composite type.
+    Type(Type),
+    Schema(Arc<Schema>),
+    Comment(Arc<Comment>),
+    Domain(Arc<Domain>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ObjectKey {
+    Relation(String),
+    Routine(RoutineId),
+    Role(String),
+    Hold(TreeId),
+    Comment(Oid, usize),
+}
+
+/// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
+/// [`OID_STRIDE`], and those up to the next name what goes with it, such as a table's row type.
+pub type Oid = u32;
+pub const OID_STRIDE: Oid = 4;
+/// Stands for one that is given when the object is put in the catalog.
+pub const NEW_OID: Oid = 0;
+
+/// Any schema but `public`, which is always there. It is kept under [`Schema::key`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub grants: Grants,
+    /// The instance of the session whose temporary objects it holds.
+    pub host: Option<Member>,
+}
+
+impl Schema {
+    pub fn key(name: &str) -> String {
+        ast::qualified(name, "")
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Comment {
+    pub oid: Oid,
+    /// Counted from 1, or zero for the whole object.
+    pub column: usize,
+    /// The system table that lists the object.
+    pub class: Oid,
+    pub text: String,
+}
+
+impl Object {
+    pub fn key(&self) -> ObjectKey {
+        match self {
+            Self::Table(table) => ObjectKey::Relation(table.name.clone()),
+            Self::View(view) => ObjectKey::Relation(view.name.clone()),
+            Self::Sequence(sequence) => ObjectKey::Relation(sequence.name.clone()),
+            Self::Routine(routine) => ObjectKey::Routine(routine.id),
+            Self::Role(role) => ObjectKey::Role(role.name.clone()),
+            Self::Hold(hold) => ObjectKey::Hold(hold.tree),
+            Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
+            Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
+            Self::Schema(schema) => ObjectKey::Relation(Schema::key(&schema.name)),
+            Self::Comment(comment) => ObjectKey::Comment(comment.oid, comment.column),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+            Self::Sequence(sequence) => &sequence.name,
+            Self::Routine(routine) => &routine.name,
+            Self::Role(role) => &role.name,
+            Self::Type(base) => base.internal_name(),
+            Self::Domain(domain) => &domain.name,
+            Self::Schema(schema) => &schema.name,
+            Self::Hold(_) | Self::Comment(_) => "",
+        }
+    }
+
+    /// The names whose objects it cannot outlive, but for the parents of foreign keys.
+    pub fn prerequisites(&self) -> Vec<&str> {
+        let others = match self {
+            Self::View(view) => view.uses.iter().map(String::as_str).collect(),
+            Self::Sequence(sequence) => sequence.owner.iter().map(|(table, _)| &**table).collect(),
+            Self::Table(table) => table.triggers.iter().map(|it| &*it.function).collect(),
+            _ => Vec::new(),
+        };
+        let types = self.types().into_iter().filter_map(Type::user).map(|user| &*user.name);
+        types.chain(others).collect()
+    }
+
+    /// Its prerequisites, and all that its texts and defaults name.
+    pub(crate) fn used_names(&self) -> Vec<String> {
+        let mut names = Vec::from_iter(self.prerequisites().into_iter().map(str::to_owned));
+        if let Self::Table(table) = self {
+            names.extend(table.columns.iter().filter_map(Column::sequence).map(str::to_owned));
+        }
+        names.extend(self.clone().texts_mut().into_iter().flat_map(|text| names_in(text)));
+        names
+    }
+
+    /// Those of its columns, fields or parameters.
+    pub fn declarations(&self) -> Vec<DeclaredType> {
+        match self {
+            Self::Table(table) => table.live_columns().map(|(_, it)| it.declared).collect(),
+            Self::View(view) => view.columns.iter().map(|it| it.declared).collect(),
+            Self::Routine(it) => {
+                it.declared_parameters().map(|it| it.1).chain(it.result_declarations()).collect()
+            }
+            Self::Type(base) => base.fields().into_iter().flatten().map(|it| it.1).collect(),
+            Self::Domain(domain) => vec![domain.over],
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.declarations().into_iter().map(|it| it.base).collect()
+    }
+
+    /// The type that has its name.
+    pub fn own_type(&self) -> Option<Type> {
+        let field = |name: &String, declared| (name.as_str().into(), declared);
+        let fields = match self {
+            Self::Type(base) => return Some(*base),
+            Self::Table(table) => {
+                table.live_columns().map(|(_, it)| field(&it.name, it.declared)).collect()
+            }
+            Self::View(view) => {
+                view.columns.iter().map(|it| field(&it.name, it.declared)).collect()
+            }
+            _ => return None,
+        };
+        Some(UserType::new(self.oid() + 1, self.name(), Shape::Row(fields)).intern())
+    }
+
+    /// The same, with `new` in place of every other version of that type.
+    pub fn retyped(&self, new: Type) -> Self {
+        let renew = |base: &mut Type| match *base {
+            Type::Array(element) if *element == new => *base = new.array().unwrap_or(*base),
+            old if old == new => *base = new,
+            _ => {}
+        };
+        let mut object = self.clone();
+        match &mut object {
+            Self::Table(it) => {
+                Arc::make_mut(it).columns.iter_mut().for_each(|it| renew(&mut it.declared.base))
+            }
+            Self::View(it) => {
+                Arc::make_mut(it).columns.iter_mut().for_each(|it| renew(&mut it.declared.base))
+            }
+            Self::Domain(domain) => renew(&mut Arc::make_mut(domain).over.base),
+            Self::Routine(routine) => {
+                let Routine { parameters, returns, .. } = Arc::make_mut(routine);
+                parameters.iter_mut().map(|it| &mut it.base).chain(returns).for_each(renew);
+            }
+            Self::Type(base) if let (Some(user), Some(fields)) = (base.user(), base.fields()) => {
+                let mut fields = fields.to_vec();
+                fields.iter_mut().for_each(|(_, declared)| renew(&mut declared.base));
+                *base = UserType::new(user.oid, &user.name, Shape::Row(fields)).intern();
+            }
+            _ => {}
+        }
+        object
+    }
+
+    /// The expressions and queries in it, whose names are spelt in full. A routine's body is not one.
+    pub fn texts_mut(&mut self) -> Vec<&mut String> {
+        match self {
+            Self::Table(table) => Arc::make_mut(table).texts_mut().collect(),
+            Self::View(view) => vec![&mut Arc::make_mut(view).text],
+            Self::Routine(it) => {
+                Arc::make_mut(it).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
+            }
+            Self::Domain(domain) => {
+                let Domain { default, checks, .. } = Arc::make_mut(domain);
+                checks.iter_mut().map(|it| &mut it.condition.text).chain(default).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// A type's own identifier is the next, as it is for a table's row type.
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+            Self::Sequence(sequence) => sequence.oid,
+            Self::Routine(routine) => routine.oid,
+            Self::Role(role) => role.oid,
+            Self::Domain(domain) => domain.oid,
+            Self::Schema(schema) => schema.oid,
+            Self::Type(base) => base.oid() - 1,
+            Self::Hold(_) | Self::Comment(_) => NEW_OID,
+        }
+    }
+
+    /// Its own, and those of its parts.
+    pub fn oids(&self) -> Vec<Oid> {
+        match self {
+            Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
+            Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
+            Self::Hold(_) | Self::Comment(_) => Vec::new(),
+            _ => vec![self.oid()],
+        }
+    }
+
+    pub(super) fn oids_mut(&mut self) -> Vec<&mut Oid> {
+        vec![match self {
+            Self::Table(table) => return Arc::make_mut(table).oids_mut().collect(),
+            Self::Domain(domain) => {
+                let Domain { oid, checks, .. } = Arc::make_mut(domain);
+                return [oid].into_iter().chain(checks.iter_mut().map(|it| &mut it.oid)).collect();
+            }
+            Self::View(view) => &mut Arc::make_mut(view).oid,
+            Self::Sequence(sequence) => &mut Arc::make_mut(sequence).oid,
+            Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
+            Self::Role(role) => &mut Arc::make_mut(role).oid,
+            Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
+            Self::Type(_) | Self::Hold(_) | Self::Comment(_) => return Vec::new(),
+        }]
+    }
+
+    /// Its kind and name, as a message gives them.
+    pub fn title(&self) -> String {
+        match self {
+            Self::Table(table) => format!("table {}", table.name),
+            Self::View(view) => format!("view {}", view.name),
+            Self::Sequence(sequence) => format!("sequence {}", sequence.name),
+            Self::Routine(routine) => format!("{} {}", routine.kind(), routine.name),
+            Self::Role(role) => format!("role {}", role.name),
+            Self::Hold(hold) => format!("hold of instance {}", hold.member),
+            Self::Type(base) => format!("type {base}"),
+            Self::Domain(domain) => format!("type {}", domain.name),
+            Self::Schema(schema) => format!("schema {}", schema.name),
+            Self::Comment(_) => "a comment".to_owned(),
+        }
+    }
+
+    pub fn grants(&self) -> Option<&Grants> {
+        match self {
+            Self::Table(table) => Some(&table.grants),
+            Self::View(view) => Some(&view.grants),
+            Self::Sequence(sequence) => Some(&sequence.grants),
+            Self::Routine(routine) => Some(&routine.grants),
+            Self::Schema(schema) => Some(&schema.grants),
+            _ => None,
+        }
+    }
+
+    /// Those that can be granted on it.
+    pub fn privileges(&self) -> &'static [Privilege] {
+        use Privilege::*;
+        match self {
+            Self::Routine(_) => &[Execute],
+            Self::Sequence(_) => Sequence::PRIVILEGES,
+            Self::Schema(_) => &[Usage, Create],
+            _ => &[Select, Insert, Update, Delete, Truncate, References, Trigger],
+        }
+    }
+
+    /// Absent for the administrator.
+    pub fn owner(&self) -> Option<&str> {
+        self.grants()?.owner()
+    }
+
+    pub fn give_to(&mut self, role: Option<&str>) {
+        let possible = self.privileges();
+        self.grants_mut().expect("it can be granted").hand_over(role, possible);
+    }
+
+    pub fn grants_mut(&mut self) -> Option<&mut Grants> {
+        match self {
+            Self::Table(table) => Some(&mut Arc::make_mut(table).grants),
+            Self::View(view) => Some(&mut Arc::make_mut(view).grants),
+            Self::Sequence(sequence) => Some(&mut Arc::make_mut(sequence).grants),
+            Self::Routine(routine) => Some(&mut Arc::make_mut(routine).grants),
+            Self::Schema(schema) => Some(&mut Arc::make_mut(schema).grants),
+            _ => None,
+        }
+    }
+}
+
+/// What each role may do with an object. Administrators own everything, and need no grant.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grants(BTreeMap<String, u16>);
+
+impl Grants {
+    pub const EVERYONE: &str = "public";
+    /// Marks the role that the object has been given to. A view, a `SECURITY DEFINER` routine and a cascade
+    /// into a table run with its rights. Older catalogs have only one of the two bits.
+    const OWNER: u16 = 0b11 << 14;
+
+    fn bit(privilege: Privilege) -> u16 {
+        match privilege {
+            Privilege::Select => 1,
+            Privilege::Insert => 1 << 1,
+            Privilege::Update => 1 << 2,
+            Privilege::Delete => 1 << 3,
+            Privilege::Truncate => 1 << 4,
+            Privilege::References => 1 << 5,
+            Privilege::Usage => 1 << 6,
+            Privilege::Execute => 1 << 7,
+            Privilege::Trigger => 1 << 8,
+            Privilege::Create => 1 << 9,
+        }
+    }
+
+    pub fn allow(&self, role: &str, privilege: Privilege) -> bool {
+        let has = |role| self.0.get(role).is_some_and(|bits| bits & Self::bit(privilege) != 0);
+        has(role) || has(Self::EVERYONE)
+    }
+
+    /// Each role that has been granted something, with whether it has each of `privileges`.
+    pub fn list<'a>(
+        &'a self,
+        privileges: &'a [Privilege],
+    ) -> impl Iterator<Item = (&'a str, impl Iterator<Item = bool>)> {
+        self.0.iter().map(move |(role, bits)| {
+            (&**role, privileges.iter().map(move |it| bits & Self::bit(*it) != 0))
+        })
+    }
+
+    /// Absent for the administrator.
+    pub fn owner(&self) -> Option<&str> {
+        self.0.iter().find(|(_, bits)| **bits & Self::OWNER != 0).map(|(role, _)| &**role)
+    }
+
+    /// As in PostgreSQL, the role gets just what the last owner had, who keeps nothing. The administrator
+    /// has all that is `possible`.
+    fn hand_over(&mut self, role: Option<&str>, possible: &[Privilege]) {
+        let all = possible.iter().fold(0, |all, it| all | Self::bit(*it));
+        let last = self.0.extract_if(.., |_, bits| *bits & Self::OWNER != 0).last();
+        if let Some(role) = role {
+            *self.0.entry(role.to_owned()).or_default() |=
+                Self::OWNER | last.map_or(all, |it| it.1);
+        }
+    }
+
+    /// Those of a column's sequence, as the catalog shows them. In an older catalog it did not go to its
+    /// table's owner, and PostgreSQL restores no such pair. Each role still shows just the privileges that it has.
+    pub fn under(&self, owner_of_table: Option<&str>) -> Self {
+        let mut shown = self.clone();
+        if let (None, Some(role)) = (self.owner(), owner_of_table) {
+            *shown.0.entry(role.to_owned()).or_default() |= Self::OWNER;
+        }
+        shown
+    }
+
+    pub fn mention(&self, role: &str) -> bool {
+        self.0.contains_key(role)
+    }
+
+    pub fn set(&mut self, role: &str, privilege: Privilege, granted: bool) {
+        let bits = self.0.entry(role.to_owned()).or_default();
+        *bits = if granted { *bits | Self::bit(privilege) } else { *bits & !Self::bit(privilege) };
+        self.0.retain(|_, bits| *bits != 0);
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct View {
+    pub oid: Oid,
+    pub name: String,
+    pub text: String,
+    pub columns: Vec<ViewColumn>,
+    /// The names that binding it looked up.
+    pub uses: Vec<String>,
+    pub grants: Grants,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    /// Its name in the query. In an old catalog, a `*` there may have come to mean more.
+    pub source: String,
+    pub declared: DeclaredType,
+}
+
+number_type! {
+    /// Names a sequence through its restarts, and no later one of the same name. It is random.
+    SequenceId(u64)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sequence {
+    pub oid: Oid,
+    pub id: SequenceId,
+    pub name: String,
+    /// Holds one row, the last value handed to any instance or the next (`Place::decode`); or none, and then `first` is next.
+    pub tree: TreeId,
+    pub base: Type,
+    pub start: i64,
+    /// `start`, unless it has been restarted or set. Wide, because in older catalogs it may lie just beyond the limits.
+    pub first: i128,
+    pub increment: i64,
+    pub minimum: i64,
+    pub maximum: i64,
+    pub cache: i64,
+    pub cycle: bool,
+    /// The table and the position of the serial or identity column that it was made for.
+    pub owner: Option<(String, usize)>,
+    pub grants: Grants,
+}
+
+impl Sequence {
+    const PRIVILEGES: &[Privilege] = &[Privilege::Usage, Privilege::Select, Privilege::Update];
+
+    pub fn give_to(&mut self, role: Option<&str>) {
+        self.grants.hand_over(role, Self::PRIVILEGES);
+    }
+}
+
+number_type! {
+    /// Names a routine through `CREATE OR REPLACE`. It is made from the routine's oid.
+    RoutineId(u64)
+}
+
+impl RoutineId {
+    /// Older routines have schema versions for ids, and none of those comes near these numbers.
+    pub fn of(oid: Oid) -> Self {
+        Self(1 << 62 | u64::from(oid))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Routine {
+    pub oid: Oid,
+    pub id: RoutineId,
+    pub name: String,
+    pub is_procedure: bool,
+    pub parameters: Vec<Parameter>,
+    /// Absent if the output parameters are the result.
+    pub returns: Option<Type>,
+    pub returns_set: bool,
+    /// The body is plain SQL, not PL/pgSQL.
+    pub is_sql: bool,
+    pub body: String,
+    pub strict: bool,
+    pub volatile: bool,
+    pub immutable: bool,
+    pub security_definer: bool,
+    /// As `SET search_path` gave it.
+    pub search_path: Option<String>,
+    pub grants: Grants,
+    /// Those of the parameters, by their positions. That of the result follows them.
+    pub domains: BTreeMap<usize, Oid>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    pub name: Option<String>,
+    pub base: Type,
+    pub is_input: bool,
+    pub is_output: bool,
+    pub is_variadic: bool,
+    /// It is a column of `RETURNS TABLE`.
+    pub is_column: bool,
+    pub default: Option<String>,
+}
+
+impl Routine {
+    fn declared_at(&self, position: usize, base: Type) -> DeclaredType {
+        DeclaredType { base, modifier: self.domains.get(&position).copied().map(Modifier::Domain) }
+    }
+
+    pub fn declared_parameters(&self) -> impl Iterator<Item = (&Parameter, DeclaredType)> {
+        self.parameters.iter().enumerate().map(|(at, it)| (it, self.declared_at(at, it.base)))
+    }
+
+    /// For each of [`Routine::results`].
+    pub fn result_declarations(&self) -> Vec<DeclaredType> {
+        let outputs =
+            Vec::from_iter(self.declared_parameters().filter(|it| it.0.is_output).map(|it| it.1));
+        match self.returns {
+            Some(base) if outputs.is_empty() => vec![self.declared_at(self.parameters.len(), base)],
+            _ => outputs,
+        }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        if self.is_procedure { "procedure" } else { "function" }
+    }
+
+    /// The parameters that a call gives arguments for, with their positions. For a procedure that
+    /// includes those which are only outputs.
+    pub fn arguments(&self) -> impl Iterator<Item = (usize, &Parameter)> {
+        let all = self.parameters.iter().enumerate();
+        all.filter(|(_, parameter)| parameter.is_input || self.is_procedure)
+    }
+
+    pub fn input_types(&self) -> Vec<Type> {
+        let inputs = self.parameters.iter().filter(|parameter| parameter.is_input);
+        inputs.map(|parameter| parameter.base).collect()
+    }
+
+    /// The names and types of a row of the result.
+    pub fn results(&self) -> Vec<(String, Type)> {
+        let outputs = self.parameters.iter().filter(|parameter| parameter.is_output).enumerate();
+        let is_single = !self.is_procedure && outputs.clone().count() == 1;
+        let mut results: Vec<_> = outputs
+            .map(|(position, parameter)| {
+                let fallback = || match is_single {
+                    true => ast::unqualified(&self.name).to_owned(),
+                    false => format!("column{}", position + 1),
+                };
+                (parameter.name.clone().unwrap_or_else(fallback), parameter.base)
+            })
+            .collect();
+        if results.is_empty() {
+            results
+                .extend(self.returns.map(|base| (ast::unqualified(&self.name).to_owned(), base)));
+        }
+        results
+    }
+
+    pub(crate) fn names_its_result(&self) -> bool {
+        self.parameters.iter().any(|parameter| parameter.is_output && parameter.name.is_some())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub can_log_in: bool,
+    pub is_superuser: bool,
+    pub verifier: Option<String>,
+    /// For each instance.
+    pub connection_limit: Option<u32>,
+}
+
+/// Keeps others than one transaction out of a table, for as long as its instance is a member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The tree of the table's rows.
+    pub tree: TreeId,
+    pub member: Member,
+    /// Drawn at random by the transaction. It is odd if that has less than an administrator's rights.
+    pub token: u64,
+    pub excludes: Exclusion,
+}
+
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exclusion {
+    /// The commits of other drafts, whose patches would end its snapshot.
+    Drafts,
+    Writers,
+    /// Its transaction's place in history is before its commit.
+    Readers,
+}
+
+impl Hold {
+    pub fn is_of_role(&self) -> bool {
+        self.token % 2 == 1
+    }
+
+    pub fn stops_writers(&self) -> bool {
+        self.excludes >= Exclusion::Writers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sequence_of_an_older_catalog_shows_the_owner_of_its_table_and_no_more_privileges() {
+        let mut grants = Grants::default();
+        grants.set("north", Privilege::Usage, true);
+        let shown = grants.under(Some("north"));
+        assert_eq!((shown.owner(), grants.under(None).owner()), (Some("north"), None));
+        let held = shown.list(Sequence::PRIVILEGES).flat_map(|(_, has)| has);
+        assert_eq!(Vec::from_iter(held), [true, false, false]);
+    }
+}

@@ -1,0 +1,122 @@
+//! Who a role is, and what it may do by one catalog.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::Privilege;
+use conclave_value::{Result, SqlError};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Grants, Object, Oid, PUBLIC, Role, Table, schema_name};
+use crate::stop::{error, fail};
+
+/// Names a role, and no later one of the same name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RoleId {
+    pub name: Arc<str>,
+    /// Absent only if the administrator, who may be any role, chose it while logging in.
+    pub oid: Option<Oid>,
+}
+
+/// What a statement must have been granted.
+pub type Need = (Object, Privilege);
+
+#[derive(Clone, Copy)]
+pub enum Rights<'c> {
+    /// Not even what everyone is granted.
+    None,
+    Of(&'c Role),
+    All,
+}
+
+impl Catalog {
+    /// Without a role, they are the administrator's.
+    pub fn rights_of(&self, role: Option<&RoleId>) -> Rights<'_> {
+        let Some(id) = role else { return Rights::All };
+        match self.role(&id.name).filter(|role| id.oid.is_none_or(|oid| oid == role.oid)) {
+            Some(role) => Rights::of(role),
+            None => Rights::None,
+        }
+    }
+
+    /// An owner cannot be dropped, so its name is enough. Without one, the administrator owns.
+    pub fn rights_of_owner(&self, owner: Option<&str>) -> Rights<'_> {
+        owner.map_or(Rights::All, |name| self.role(name).map_or(Rights::None, |it| Rights::of(it)))
+    }
+
+    /// What it takes to name the object with this key.
+    pub fn usage_for(&self, key: &str) -> Option<Need> {
+        let schema = self.schema(Some(schema_name(key)).filter(|schema| *schema != PUBLIC)?)?;
+        Some((Object::Schema(schema.clone()), Privilege::Usage))
+    }
+}
+
+pub fn permission_denied(object: &Object) -> SqlError {
+    error!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", object.title())
+}
+
+impl<'c> Rights<'c> {
+    fn of(role: &'c Role) -> Self {
+        if role.is_superuser { Self::All } else { Self::Of(role) }
+    }
+
+    pub fn are_limited(self) -> bool {
+        !matches!(self, Self::All)
+    }
+
+    /// The role to whose rights they are limited.
+    pub fn role(self) -> Option<&'c Role> {
+        if let Self::Of(role) = self { Some(role) } else { None }
+    }
+
+    pub fn allow(self, grants: &Grants, privilege: Privilege) -> bool {
+        match self {
+            Self::None => false,
+            Self::Of(role) => grants.allow(&role.name, privilege),
+            Self::All => true,
+        }
+    }
+
+    pub fn cover(self, object: &Object, privilege: Privilege) -> bool {
+        object.grants().is_none_or(|grants| self.allow(grants, privilege))
+    }
+
+    pub(crate) fn cover_all(self, needs: &[Need]) -> bool {
+        match self {
+            Self::None => false,
+            Self::Of(_) => needs.iter().all(|(object, privilege)| self.cover(object, *privilege)),
+            Self::All => true,
+        }
+    }
+
+    /// For a session's rights, which are none once its role has been dropped.
+    pub fn require_existence(self, role: Option<&RoleId>) -> Result<()> {
+        if let (Self::None, Some(RoleId { name, .. })) = (self, role) {
+            fail!(INSUFFICIENT_PRIVILEGE, "role \"{name}\" does not exist");
+        }
+        Ok(())
+    }
+
+    /// Whether a `SELECT FOR UPDATE`, or a change of its own, could lock the table's rows.
+    pub fn may_lock_rows(self, table: &Table) -> bool {
+        let has = |privilege| self.allow(&table.grants, privilege);
+        has(Privilege::Update) || has(Privilege::Delete)
+    }
+
+    /// Takes the values out of a violated constraint's error, unless the role could select them.
+    pub fn redact(self, catalog: &Catalog, error: &mut SqlError) {
+        let Some(oid) = error.table_oid.filter(|_| self.are_limited()) else { return };
+        let may_read = |table: &Table| {
+            self.allow(&table.grants, Privilege::Select)
+                && self.cover_all(catalog.usage_for(&table.name).as_slice())
+        };
+        let is_readable = matches!(catalog.owner_of(oid), Some(Object::Table(table)) if {
+            let mut keys = table.foreign_keys.iter();
+            let key = keys.find(|key| error.constraint.as_ref() == Some(&key.name));
+            may_read(table)
+                && key.is_none_or(|key| catalog.table(&key.parent).is_ok_and(|it| may_read(it)))
+        });
+        if !is_readable {
+            error.detail = None;
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! How the catalog lies in the root tree.
+//!
+//! | key | value |
+//! |---|---|
+//! | `0` | the format, one byte; the schema version, 8 bytes; the last oid, 4. Absent in a new database |
+//! | `1`, an [`ObjectKey`] | an [`Object`] |
+//! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
+//! | `3`, … | an advisory lock, which is no part of the catalog |
+//! | `9`, … | when a table was last locked, which is none either |
+//! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
+//!
+//! An older format is read as it is. So a new field goes at the very end of its object, and a zero
+//! byte must decode as what it was before it existed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
+use conclave_types::codec;
+
+use super::{
+    Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion,
+};
+use crate::stop::{Flow, error, fail};
+
+/// In 7, stored text gave a built-in function the schema of a user's function of the same name.
+const FORMAT: u8 = 8;
+const VERSION_KEY: &[u8] = &[0];
+const OBJECT_PREFIX: u8 = 1;
+const CHANGE_PREFIX: u8 = 2;
+/// An instance that is further behind reads the whole catalog.
+const LOGGED_CHANGES: u64 = 1 << 14;
+const BATCH_ROWS: usize = 256;
+
+fn object_key(key: &ObjectKey) -> Vec<u8> {
+    let mut stored = vec![OBJECT_PREFIX];
+    codec::encode_into(key, &mut stored);
+    stored
+}
+
+fn change_key(version: u64) -> Vec<u8> {
+    [&[CHANGE_PREFIX][..], &version.to_be_bytes()].concat()
+}
+
+fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
+    Ok(codec::decode(bytes)
+        .map_err(|cause| error!(DATA_CORRUPTED, "bad catalog entry: {cause}"))?)
+}
+
+fn decode_object(bytes: &[u8]) -> Flow<Object> {
+    let mut object = decode(bytes)?;
+    prepare(&mut object).map(|()| object)
+}
+
+pub async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
+    match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
+        None => Ok(SchemaVersion::default()),
+        Some([FORMAT, rest @ ..])
+            if let Some((version, [_, _, _, _])) = rest.split_first_chunk() =>
+        {
+            Ok(SchemaVersion(u64::from_le_bytes(*version)))
+        }
+        Some([format, ..]) if *format != FORMAT => fail!(
+            DATA_CORRUPTED,
+            "the catalog has format {format}, and this program knows only format {FORMAT}: move the data as SQL, with the program that made it"
+        ),
+        Some(_) => fail!(DATA_CORRUPTED, "the catalog's version is damaged"),
+    }
+}
+
+/// The hold on the table whose rows are in `tree`, as the transaction sees it.
+pub async fn read_hold(transaction: &mut Transaction, tree: TreeId) -> Flow<Option<Hold>> {
+    let key = object_key(&ObjectKey::Hold(tree));
+    match transaction.get(TreeId::ROOT, &key, Intent::Read).await?.map(decode).transpose()? {
+        Some(Object::Hold(hold)) => Ok(Some(hold)),
+        _ => Ok(None),
+    }
+}
+
+impl Catalog {
+    /// From this committed catalog, makes that of `version`, which the transaction has just read.
+    /// What is read is known to belong together only once it has been confirmed, so that is done here.
+    pub async fn catch_up(
+        &self,
+        transaction: &mut Transaction,
+        version: SchemaVersion,
+    ) -> Flow<Self> {
+        let is_logged = self.version > SchemaVersion::default()
+            && !self.is_private
+            && version.0.checked_sub(self.version.0).is_some_and(|gap| gap <= LOGGED_CHANGES);
+        let mut contents = match is_logged {
+            true => self.read_changes(transaction, version).await?,
+            false => read_all(transaction).await?,
+        };
+        let head = transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?;
+        contents.last_oid =
+            head.and_then(<[u8]>::last_chunk).map_or(0, |it| Oid::from_le_bytes(*it));
+        transaction.confirm().await?;
+        Ok(Self {
+            version,
+            is_private: false,
+            path: None,
+            changes: Default::default(),
+            changed_names: Default::default(),
+            contents,
+            witness: None,
+            lookups: None,
+            oid_floor: 0,
+            absences: None,
+        })
+    }
+
+    async fn read_changes(
+        &self,
+        transaction: &mut Transaction,
+        version: SchemaVersion,
+    ) -> Flow<Contents> {
+        let [low, high] = [self.version, version].map(|version| change_key(version.next().0));
+        let cursor = Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
+        let (mut changed, mut contents) = (BTreeSet::new(), self.contents.clone());
+        scan(transaction, cursor, |value| decode(value).map(|key| _ = changed.insert(key))).await?;
+        for key in changed {
+            let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
+            contents.set(key, value.map(decode_object).transpose()?);
+        }
+        Ok(contents)
+    }
+}
+
+async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
+    let cursor = Cursor::prefix(TreeId::ROOT, &[OBJECT_PREFIX], Direction::Forward, Intent::Read);
+    let mut contents = Contents::default();
+    let add = |value: &[u8]| decode_object(value).map(|it| contents.set(it.key(), Some(it)));
+    scan(transaction, cursor, add).await.map(|()| contents)
+}
+
+async fn scan(
+    transaction: &mut Transaction,
+    mut cursor: Cursor,
+    mut take: impl FnMut(&[u8]) -> Flow<()>,
+) -> Flow<()> {
+    loop {
+        let rows = transaction.scan(&mut cursor, BATCH_ROWS).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        rows.iter().try_for_each(|(_, value)| take(value))?;
+    }
+}
+
+/// Replaces, adds or removes one object, and returns the catalog that results.
+pub async fn write_change(
+    transaction: &mut Transaction,
+    catalog: &Catalog,
+    mut edit: Edit,
+) -> Flow<Catalog> {
+    if let Edit::Put(object) = &mut edit {
+        give_oids(catalog, object)?;
+        prepare(object)?;
+    }
+    catalog.admit(&edit)?;
+    let key = edit.key();
+    let stored_key = object_key(&key);
+    transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
+    let object = if let Edit::Put(object) = edit { Some(object) } else { None };
+    match &object {
+        Some(object) => transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?,
+        None => transaction.delete(TreeId::ROOT, &stored_key)?,
+    }
+    let number = catalog.version.next().0;
+    transaction.put(TreeId::ROOT, &change_key(number), &codec::encode(&key))?;
+    if number > LOGGED_CHANGES {
+        transaction.delete(TreeId::ROOT, &change_key(number - LOGGED_CHANGES))?;
+    }
+    let changed = catalog.changed(key, object);
+    let version =
+        [&[FORMAT][..], &number.to_le_bytes(), &changed.contents.last_oid.to_le_bytes()].concat();
+    transaction.put(TreeId::ROOT, VERSION_KEY, &version)?;
+    Ok(changed)
+}
+
+fn give_oids(catalog: &Catalog, object: &mut Object) -> Flow<()> {
+    let free = (catalog.next_oid()?..).step_by(OID_STRIDE as usize);
+    let new = object.oids_mut().into_iter().filter(|oid| **oid == NEW_OID);
+    new.zip(free).for_each(|(oid, free)| *oid = free);
+    Ok(())
+}
+
+fn prepare(object: &mut Object) -> Flow<()> {
+    match object {
+        Object::Table(table) => {
+            let table = Arc::make_mut(table);
+            table.forget_dropped_parts();
+            table.bind_formulas()?
+        }
+        Object::Domain(domain) => Arc::make_mut(domain).bind_formulas()?,
+        _ => {}
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use conclave_value::{Context, Type};
+
+    use super::*;
+    use crate::catalog::{Check, Domain, Grants, Schema};
+
+    fn schema() -> Vec<u8> {
+        let schema =
+            Schema { oid: 4, name: "ledger".into(), grants: Grants::default(), host: None };
+        codec::encode(&Object::Schema(Arc::new(schema)))
+    }
+
+    #[test]
+    fn fuzz_objects() {
+        let (name, over) = ("amount".to_owned(), Type::Numeric.into());
+        let mut domain =
+            Domain { oid: 8, name, over, not_null: true, default: None, checks: Vec::new() };
+        let condition = domain.formula("value >= 0", &Context::default()).unwrap();
+        domain.checks.push(Check { oid: 12, name: "sign".into(), condition, is_unproven: false });
+        let domain = codec::encode(&Object::Domain(Arc::new(domain)));
+        conclave_simulator::fuzz("objects of the catalog", &[&schema(), &domain], |input| {
+            decode_object(input).ok().map(|object| codec::encode(&object))
+        });
+    }
+}

@@ -1,0 +1,691 @@
+//! A table's definition, and how its rows and index entries are laid out.
+//!
+//! A row is kept under its primary key, whose columns are not repeated in the value unless the key
+//! cannot give them back exactly. A table without a primary key gets an opaque unique key for each
+//! row, which in memory follows the last column.
+//!
+//! An index entry leads to the row's key. In a unique index, and if none of the indexed values is
+//! null, the entry's key is those values and its value is the row's key, so that one `get` checks
+//! uniqueness. Otherwise the row's key follows the values in the entry's key.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{Deferral, OnCommit, ReferentialAction, unqualified};
+use conclave_transaction::{Prefixer, TreeId};
+use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Grants, NEW_OID, Oid, RoutineId, beside};
+use crate::bind::{Binder, bind_formula};
+use crate::plan::Expression;
+use crate::stop::{error, fail};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    pub name: String,
+    pub tree: TreeId,
+    /// A column keeps its position for ever, even once dropped.
+    pub columns: Vec<Column>,
+    /// The primary key's columns, and its name. Both are empty if there is none.
+    pub key: Vec<usize>,
+    pub key_name: String,
+    pub key_oid: Oid,
+    /// The columns in a row's value. A row written before a column was added ends early.
+    pub stored: Vec<usize>,
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// In the order of their names, which is that in which they fire.
+    pub triggers: Vec<Trigger>,
+    pub grants: Grants,
+    #[serde(with = "StoredOnCommit")]
+    pub on_commit: OnCommit,
+    /// The generated columns, with their formulas converted to their types.
+    #[serde(skip)]
+    pub generated: Vec<(usize, Expression)>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "OnCommit")]
+enum StoredOnCommit {
+    PreserveRows,
+    DeleteRows,
+    Drop,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Column {
+    /// That of its default.
+    pub oid: Oid,
+    pub name: String,
+    pub declared: DeclaredType,
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+    /// Its value in the rows that are older than it.
+    pub missing: Value,
+    pub is_dropped: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    Text(String),
+    Serial {
+        sequence: String,
+    },
+    Identity {
+        sequence: String,
+        always: bool,
+    },
+    /// The column always has this value, which reads no other such column.
+    Generated(Formula),
+}
+
+impl Column {
+    /// That of a serial or identity column.
+    pub fn sequence(&self) -> Option<&str> {
+        match self.default.as_ref()? {
+            ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. } => {
+                Some(sequence)
+            }
+            _ => None,
+        }
+    }
+
+    /// Fails unless the value has the column's type, and is in its range.
+    #[inline]
+    pub fn admit(&self, value: &Value) -> Result<()> {
+        let Self { name, declared, .. } = self;
+        value.conform_to(*declared).map_err(|state| {
+            SqlError::new(
+                state,
+                format!("a value for column \"{name}\" is not one of type {declared}"),
+            )
+        })
+    }
+
+    pub fn formula(&self) -> Option<&Formula> {
+        if let Some(ColumnDefault::Generated(formula)) = &self.default {
+            Some(formula)
+        } else {
+            None
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    pub name: String,
+    pub tree: TreeId,
+    /// Empty if there are `expressions`.
+    pub columns: Vec<usize>,
+    /// All the parts of the key, if any is more than a column. Such an index only enforces uniqueness.
+    pub expressions: Vec<Formula>,
+    /// Only the rows that meet it have entries.
+    pub predicate: Option<Formula>,
+    /// What was written after each part, such as ` DESC`. It is shown, and changes nothing.
+    /// One more may follow: see [`Index::is_inverted`].
+    pub remarks: Vec<String>,
+    pub is_unique: bool,
+    /// Made by a `UNIQUE` constraint, and dropped as one.
+    pub is_constraint: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub condition: Formula,
+    /// Rows that are older than it may not meet it.
+    pub is_unproven: bool,
+}
+
+/// An expression of one row.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Formula {
+    pub text: String,
+    /// The columns that the text names, by the names they had then.
+    pub columns: Vec<(String, usize)>,
+    /// Over a frame that is just the row.
+    #[serde(skip)]
+    pub bound: Expression,
+}
+
+impl Formula {
+    pub fn reads(&self, column: usize) -> bool {
+        self.columns.iter().any(|(_, position)| *position == column)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub is_before: bool,
+    /// Each is `INSERT`, `DELETE`, `UPDATE` or `TRUNCATE`.
+    pub events: Vec<String>,
+    /// If there are any, an update fires it only by assigning to one.
+    pub columns: Vec<usize>,
+    pub is_for_each_row: bool,
+    pub condition: Option<String>,
+    pub function: String,
+    pub arguments: Vec<String>,
+    pub is_constraint: bool,
+    #[serde(with = "StoredDeferral")]
+    pub deferral: Deferral,
+    pub is_enabled: bool,
+}
+
+impl Trigger {
+    /// Names its function as compiled for it. No schema version comes near these numbers.
+    pub fn routine(&self) -> RoutineId {
+        RoutineId(1 << 63 | u64::from(self.oid))
+    }
+
+    /// Names its `WHEN`, if it has one, as a routine that gives a truth.
+    pub fn condition_routine(&self) -> Option<RoutineId> {
+        self.condition.as_ref().map(|_| RoutineId(self.routine().0 + 1))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Deferral")]
+struct StoredDeferral {
+    is_deferrable: bool,
+    is_initially_deferred: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    /// Both lists are in the order of the parent's key.
+    pub columns: Vec<usize>,
+    pub parent: String,
+    pub parent_columns: Vec<usize>,
+    #[serde(with = "StoredAction")]
+    pub on_delete: ReferentialAction,
+    #[serde(with = "StoredAction")]
+    pub on_update: ReferentialAction,
+    #[serde(with = "StoredDeferral")]
+    pub deferral: Deferral,
+    pub is_unproven: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ReferentialAction")]
+enum StoredAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+/// The primary key, or one of the indexes.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub enum Path {
+    Primary,
+    Index(usize),
+}
+
+pub fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<u8>) {
+    output.clear();
+    for &column in columns {
+        key::encode(&row[column], output);
+    }
+}
+
+impl Table {
+    pub fn has_enabled_triggers(&self) -> bool {
+        self.triggers.iter().any(|trigger| trigger.is_enabled)
+    }
+
+    /// Stands for a tree that is yet to be built.
+    pub const NO_TREE: TreeId = TreeId::ROOT;
+
+    /// How many values a row has in memory.
+    pub fn width(&self) -> usize {
+        self.columns.len() + usize::from(self.key.is_empty())
+    }
+
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped)
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<usize> {
+        self.live_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
+    }
+
+    pub fn column(&self, name: &str) -> Result<usize> {
+        let table = &self.name;
+        self.find_column(name).ok_or_else(|| {
+            error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
+        })
+    }
+
+    pub fn refuse_taken(&self, name: &str) -> Result<()> {
+        if self.find_column(name).is_some() {
+            fail!(
+                DUPLICATE_COLUMN,
+                "column \"{name}\" of relation \"{}\" already exists",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
+    /// The positions of the columns named, each of which may be named once.
+    pub fn distinct_columns(&self, names: &[String]) -> Result<Vec<usize>> {
+        let mut positions = Vec::new();
+        for name in names {
+            let position = self.column(name)?;
+            if positions.contains(&position) {
+                fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            positions.push(position);
+        }
+        Ok(positions)
+    }
+
+    pub fn has_index(&self, name: &str) -> bool {
+        self.find_index(name).is_some()
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.find_constraint(name).is_some()
+    }
+
+    /// The name of each, and the oid of the part that it is. An index that is no constraint may have
+    /// one of these names too.
+    pub fn constraints(&self) -> impl Iterator<Item = (&str, Oid)> {
+        let key = (!self.key.is_empty()).then_some((&*self.key_name, self.key_oid));
+        let indexes = self.indexes.iter().filter(|index| index.is_constraint);
+        (key.into_iter().chain(indexes.map(|it| (&*it.name, it.oid))))
+            .chain(self.checks.iter().map(|it| (&*it.name, it.oid)))
+            .chain(self.foreign_keys.iter().map(|it| (&*it.name, it.oid)))
+    }
+
+    pub fn find_constraint(&self, name: &str) -> Option<Oid> {
+        self.constraints().find(|(own, _)| *own == name).map(|(_, oid)| oid)
+    }
+
+    /// An index, or the primary key.
+    pub fn find_index(&self, name: &str) -> Option<Oid> {
+        self.paths().find(|&path| self.name_of(path) == name).map(|path| self.oid_of(path))
+    }
+
+    pub fn path_of(&self, part: Oid) -> Option<Path> {
+        self.paths().find(|&path| self.oid_of(path) == part)
+    }
+
+    /// A default or a key that comes later is another part, and must get an oid of its own.
+    pub(super) fn forget_dropped_parts(&mut self) {
+        self.columns.iter_mut().filter(|it| it.default.is_none()).for_each(|it| it.oid = NEW_OID);
+        if self.key.is_empty() {
+            self.key_oid = NEW_OID;
+        }
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = Path> + use<> {
+        [Path::Primary].into_iter().chain((0..self.indexes.len()).map(Path::Index))
+    }
+
+    /// Those that lead to every row, by the values of columns.
+    pub fn plain_paths(&self) -> impl Iterator<Item = Path> {
+        self.paths().filter(|&path| self.index(path).is_none_or(Index::is_plain))
+    }
+
+    pub fn index(&self, path: Path) -> Option<&Index> {
+        if let Path::Index(index) = path { Some(&self.indexes[index]) } else { None }
+    }
+
+    /// The names that its indexes and its primary key take in the catalog.
+    pub(crate) fn index_keys(&self) -> impl Iterator<Item = String> {
+        let names = self.paths().map(|path| self.name_of(path)).filter(|name| !name.is_empty());
+        names.map(|name| beside(&self.name, name).into_owned())
+    }
+
+    pub fn oid_of(&self, path: Path) -> Oid {
+        self.index(path).map_or(self.key_oid, |index| index.oid)
+    }
+
+    pub(super) fn oids_mut(&mut self) -> impl Iterator<Item = &mut Oid> {
+        let key = (!self.key.is_empty()).then_some(&mut self.key_oid);
+        let defaults = self.columns.iter_mut().filter(|it| it.default.is_some());
+        ([&mut self.oid].into_iter().chain(key).chain(defaults.map(|it| &mut it.oid)))
+            .chain(self.indexes.iter_mut().map(|it| &mut it.oid))
+            .chain(self.checks.iter_mut().map(|it| &mut it.oid))
+            .chain(self.foreign_keys.iter_mut().map(|it| &mut it.oid))
+            .chain(self.triggers.iter_mut().map(|it| &mut it.oid))
+    }
+
+    pub(super) fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let defaults = self.columns.iter_mut().filter_map(|it| match it.default.as_mut()? {
+            ColumnDefault::Text(text) | ColumnDefault::Generated(Formula { text, .. }) => {
+                Some(text)
+            }
+            _ => None,
+        });
+        let parts = self
+            .indexes
+            .iter_mut()
+            .flat_map(|it| it.expressions.iter_mut().chain(&mut it.predicate));
+        let formulas = self.checks.iter_mut().map(|it| &mut it.condition).chain(parts);
+        let conditions = self.triggers.iter_mut().flat_map(|it| &mut it.condition);
+        defaults.chain(formulas.map(|it| &mut it.text)).chain(conditions)
+    }
+
+    /// Has its serial and identity columns draw from a sequence by its new name, if any did.
+    pub fn follow_sequence(&mut self, from: &str, to: &str) -> bool {
+        let mut has_followed = false;
+        for default in self.columns.iter_mut().flat_map(|column| &mut column.default) {
+            if let ColumnDefault::Serial { sequence } | ColumnDefault::Identity { sequence, .. } =
+                default
+                && sequence == from
+            {
+                (*sequence, has_followed) = (to.to_owned(), true);
+            }
+        }
+        has_followed
+    }
+
+    /// The definition without what its old rows need not meet.
+    pub fn as_proven(&self) -> Self {
+        let mut proven = self.clone();
+        proven.checks.retain(|check| !check.is_unproven);
+        proven
+    }
+
+    /// The same, also without the checks that the rows of `old` met when they were written, unless their
+    /// columns are `filled` anew or retyped. One that reads the clock or the time zone need not hold now.
+    pub fn as_verified_after(&self, old: &Self, filled: &[usize]) -> Self {
+        let is_changed = |&(_, at): &(String, usize)| {
+            filled.contains(&at) || old.columns[at].declared != self.columns[at].declared
+        };
+        let is_known = |check: &Check| {
+            old.checks.iter().any(|it| it.oid == check.oid && !it.is_unproven)
+                && !check.condition.columns.iter().any(is_changed)
+        };
+        let mut verified = self.as_proven();
+        verified.checks.retain(|check| check.condition.bound.is_immutable() || !is_known(check));
+        verified
+    }
+
+    pub fn unique_paths(&self) -> impl Iterator<Item = Path> {
+        self.plain_paths().filter(|&path| self.is_unique(path))
+    }
+
+    /// The unique path whose columns are exactly these, in this order.
+    pub fn unique_path_on(&self, columns: &[usize]) -> Option<Path> {
+        self.unique_paths().find(|&path| self.columns_of(path) == columns)
+    }
+
+    pub fn is_unique(&self, path: Path) -> bool {
+        match path {
+            Path::Primary => !self.key.is_empty(),
+            Path::Index(index) => self.indexes[index].is_unique,
+        }
+    }
+
+    pub fn tree_of(&self, path: Path) -> TreeId {
+        match path {
+            Path::Primary => self.tree,
+            Path::Index(index) => self.indexes[index].tree,
+        }
+    }
+
+    pub fn columns_of(&self, path: Path) -> &[usize] {
+        match path {
+            Path::Primary => &self.key,
+            Path::Index(index) => &self.indexes[index].columns,
+        }
+    }
+
+    pub fn name_of(&self, path: Path) -> &str {
+        match path {
+            Path::Primary => &self.key_name,
+            Path::Index(index) => &self.indexes[index].name,
+        }
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        self.paths().map(|path| self.tree_of(path))
+    }
+
+    /// All that a client can tell of it, in some encoding.
+    pub fn definition(&self) -> Vec<u8> {
+        let mut definition = self.clone();
+        self.paths().for_each(|path| definition.set_tree(path, Self::NO_TREE));
+        conclave_types::codec::encode(&definition)
+    }
+
+    pub fn set_tree(&mut self, path: Path, tree: TreeId) {
+        match path {
+            Path::Primary => self.tree = tree,
+            Path::Index(index) => self.indexes[index].tree = tree,
+        }
+    }
+
+    /// Chooses the columns of a row's value afresh, for a table that is about to be written anew.
+    pub fn lay_out(&mut self) {
+        let is_stored = |(position, column): &(usize, &Column)| {
+            !self.key.contains(position) || !column.declared.base.key_is_lossless()
+        };
+        self.stored = self.live_columns().filter(is_stored).map(|(position, _)| position).collect();
+    }
+
+    pub fn bind_formulas(&mut self) -> Result<()> {
+        let columns = self.columns.clone();
+        let bind = |formula: &mut Formula, is_condition| -> Result<()> {
+            let (text, names) = (&formula.text, &formula.columns);
+            formula.bound =
+                bind_formula(&columns, text, names, is_condition, &Default::default())?.0;
+            Ok(())
+        };
+        self.checks.iter_mut().try_for_each(|check| bind(&mut check.condition, true))?;
+        self.generated.clear();
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            if let Some(ColumnDefault::Generated(formula)) = &mut column.default {
+                bind(formula, false)?;
+                let (value, catalog) = (formula.bound.clone(), Catalog::default());
+                let value = Binder::new(&catalog, Vec::new()).assigned(value, column)?;
+                self.generated.push((position, value));
+            }
+        }
+        for index in &mut self.indexes {
+            index.predicate.iter_mut().try_for_each(|predicate| bind(predicate, true))?;
+            index.expressions.iter_mut().try_for_each(|part| bind(part, false))?;
+        }
+        Ok(())
+    }
+
+    /// The first generated column that reads this one.
+    pub fn generated_from(&self, column: usize) -> Option<(usize, &Column)> {
+        self.live_columns().find(|(_, it)| it.formula().is_some_and(|it| it.reads(column)))
+    }
+
+    /// Gives the generated columns their values.
+    #[inline]
+    pub fn generate(&self, row: &mut [Value]) -> Result<()> {
+        for (column, value) in &self.generated {
+            // The formulas are immutable, so no context can matter.
+            row[*column] = value.evaluate(row, &Context::default())?;
+        }
+        Ok(())
+    }
+
+    /// Where a row has its key, be that its own or a hidden one.
+    pub fn key_positions(&self) -> impl Iterator<Item = usize> {
+        self.key.iter().copied().chain(self.columns.len()..self.width())
+    }
+
+    pub fn encode_key(&self, row: &[Value], output: &mut Vec<u8>) {
+        encode_columns(&self.key, row, output);
+        if self.key.is_empty() {
+            let Value::Bytes(opaque) = &row[self.columns.len()] else {
+                panic!("a row of {} has no key", self.name);
+            };
+            output.extend_from_slice(opaque);
+        }
+    }
+
+    #[inline]
+    pub fn check_types(&self, row: &[Value]) -> Result<()> {
+        self.live_columns().try_for_each(|(position, column)| column.admit(&row[position]))
+    }
+
+    /// Every row that is stored passes through here, so this checks its key's types too (invariant 10).
+    pub fn encode_value(&self, values: &[Value], output: &mut Vec<u8>) -> Result<()> {
+        self.check_types(values)?;
+        output.clear();
+        for &column in &self.stored {
+            row::encode(&values[column], output);
+        }
+        Ok(())
+    }
+
+    /// Fills in at least those values of the row that are `wanted`.
+    pub fn decode(
+        &self,
+        mut key: &[u8],
+        mut value: &[u8],
+        wanted: impl Fn(usize) -> bool,
+        values: &mut [Value],
+    ) -> Result<()> {
+        if self.key.is_empty() && wanted(self.columns.len()) {
+            values[self.columns.len()] = Value::Bytes(key.into());
+        }
+        if self.key.iter().any(|&column| wanted(column)) {
+            for &column in &self.key {
+                values[column] = key::decode(self.columns[column].declared.base, &mut key)?;
+            }
+        }
+        for &column in &self.stored {
+            match (wanted(column), value.is_empty()) {
+                (true, false) => values[column] = row::decode(&mut value)?,
+                (true, true) => values[column] = self.columns[column].missing.clone(),
+                (false, false) => row::skip(&mut value)?,
+                (false, true) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// How runs should group the keys of `path`: by all but the last column if they are unique, and
+    /// otherwise by the indexed values, which many rows may share.
+    pub fn prefixer(&self, path: Path) -> Option<Prefixer> {
+        let columns = self.columns_of(path);
+        let shared = &columns[..columns.len().saturating_sub(self.is_unique(path).into())];
+        let types = Vec::from_iter(shared.iter().map(|&column| self.columns[column].declared.base));
+        let length = move |whole: &[u8]| {
+            let mut rest = whole;
+            let is_row = types.iter().all(|&base| key::decode(base, &mut rest).is_ok());
+            if is_row { whole.len() - rest.len() } else { 1 }
+        };
+        (!shared.is_empty()).then(|| Arc::new(length) as Prefixer)
+    }
+
+    /// The key of the row that an entry of `index` leads to.
+    pub fn row_key_in<'a>(
+        &self,
+        index: &Index,
+        mut key: &'a [u8],
+        value: &'a [u8],
+    ) -> Result<&'a [u8]> {
+        if !value.is_empty() {
+            return Ok(value);
+        }
+        for &column in &index.columns {
+            key::decode(self.columns[column].declared.base, &mut key)?;
+        }
+        Ok(key)
+    }
+
+    /// `(a, b)=(1, 2)`, for the detail of an error.
+    pub fn describe_key<'a>(
+        &self,
+        columns: &[usize],
+        values: impl IntoIterator<Item = &'a Value>,
+        context: &Context,
+    ) -> String {
+        let names: Vec<_> = columns.iter().map(|&column| &*self.columns[column].name).collect();
+        let values: Vec<_> = values.into_iter().map(|value| value.to_text(context)).collect();
+        format!("({})=({})", names.join(", "), values.join(", "))
+    }
+
+    /// Names this table in the fields of an error.
+    pub fn named_in(&self, mut error: SqlError) -> SqlError {
+        error.table = Some(unqualified(&self.name).to_owned());
+        error.table_oid = Some(self.oid);
+        error
+    }
+
+    /// The same, with one of its constraints.
+    pub fn blame(&self, constraint: &str, mut error: SqlError) -> SqlError {
+        error.constraint = Some(constraint.to_owned());
+        self.named_in(error)
+    }
+
+    pub fn duplicate_key(&self, path: Path, mut key: &[u8], context: &Context) -> SqlError {
+        let (name, columns) = (self.name_of(path), self.columns_of(path));
+        let decode = |&column: &usize| key::decode(self.columns[column].declared.base, &mut key);
+        let values: Vec<_> = columns.iter().map(decode).map_while(Result::ok).collect();
+        let detail =
+            format!("Key {} already exists.", self.describe_key(columns, &values, context));
+        let error =
+            error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
+        self.blame(name, if columns.is_empty() { error } else { error.with_detail(detail) })
+    }
+}
+
+impl Index {
+    pub const INVERTED: &str = "gin";
+
+    /// Such an index is only declared, so that a schema which has one can be moved in and out. It has
+    /// `expressions`, and no entries.
+    pub fn is_inverted(&self) -> bool {
+        !self.expressions.is_empty() && self.remarks.len() > self.expressions.len()
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.expressions.is_empty() && self.predicate.is_none()
+    }
+
+    /// Whether a row's entry depends on this column.
+    pub fn reads(&self, column: usize) -> bool {
+        let mut formulas = self.expressions.iter().chain(&self.predicate);
+        self.columns.contains(&column) || formulas.any(|formula| formula.reads(column))
+    }
+
+    /// Writes the key of a row's entry, and returns its value: not empty if the key must be unique.
+    /// Returns nothing if the row has no entry.
+    pub fn encode<'a>(
+        &self,
+        row: &[Value],
+        row_key: &'a [u8],
+        key: &mut Vec<u8>,
+    ) -> Result<Option<&'a [u8]>> {
+        if self.is_inverted() {
+            return Ok(None);
+        }
+        // The formulas are immutable, so no context can matter.
+        let evaluate = |formula: &Formula| formula.bound.evaluate(row, &Context::default());
+        if self.predicate.as_ref().map(evaluate).transpose()?.is_some_and(|it| !it.is_true()) {
+            return Ok(None);
+        }
+        encode_columns(&self.columns, row, key);
+        let mut has_null = self.columns.iter().any(|&column| row[column].is_null());
+        for value in self.expressions.iter().map(evaluate) {
+            let value = value?;
+            has_null |= value.is_null();
+            key::encode(&value, key);
+        }
+        if self.is_unique && !has_null {
+            return Ok(Some(row_key));
+        }
+        key.extend_from_slice(row_key);
+        Ok(Some(&[]))
+    }
+}

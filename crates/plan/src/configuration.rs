@@ -1,0 +1,528 @@
+//! A session's run-time parameters: what `SET` and `SHOW` speak of.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_syntax::ast::Privilege;
+use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Catalog, NEW_OID, RoleId, SearchPath, parse_search_path};
+use crate::protocol::{Severity, User};
+use crate::stop::{error, fail, unsupported};
+
+/// Of parameters with a dot in their names, which are the application's own.
+const CUSTOM_BYTES_MAX: usize = 64 << 10;
+/// Each `SET` copies them all.
+const CUSTOM_PARAMETERS_MAX: usize = 512;
+
+/// Each name of a statement is looked up in all of them.
+const SCHEMAS_MAX: usize = 100;
+
+const SEARCH_PATH: &str = "search_path";
+const DEFAULT_PATH: &str = "\"$user\", public";
+
+#[derive(Clone, Copy)]
+enum Kind {
+    /// It cannot be set.
+    Fixed,
+    /// Only its default, in one of these spellings, is supported.
+    Only(&'static [&'static str]),
+    /// Any of these is accepted, and the default holds all the same, being at least as strong.
+    Overruled(&'static [&'static str]),
+    /// It only tunes PostgreSQL's own machinery or labels the session, so any value will do.
+    Free,
+    Flag,
+    Span,
+    Special,
+}
+
+const LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
+
+/// An isolation level that a client has asked for. Every transaction is serializable all the same.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Isolation(u8);
+
+impl Isolation {
+    pub fn named(name: &str) -> Option<Self> {
+        LEVELS.iter().position(|level| level.eq_ignore_ascii_case(name)).map(|at| Self(at as u8))
+    }
+}
+
+/// The name, the default, what may be set, and whether clients are told of changes.
+const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
+    ("application_name", "", Kind::Free, true),
+    ("bytea_output", "hex", Kind::Only(&["hex"]), false),
+    ("check_function_bodies", "on", Kind::Flag, false),
+    ("client_encoding", "UTF8", Kind::Special, true),
+    ("client_min_messages", "notice", Kind::Special, false),
+    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "iso,us", "mdy"]), true),
+    ("deadlock_timeout", "1s", Kind::Free, false),
+    ("default_statistics_target", "100", Kind::Free, false),
+    ("default_table_access_method", "heap", Kind::Only(&["heap"]), false),
+    ("default_tablespace", "", Kind::Only(&[""]), false),
+    ("default_transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
+    ("default_transaction_read_only", "off", Kind::Flag, true),
+    ("default_with_oids", "off", Kind::Only(&["off", "false"]), false),
+    ("effective_cache_size", "4GB", Kind::Free, false),
+    ("default_transaction_deferrable", "off", Kind::Flag, false),
+    ("extra_float_digits", "1", Kind::Only(&["1", "2", "3"]), false),
+    ("escape_string_warning", "on", Kind::Flag, false),
+    ("idle_in_transaction_session_timeout", "0", Kind::Span, false),
+    ("idle_session_timeout", "0", Kind::Only(&["0"]), false),
+    ("in_hot_standby", "off", Kind::Fixed, true),
+    ("integer_datetimes", "on", Kind::Fixed, true),
+    ("IntervalStyle", "postgres", Kind::Special, true),
+    ("is_superuser", "on", Kind::Fixed, true),
+    ("jit", "off", Kind::Flag, false),
+    ("lc_collate", "C.UTF-8", Kind::Fixed, false),
+    ("lc_ctype", "C.UTF-8", Kind::Fixed, false),
+    ("lock_timeout", "0", Kind::Span, false),
+    ("maintenance_work_mem", "64MB", Kind::Free, false),
+    ("max_connections", "10000", Kind::Fixed, false),
+    ("max_identifier_length", "63", Kind::Fixed, false),
+    ("max_index_keys", "32", Kind::Fixed, false),
+    ("max_parallel_workers_per_gather", "0", Kind::Free, false),
+    ("plan_cache_mode", "auto", Kind::Free, false),
+    ("random_page_cost", "4", Kind::Free, false),
+    ("role", "none", Kind::Special, false),
+    ("row_security", "on", Kind::Flag, false),
+    (SEARCH_PATH, DEFAULT_PATH, Kind::Special, false),
+    ("server_encoding", "UTF8", Kind::Fixed, true),
+    ("server_version", "15.0 (Conclave)", Kind::Fixed, true),
+    ("server_version_num", "150000", Kind::Fixed, false),
+    ("session_authorization", "", Kind::Fixed, true),
+    ("session_replication_role", "origin", Kind::Only(&["origin", "local"]), false),
+    ("standard_conforming_strings", "on", Kind::Only(&["on", "true"]), true),
+    ("statement_timeout", "0", Kind::Span, false),
+    (
+        "synchronous_commit",
+        "on",
+        Kind::Overruled(&["on", "off", "true", "false", "local", "remote_write", "remote_apply"]),
+        false,
+    ),
+    ("synchronize_seqscans", "off", Kind::Flag, false),
+    ("TimeZone", "UTC", Kind::Special, true),
+    ("transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
+    ("transaction_read_only", "off", Kind::Flag, false),
+    ("transaction_timeout", "0", Kind::Only(&["0"]), false),
+    ("work_mem", "4MB", Kind::Free, false),
+    ("xmloption", "content", Kind::Free, false),
+];
+
+/// More that tune PostgreSQL's planner, workers and log. They can be set, and nothing reads them.
+const TUNING: &str = "constraint_exclusion cpu_index_tuple_cost cpu_operator_cost cpu_tuple_cost \
+    cursor_tuple_fraction effective_io_concurrency force_parallel_mode from_collapse_limit geqo geqo_threshold \
+    hash_mem_multiplier jit_above_cost join_collapse_limit log_min_duration_statement log_min_messages log_statement \
+    max_parallel_maintenance_workers max_parallel_workers min_parallel_index_scan_size min_parallel_table_scan_size \
+    parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost tcp_keepalives_count \
+    tcp_keepalives_idle tcp_keepalives_interval temp_buffers";
+
+/// A search path names the user's schema only while there is one, so that other roles share plans.
+#[derive(Clone, Default, PartialEq, Serialize)]
+enum UserSchema {
+    #[default]
+    Absent,
+    Named(Arc<str>),
+    /// Within a routine that has its owner's rights. It stays what it was at the call.
+    Fixed(Option<Arc<str>>),
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct Configuration {
+    /// As `SHOW` gives them, for those that are not at their default.
+    shown: BTreeMap<String, String>,
+    pub zone: TimeZone,
+    pub interval_style: IntervalStyle,
+    pub path: SearchPath,
+    temporary_schema: Option<Arc<str>>,
+    /// What `$user` stands for in `path`.
+    user_schema: UserSchema,
+    /// Whose grants apply. Absent for the administrator.
+    pub role: Option<RoleId>,
+    pub is_read_only: bool,
+    /// What a transaction counts as having asked for, until it asks.
+    pub default_isolation: Isolation,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+}
+
+/// A parameter's name as `SHOW` spells it, its default and its kind.
+fn look_up(name: &str) -> Option<(&str, &'static str, Kind)> {
+    match PARAMETERS.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name)) {
+        Some(&(own, default, kind, _)) => Some((own, default, kind)),
+        None if name.starts_with("enable_") => Some((name, "on", Kind::Flag)),
+        None if TUNING.split(' ').any(|it| it == name) => Some((name, "", Kind::Free)),
+        None if name.contains('.') => Some((name, "", Kind::Free)),
+        None => None,
+    }
+}
+
+fn unrecognized(name: &str) -> conclave_value::SqlError {
+    if include_str!("postgresql_parameters.txt").split_ascii_whitespace().any(|it| it == name) {
+        return conclave_value::SqlError::unsupported(format_args!("the parameter {name}"));
+    }
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Configuration {
+    /// `options` are the client's startup parameters. The one called `options` holds more, in the
+    /// form of a command line.
+    pub fn at_startup(user: &User, options: &[(String, String)]) -> Result<Self> {
+        let mut configuration = Self::of(user);
+        for (name, value) in options {
+            if name != "options" {
+                configuration.set(&name.to_lowercase(), value, user)?;
+                continue;
+            }
+            let line = value.replace("\\ ", "\0");
+            for word in line.split_whitespace().filter(|word| *word != "-c") {
+                let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+                let Some((name, value)) = setting.split_once('=') else {
+                    fail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
+                };
+                configuration.set(
+                    &name.replace('-', "_").to_lowercase(),
+                    &value.replace('\0', " "),
+                    user,
+                )?;
+            }
+        }
+        Ok(configuration)
+    }
+
+    pub fn spelling(name: &str) -> &str {
+        look_up(name).map_or(name, |(name, ..)| name)
+    }
+
+    fn of(user: &User) -> Self {
+        let mut configuration = Self::default();
+        configuration.shown.insert("session_authorization".to_owned(), user.name.to_string());
+        if !user.is_administrator {
+            // No role has this identifier: see `Session::identify_role`.
+            configuration.role = Some(RoleId { name: user.name.clone(), oid: Some(NEW_OID) });
+        }
+        configuration
+    }
+
+    /// Ties a role that has been chosen by its name to the one that has that name now.
+    pub fn find_role(&mut self, catalog: &Catalog) -> Result<()> {
+        if let Some(RoleId { name, oid: oid @ None }) = &mut self.role {
+            let missing = || error!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
+            *oid = Some(catalog.role(name).ok_or_else(missing)?.oid);
+        }
+        Ok(())
+    }
+
+    /// For forwarded work, which looks at nothing else.
+    pub fn borrowed(
+        (zone, interval_style): (TimeZone, IntervalStyle),
+        role: Option<RoleId>,
+        is_read_only: bool,
+        default_isolation: Isolation,
+        path: SearchPath,
+    ) -> Self {
+        Self {
+            zone,
+            interval_style,
+            path,
+            role,
+            is_read_only,
+            default_isolation,
+            ..Self::default()
+        }
+    }
+
+    /// The parameter's name as it is spelt, and its value.
+    pub fn show<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
+        let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        match self.shown.get(name) {
+            _ if name == "is_superuser" => {
+                Ok((name, if self.role.is_none() { "on" } else { "off" }))
+            }
+            _ if name == "transaction_read_only" => {
+                Ok((name, if self.is_read_only { "on" } else { "off" }))
+            }
+            Some(value) => Ok((name, value)),
+            None if name.contains('.') || TUNING.split(' ').any(|it| it == name) => {
+                Err(unrecognized(name))
+            }
+            None => Ok((name, default)),
+        }
+    }
+
+    /// The same, with the session's temporary schema in the search path.
+    pub fn with_temporary_schema(&self, schema: Option<&str>) -> Self {
+        Self { temporary_schema: schema.map(Arc::from), ..self.clone() }.with_path_parsed()
+    }
+
+    pub fn search_path(&self) -> &str {
+        self.shown.get(SEARCH_PATH).map_or(DEFAULT_PATH, String::as_str)
+    }
+
+    fn parse_path(&self, text: &str) -> SearchPath {
+        parse_search_path(text, self.temporary_schema.as_deref(), self.user_schema())
+    }
+
+    fn with_path_parsed(self) -> Self {
+        Self { path: self.parse_path(self.search_path()), ..self }
+    }
+
+    /// The schema that `$user` stands for.
+    pub fn user_schema(&self) -> Option<&str> {
+        match &self.user_schema {
+            UserSchema::Absent => None,
+            UserSchema::Named(name) => Some(name),
+            UserSchema::Fixed(name) => name.as_deref(),
+        }
+    }
+
+    /// The same with what `$user` means in this catalog, if that is something else. Forwarded work
+    /// knows no user, and keeps the path that its origin found.
+    pub fn following(&self, catalog: &Catalog) -> Option<Self> {
+        let login = self.shown.get("session_authorization")?;
+        let name = self.role.as_ref().map_or(&**login, |role| &role.name);
+        let is_usable = catalog.schema_of_user(name).is_some_and(|schema| {
+            catalog.rights_of(self.role.as_ref()).allow(&schema.grants, Privilege::Usage)
+        });
+        let user_schema = match &self.user_schema {
+            UserSchema::Fixed(_) => return None,
+            UserSchema::Absent if !is_usable => return None,
+            UserSchema::Named(own) if is_usable && **own == *name => return None,
+            _ if is_usable => UserSchema::Named(name.into()),
+            _ => UserSchema::Absent,
+        };
+        Some(Self { user_schema, ..self.clone() }.with_path_parsed())
+    }
+
+    /// The same, with a routine's own search path. Forwarded work knows its `temporary` schema only
+    /// from its catalog. Unless the routine has its owner's rights, `$user` follows the role as before.
+    pub fn with_search_path(
+        &self,
+        text: &str,
+        temporary: Option<&str>,
+        (user, is_owner): (Option<&str>, bool),
+    ) -> Self {
+        let path = parse_search_path(text, temporary, user);
+        let user_schema = match is_owner {
+            true => UserSchema::Fixed(user.map(Arc::from)),
+            false => self.user_schema.clone(),
+        };
+        let mut changed = Self { path, user_schema, ..self.clone() };
+        changed.shown.insert(SEARCH_PATH.to_owned(), text.to_owned());
+        changed
+    }
+
+    /// The same, but `$user` is who it is in `other`.
+    pub fn with_user_of(&self, other: &Self) -> Self {
+        Self { user_schema: other.user_schema.clone(), ..self.clone() }.with_path_parsed()
+    }
+
+    /// The same, with the search path that `other` has.
+    pub fn with_search_path_of(&self, other: &Self) -> Self {
+        let (path, user_schema) = (other.path.clone(), other.user_schema.clone());
+        let mut changed = Self { path, user_schema, ..self.clone() };
+        changed.shown.remove(SEARCH_PATH);
+        changed
+            .shown
+            .extend(other.shown.get(SEARCH_PATH).map(|it| (SEARCH_PATH.into(), it.clone())));
+        match self.temporary_schema == other.temporary_schema {
+            true => changed,
+            false => changed.with_path_parsed(),
+        }
+    }
+
+    pub fn has_search_path_of(&self, other: &Self) -> bool {
+        self.shown.get(SEARCH_PATH) == other.shown.get(SEARCH_PATH)
+    }
+
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 128;
+        let entries = self.shown.iter().map(|(name, value)| ENTRY_BYTES + name.len() + value.len());
+        let path = self.shown.get("search_path").map_or(0, |text| text.split(',').count());
+        size_of::<Self>() + entries.sum::<usize>() + path * ENTRY_BYTES
+    }
+
+    /// The same, with an empty value for each of the application's parameters that only `other` has. Once
+    /// set, such a name stays known to its session, as in PostgreSQL, unless that would crowd out others.
+    pub fn knowing_names_of(self: &Arc<Self>, other: &Arc<Self>) -> Arc<Self> {
+        let mut known = self.clone();
+        if Arc::ptr_eq(self, other) {
+            return known;
+        }
+        let mut room = (CUSTOM_BYTES_MAX / 2).saturating_sub(self.shown_bytes());
+        for name in other.shown.keys().filter(|it| it.contains('.')) {
+            let has_room = name.len() <= room && known.shown.len() < CUSTOM_PARAMETERS_MAX / 2;
+            if has_room && !self.shown.contains_key(name) {
+                room -= name.len();
+                Arc::make_mut(&mut known).shown.insert(name.clone(), String::new());
+            }
+        }
+        known
+    }
+
+    fn shown_bytes(&self) -> usize {
+        self.shown.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
+    pub fn take_role_of(&mut self, other: &Self) {
+        self.role.clone_from(&other.role);
+        self.shown.remove("role");
+        self.shown.extend(other.shown.get("role").map(|it| ("role".to_owned(), it.clone())));
+    }
+
+    pub fn application(&self) -> &str {
+        self.shown.get("application_name").map_or("", String::as_str)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
+        PARAMETERS.iter().filter_map(|(name, ..)| self.show(name).ok())
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&str, &str)> {
+        PARAMETERS
+            .iter()
+            .filter(|(.., is_reported)| *is_reported)
+            .filter_map(|(name, ..)| self.show(name).ok())
+    }
+
+    pub fn wants(&self, severity: Severity) -> bool {
+        match (self.shown.get("client_min_messages").map(String::as_str), severity) {
+            (_, Severity::Info) => true,
+            (level, Severity::Notice) => !matches!(level, Some("warning" | "error")),
+            (level, Severity::Warning) => level != Some("error"),
+        }
+    }
+
+    /// Gives a parameter the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Self, user: &User) -> Result<()> {
+        let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        self.set(name, initial.shown.get(name).map_or(default, String::as_str), user)
+    }
+
+    pub fn set(&mut self, name: &str, value: &str, user: &User) -> Result<()> {
+        let (name, default, kind) = look_up(name).ok_or_else(|| unrecognized(name))?;
+        let invalid = || {
+            error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+        };
+        let lower = value.to_lowercase();
+        let shown = match kind {
+            Kind::Fixed => {
+                fail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed")
+            }
+            Kind::Only(spellings) if spellings.contains(&&*lower.replace(' ', "")) => {
+                default.to_owned()
+            }
+            Kind::Only(_) => unsupported!("setting {name} to \"{value}\""),
+            Kind::Overruled(values) if values.contains(&&*lower) => {
+                if name == "default_transaction_isolation" {
+                    self.default_isolation = Isolation::named(value).ok_or_else(invalid)?;
+                }
+                default.to_owned()
+            }
+            Kind::Overruled(_) => return Err(invalid()),
+            Kind::Free if name.starts_with("plpgsql.") && !value.is_empty() => {
+                unsupported!("the parameter {name}")
+            }
+            Kind::Free => value.to_owned(),
+            Kind::Flag => {
+                let flag = Value::from_text(Type::Bool, value, &Context::default());
+                let is_on = flag.map_err(|_| invalid())?.is_true();
+                if name.ends_with("transaction_read_only") {
+                    self.is_read_only = is_on;
+                }
+                if is_on { "on" } else { "off" }.to_owned()
+            }
+            Kind::Span => self.set_timeout(name, parse_milliseconds(&lower).ok_or_else(invalid)?),
+            Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
+        };
+        let custom_count = || self.shown.keys().filter(|it| it.contains('.')).count();
+        let is_new = name.contains('.') && !self.shown.contains_key(name);
+        let is_full = is_new && custom_count() >= CUSTOM_PARAMETERS_MAX;
+        if is_full || self.shown_bytes() + name.len() + shown.len() > CUSTOM_BYTES_MAX {
+            fail!(CONFIGURATION_LIMIT_EXCEEDED, "the session's parameters take too much room");
+        }
+        self.shown.insert(name.to_owned(), shown);
+        Ok(())
+    }
+
+    fn set_timeout(&mut self, name: &str, milliseconds: u64) -> String {
+        *match name {
+            "statement_timeout" => &mut self.statement_timeout,
+            "lock_timeout" => &mut self.lock_timeout,
+            _ => &mut self.idle_timeout,
+        } = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+        match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size))
+        {
+            Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+            None => "0".to_owned(),
+        }
+    }
+
+    /// Returns what to show, or nothing if the value is invalid.
+    fn set_special(&mut self, name: &str, value: &str, user: &User) -> Result<Option<String>> {
+        let lower = value.to_lowercase();
+        Ok(match name {
+            "TimeZone" => {
+                self.zone = TimeZone::parse(value)?;
+                Some(self.zone.name().to_owned())
+            }
+            "IntervalStyle" => {
+                self.interval_style = match &*lower {
+                    "postgres" => IntervalStyle::Postgres,
+                    "iso_8601" => IntervalStyle::Iso8601,
+                    "postgres_verbose" | "sql_standard" => {
+                        unsupported!("the interval style {lower}")
+                    }
+                    _ => return Ok(None),
+                };
+                Some(lower)
+            }
+            "client_encoding" => match &*lower.replace(['-', '_', '\''], "") {
+                "utf8" | "unicode" => Some("UTF8".to_owned()),
+                "sqlascii" => Some("SQL_ASCII".to_owned()),
+                _ => unsupported!("the client encoding {value}"),
+            },
+            "client_min_messages" => {
+                let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
+                (is_level || lower.starts_with("debug")).then_some(lower)
+            }
+            "search_path" => {
+                if value.matches(',').count() >= SCHEMAS_MAX {
+                    fail!(
+                        PROGRAM_LIMIT_EXCEEDED,
+                        "a search path can have at most {SCHEMAS_MAX} schemas"
+                    );
+                }
+                self.path = self.parse_path(value);
+                Some(value.to_owned())
+            }
+            _ if value == "none" || value == &*user.name => {
+                // A role's session is never anyone else.
+                self.role.take_if(|_| user.is_administrator);
+                Some(value.to_owned())
+            }
+            _ if user.is_administrator => {
+                self.role = Some(RoleId { name: value.into(), oid: None });
+                Some(value.to_owned())
+            }
+            _ => fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{value}\""),
+        })
+    }
+}
+
+const UNITS: &[(&str, u64)] =
+    &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn parse_milliseconds(text: &str) -> Option<u64> {
+    let number = text.trim().trim_end_matches(char::is_alphabetic);
+    let size = match &text.trim()[number.len()..] {
+        "" => 1,
+        unit => UNITS.iter().find(|(own, _)| *own == unit)?.1,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * size as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}

@@ -1,0 +1,238 @@
+//! What a session and the connection that carries it say to each other. These mirror the messages
+//! of PostgreSQL's protocol, without their framing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_value::{DeclaredType, SqlError, Type};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// One message from a client. Names and texts exclude their terminating zero, and need not have
+/// been checked to be UTF-8.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Any number of statements in one text.
+    Query(Bytes),
+    /// Prepares a statement. A parameter type is an oid, or zero to have it inferred.
+    Parse {
+        name: Bytes,
+        text: Bytes,
+        parameter_types: Vec<u32>,
+    },
+    Bind(Bind),
+    Describe(Target),
+    /// Runs a portal. A `row_limit` of zero means all rows.
+    Execute {
+        portal: Bytes,
+        row_limit: u32,
+    },
+    Close(Target),
+    Sync,
+    /// A message that could not be decoded. It fails the transaction, as any error does.
+    Invalid(SqlError),
+}
+
+/// Makes a portal from a prepared statement and values for its parameters.
+#[derive(Clone, Debug)]
+pub struct Bind {
+    pub portal: Bytes,
+    pub statement: Bytes,
+    pub parameter_formats: Formats,
+    pub parameters: Vec<Option<Bytes>>,
+    pub result_formats: Formats,
+}
+
+#[derive(Clone, Debug)]
+pub enum Target {
+    Statement(Bytes),
+    Portal(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// The formats of a list of values: none means all text, and one applies to all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats(pub SmallVec<[Format; 16]>);
+
+impl Formats {
+    pub fn of(&self, index: usize) -> Format {
+        self.0.get(index).or(self.0.first()).copied().unwrap_or(Format::Text)
+    }
+
+    /// Whether this can describe `count` values.
+    pub fn fits(&self, count: usize) -> bool {
+        self.0.len() <= 1 || self.0.len() == count
+    }
+}
+
+/// A column of a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    pub declared: DeclaredType,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransactionStatus {
+    #[default]
+    Idle,
+    Open,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Severity {
+    Info,
+    Notice,
+    Warning,
+}
+
+/// One message to a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response<'a> {
+    ParseComplete,
+    BindComplete,
+    CloseComplete,
+    ParameterDescription(Vec<Type>),
+    RowDescription(Vec<Field>, Formats),
+    NoData,
+    /// The body of a `DataRow`: a 16-bit count, then each value after its 32-bit length.
+    Row(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    PortalSuspended,
+    /// A command tag, such as `INSERT 0 1`.
+    Complete(&'a str),
+    EmptyQuery,
+    CopyIn {
+        format: Format,
+        columns: u16,
+    },
+    CopyOut {
+        format: Format,
+        columns: u16,
+    },
+    CopyData(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    CopyDone,
+    Notice(Severity, SqlError),
+    Error(SqlError),
+    ParameterStatus {
+        name: &'a str,
+        value: &'a str,
+    },
+}
+
+pub fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// What a client sends during `COPY FROM STDIN`.
+#[derive(Clone, Debug)]
+pub enum CopyInput {
+    Data(Bytes),
+    Done,
+    /// The client gave up, or sent a message that does not belong in a copy.
+    Failed(SqlError),
+}
+
+/// The connection is gone, and the session must be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Disconnected;
+
+/// The audit log has a change of schema twice, since its instance may die between the commit and the next line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeStage {
+    /// The thread that logs this waits until the line has been written.
+    Committing,
+    Committed,
+}
+
+impl ChangeStage {
+    /// The field that only lines of the first kind have.
+    pub const AWAITED_FIELD: &str = "intent";
+
+    /// `unlogged` lines of the kind have been left out before it.
+    pub fn log(self, user: &str, pid: u32, change: &str, unlogged: Option<u64>) {
+        match self {
+            Self::Committing => {
+                tracing::info!(target: "audit", user, pid, intent = change, unlogged, "committing");
+            }
+            Self::Committed => {
+                tracing::info!(target: "audit", user, pid, change, unlogged, "schema");
+            }
+        }
+    }
+}
+
+/// The other end of a session.
+pub trait Client: Send {
+    /// Queues a message. The session calls [`Client::flush`] before it has queued much.
+    fn send(&mut self, response: Response<'_>);
+
+    /// Queues `ReadyForQuery`.
+    fn ready(&mut self, status: TransactionStatus);
+
+    /// Writes out what is queued, waiting for as long as the client is slow to read.
+    fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>>;
+
+    /// Waits for the next message of a copy, passing over `Flush` and `Sync`.
+    fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>>;
+
+    /// Writes the audit line of a change that a role with limited rights makes. It may repeat
+    /// that at will, but can make only so many different ones.
+    fn audit_change(&mut self, _change: &str, _stage: ChangeStage) {}
+
+    /// Says that the batch has been parsed, and that a role has paid for the trees or let go of them. Planning follows.
+    fn note_parsed(&mut self) {}
+
+    /// Whether the connection is known to be closed. It is asked while a statement waits for a lock.
+    fn has_gone(&mut self) -> bool {
+        false
+    }
+}
+
+/// Who a client has proved to be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct User {
+    pub name: Arc<str>,
+    /// The user named in the cluster's secrets, who may do anything. Any other is a role.
+    pub is_administrator: bool,
+}
+
+impl Response<'_> {
+    /// The others only frame results. Leaving them out of the stream lets a transaction be run
+    /// again without the messages that prepared and described its statements.
+    pub fn is_result(&self) -> bool {
+        use Response::*;
+        !matches!(
+            self,
+            ParseComplete
+                | BindComplete
+                | CloseComplete
+                | ParameterDescription(_)
+                | RowDescription(..)
+                | NoData
+        )
+    }
+}
+
+/// What a statement's command tag says.
+#[derive(Clone, Copy)]
+pub struct Outcome {
+    pub verb: &'static str,
+    pub count: Option<u64>,
+}
+
+impl Outcome {
+    pub fn of(verb: &'static str) -> Self {
+        Self { verb, count: None }
+    }
+
+    pub fn counted(verb: &'static str, count: u64) -> Self {
+        Self { verb, count: Some(count) }
+    }
+}

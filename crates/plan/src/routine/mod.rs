@@ -1,0 +1,336 @@
+//! Procedures and functions, in PL/pgSQL or SQL.
+//!
+//! A routine is compiled into a flat list of instructions over one frame, for as long as its basis holds.
+//! The positions of the instructions and the slots of the variables depend on the source alone: a
+//! statement that cannot be bound becomes an instruction that fails. So a routine that changes the
+//! schema is simply compiled again, and goes on from the same position in the same frame.
+
+pub mod compile;
+mod control;
+mod readings;
+mod trigger;
+pub mod variables;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use conclave_syntax::ast;
+use conclave_syntax::ast::{Condition, RaiseLevel};
+use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
+
+pub use self::readings::Readings;
+pub use self::variables::Variables;
+use crate::catalog::{
+    Basis, Catalog, Grants, Routine, RoutineId, SearchPath, Table, parse_search_path,
+};
+use crate::plan::{Expression, Operation, Plan, Slot, Uses};
+use crate::protocol::Field;
+
+/// A routine with its body parsed.
+pub struct Source {
+    pub routine: Arc<Routine>,
+    body: Result<Body>,
+    pub owner: Option<Arc<str>>,
+    pub shapes: variables::Shapes,
+}
+
+enum Body {
+    Procedural(ast::Block),
+    Sql(Vec<ast::Statement>),
+}
+
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
+pub struct Program {
+    pub source: Arc<Source>,
+    pub basis: Basis,
+    /// By which its names were found.
+    path: SearchPath,
+    pub instructions: Vec<Instruction>,
+    /// For each instruction, what its expressions use, if they use anything.
+    pub uses: Vec<Option<Box<Uses>>>,
+    /// For each instruction, the slots of the records that it reads, and the shapes that it expects.
+    pub records: Vec<Vec<(Slot, i64)>>,
+    /// For each instruction that has any, the literal times that PostgreSQL would read only once.
+    pub moments: BTreeMap<usize, Vec<Expression>>,
+    pub slot_count: usize,
+    /// A guess.
+    pub memory_bytes: usize,
+    /// The types of variables that depend on the catalog, and where each is declared.
+    pub borrowed_types: Vec<(usize, DeclaredType)>,
+    /// Where `FOUND` is. The row count follows it.
+    pub found: Slot,
+    /// Whether it changes something itself, and which routines it calls.
+    pub writes: bool,
+    pub callees: Vec<RoutineId>,
+    /// The tables that it reads or changes itself.
+    pub tables: Vec<Arc<Table>>,
+    /// It has an `EXECUTE`, fires triggers or may set the search path, and so may use any.
+    pub is_dynamic: bool,
+    /// See [`Uses::involves_session`].
+    pub involves_session: bool,
+    /// See [`Uses::minds_order`].
+    pub minds_order: bool,
+    /// See [`Uses::reads_clock`].
+    pub reads_clock: bool,
+    /// See [`Uses::acts`].
+    pub acts: bool,
+    /// See [`Uses::heeds_others`].
+    pub heeds_others: bool,
+}
+
+/// The records that instructions have found, by the positions of those.
+pub type Findings = BTreeMap<usize, Vec<variables::Record>>;
+
+/// Where a row's values go.
+pub type Targets = Vec<Target>;
+
+#[derive(Clone)]
+pub struct Target {
+    pub slot: Slot,
+    /// The type of the row in the slot, and which of its fields, if only that is replaced.
+    pub field: Option<(Type, usize)>,
+    /// Over a frame that is just the row.
+    pub value: Expression,
+}
+
+impl Target {
+    fn whole(slot: Slot, value: Expression) -> Self {
+        Self { slot, field: None, value }
+    }
+
+    /// The same, for a row whose only column has as its fields what this takes for columns.
+    fn within_column(self) -> Option<Self> {
+        let value = self.value.substitute(&|position, read| {
+            let column = Expression::slot(0, Type::Record);
+            Some(Expression::new(Operation::Field(position), vec![column], read.declared))
+        })?;
+        Some(Self { value, ..self })
+    }
+}
+
+/// `EXECUTE`.
+pub struct Dynamic {
+    pub text: Expression,
+    pub using: Vec<Expression>,
+    pub into: Vec<variables::Scalar>,
+    pub mode: DynamicMode,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum DynamicMode {
+    First {
+        strict: bool,
+    },
+    /// Each row is added to the routine's result.
+    Return,
+}
+
+pub enum Instruction {
+    Assign(Slot, Expression),
+    Jump(usize),
+    JumpUnless(Expression, usize),
+    /// Runs a statement. `strict` demands exactly one row.
+    Run {
+        plan: Arc<Plan>,
+        into: Option<Targets>,
+        strict: bool,
+    },
+    /// Runs a statement, and keeps its rows for the loop that follows.
+    Open {
+        plan: Arc<Plan>,
+        /// For `RETURN QUERY`, how a row becomes one of the result.
+        returned: Option<Targets>,
+    },
+    Fetch {
+        shape: Vec<Field>,
+        into: Targets,
+        /// If there are no rows at all, the targets are made null.
+        clears: bool,
+        exit: usize,
+    },
+    /// Adds a row to the routine's result.
+    Emit(Vec<Expression>),
+    Execute(Box<Dynamic>),
+    Raise(Box<Raise>),
+    /// Raises again what the block whose `SQLSTATE` is in this slot has caught.
+    Reraise(Slot),
+    /// Stores a field of that same error, as a row of one text.
+    Diagnose(Slot, ast::ErrorField, Targets),
+    Protect(Box<Protection>),
+    /// No handler of this routine gets the errors of what follows.
+    Unprotect,
+    Fail(SqlError),
+}
+
+pub struct Raise {
+    pub level: RaiseLevel,
+    pub state: Option<SqlState>,
+    /// All of type text. The message is the concatenation of its parts.
+    pub message: Vec<Expression>,
+    pub detail: Option<Expression>,
+    pub hint: Option<Expression>,
+    pub code: Option<Expression>,
+}
+
+/// A block with an `EXCEPTION` clause.
+#[derive(Clone)]
+pub struct Protection {
+    pub body: Range<usize>,
+    pub handlers: Vec<(Vec<Condition>, usize)>,
+    /// Where `SQLSTATE` is. `SQLERRM` follows it.
+    pub state: Slot,
+}
+
+impl Source {
+    fn new(routine: Arc<Routine>, body: Result<Body>) -> Self {
+        let owner = routine.grants.owner().map(Arc::from);
+        Self { routine, body, owner, shapes: Default::default() }
+    }
+
+    pub fn parse(routine: Arc<Routine>) -> Self {
+        let body = match routine.is_sql {
+            true => conclave_syntax::parse_paced(&routine.body).map(|statements| {
+                Body::Sql(statements.into_iter().map(|statement| statement.tree).collect())
+            }),
+            false => conclave_syntax::parse_block(&routine.body).map(Body::Procedural),
+        };
+        Self::new(routine, body)
+    }
+
+    /// The body of a `DO` statement.
+    pub(crate) fn anonymous(block: &ast::Block) -> Self {
+        let routine = Routine::anonymous();
+        Self::new(Arc::new(routine), Ok(Body::Procedural(block.clone())))
+    }
+
+    /// Fails if the body has a mistake that does not depend on the catalog.
+    pub fn validate(self, catalog: &Catalog) -> Result<()> {
+        match self.routine.returns {
+            // It can be compiled only for a table.
+            Some(Type::Trigger) => self.body.map(drop),
+            _ => {
+                compile::compile(&self.routine.own_view(catalog), Arc::new(self), &Findings::new())
+                    .1
+            }
+        }
+    }
+}
+
+impl Routine {
+    /// One that is not in the catalog.
+    fn anonymous() -> Self {
+        Self {
+            oid: crate::catalog::NEW_OID,
+            id: RoutineId::default(),
+            name: "inline_code_block".to_owned(),
+            is_procedure: true,
+            parameters: Vec::new(),
+            returns: None,
+            domains: Default::default(),
+            returns_set: false,
+            is_sql: false,
+            body: String::new(),
+            strict: false,
+            volatile: true,
+            immutable: false,
+            security_definer: false,
+            search_path: None,
+            grants: Grants::default(),
+        }
+    }
+
+    /// Whether a select list gets its rows one at a time.
+    pub fn may_pause(&self) -> bool {
+        self.is_sql && self.returns_set
+    }
+
+    /// The catalog, with the search path by which this finds names.
+    fn own_view(&self, catalog: &Catalog) -> Catalog {
+        let own = |text| parse_search_path(text, catalog.temporary_schema(), None);
+        catalog.with_path(self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own))
+    }
+}
+
+impl Program {
+    pub fn may_use(&self, table: &Table) -> bool {
+        self.is_dynamic || self.tables.iter().any(|it| it.tree == table.tree)
+    }
+
+    /// The catalog by which its callees find names, if that is not its caller's.
+    pub fn view_for_callees(&self, catalog: &Catalog) -> Option<Catalog> {
+        let routine = &self.source.routine;
+        let has_own = routine.search_path.is_some() && !self.callees.is_empty();
+        has_own.then(|| routine.own_view(catalog)).filter(|own| own.path != catalog.path)
+    }
+
+    pub(crate) fn is_security_definer(&self) -> bool {
+        self.source.routine.security_definer
+    }
+
+    pub fn is_sql(&self) -> bool {
+        self.source.routine.is_sql
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.source.routine.volatile
+    }
+
+    pub(crate) fn of_routine(catalog: &Catalog, routine: &Arc<Routine>) -> Arc<Self> {
+        Self::of_source(catalog, &Arc::new(Source::parse(routine.clone())))
+    }
+
+    /// Whether it does nothing that its callers have been told that the other does not.
+    pub fn is_within(&self, other: &Self) -> bool {
+        (other.writes || !self.writes)
+            && (other.is_dynamic || !self.is_dynamic)
+            && (other.involves_session || !self.involves_session)
+            && (other.minds_order || !self.minds_order)
+            && (other.reads_clock || !self.reads_clock)
+            && (other.heeds_others || !self.heeds_others)
+            && self.tables.iter().all(|table| other.may_use(table))
+            && self.callees.iter().all(|callee| other.callees.contains(callee))
+    }
+
+    /// Whether it can go on under this catalog and its path, which the routine may have set anew.
+    pub fn is_for(&self, catalog: &Catalog) -> bool {
+        self.path == catalog.path && self.basis.holds_in(catalog)
+    }
+
+    /// Whether `$user` may have a call find other names than were found when it was compiled.
+    pub fn depends_on_user(&self, catalog: &Catalog, administrator: &str) -> bool {
+        let Source { routine, owner, .. } = &*self.source;
+        match &routine.search_path {
+            Some(text) => text.contains("$user"),
+            None if !routine.security_definer => false,
+            // The owner's schema joins the path, and the caller's leaves it.
+            None => {
+                let is_role = |name: &String| name == administrator || catalog.role(name).is_some();
+                catalog.schema_of_user(owner.as_deref().unwrap_or(administrator)).is_some()
+                    || catalog.path.iter().any(|path| path.iter().any(is_role))
+            }
+        }
+    }
+
+    pub fn of_source(catalog: &Catalog, source: &Arc<Source>) -> Arc<Self> {
+        let program = Self::by_path_of(&source.routine.own_view(catalog), source);
+        Arc::new(match source.routine.search_path {
+            Some(_) => Self { basis: program.basis.for_any_path(), ..program },
+            None => program,
+        })
+    }
+
+    /// Once a call has begun, the transaction's path is the routine's.
+    pub fn by_path_of(catalog: &Catalog, source: &Arc<Source>) -> Self {
+        Self::for_records(catalog, source, &Findings::new())
+    }
+
+    pub fn for_records(catalog: &Catalog, source: &Arc<Source>, findings: &Findings) -> Self {
+        let (program, basis) = catalog.derive(|it| {
+            // A trigger's program rests on its function too.
+            it.overloads(&source.routine.name);
+            compile::compile(it, source.clone(), findings).0
+        });
+        Self { basis, ..program }
+    }
+}

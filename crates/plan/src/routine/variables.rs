@@ -1,0 +1,265 @@
+//! The variables that are in scope at a point of a routine.
+
+use conclave_types::HashMap;
+use conclave_value::{Collation, DeclaredType, Result, SqlError, Type, Value, fuel};
+use parking_lot::Mutex;
+
+use crate::bind;
+use crate::plan::{Expression, Operation, Slot};
+use crate::protocol::Field;
+use crate::stop::{error, unsupported};
+
+/// Every record has room for this many fields, so that no slot depends on the catalog.
+const RECORD_WIDTH: usize = 64;
+
+#[derive(Default)]
+pub struct Variables {
+    /// From the outermost block inwards.
+    entries: Vec<Entry>,
+    /// One for each slot in use.
+    types: Vec<Type>,
+    /// Where `$1`, `$2` and so on are.
+    pub numbered: Vec<Slot>,
+    /// A name that is also a column's means the column, as in a routine written in SQL.
+    pub yield_to_columns: bool,
+    /// The records that the next instruction has been found to get with other fields than the text gives.
+    pub(super) found: Vec<Record>,
+    /// The records that the next instruction reads: their slots, and the shapes that it expects.
+    pub(super) reads: Mutex<Vec<(Slot, i64)>>,
+}
+
+struct Entry {
+    name: String,
+    /// The label of its block, or the name of the routine.
+    label: Option<String>,
+    kind: Kind,
+}
+
+#[derive(Clone)]
+pub enum Kind {
+    Scalar(Scalar),
+    Record(Record),
+}
+
+#[derive(Clone, Copy)]
+pub struct Scalar {
+    pub slot: Slot,
+    pub declared: DeclaredType,
+    pub is_constant: bool,
+    pub not_null: bool,
+}
+
+/// Its fields are typed when it is compiled, by the last assignment in the text. Its first slot
+/// says which fields it really has when it runs. If those are others, the routine is compiled again
+/// for them (`routine::reshape`). Every read checks that they are the ones it expects.
+#[derive(Clone)]
+pub struct Record {
+    pub slot: Slot,
+    pub fields: Vec<Field>,
+    /// The number of these fields: see [`Shapes`].
+    pub shape: i64,
+}
+
+/// Numbers the lists of fields that the records of one source have, from 1. It outlives a program,
+/// because a running routine keeps its records when it is compiled again.
+#[derive(Default)]
+pub struct Shapes(Mutex<HashMap<Vec<ShapeField>, Numbered>>);
+
+type Numbered = (i64, Vec<Field>);
+
+/// A name and a type. A row's type has versions that differ in their fields, so also its address.
+type ShapeField = (String, DeclaredType, Option<usize>);
+
+impl Shapes {
+    pub fn number(&self, fields: &[Field]) -> i64 {
+        let describe = |Field { name, declared }: &Field| {
+            let row = declared.base.user().filter(|user| Type::User(user).is_row());
+            (name.clone(), *declared, row.map(|user| std::ptr::from_ref(user).addr()))
+        };
+        let mut numbers = self.0.lock();
+        let next = numbers.len() as i64 + 1;
+        let entry = numbers.entry(fields.iter().map(describe).collect());
+        entry.or_insert_with(|| (next, fields.to_vec())).0
+    }
+
+    pub fn fields(&self, shape: i64) -> Vec<Field> {
+        let numbers = self.0.lock();
+        numbers.values().find(|it| it.0 == shape).expect("it was given its number here").1.clone()
+    }
+}
+
+impl Scalar {
+    pub fn plain(slot: Slot, declared: impl Into<DeclaredType>) -> Self {
+        Self { slot, declared: declared.into(), is_constant: false, not_null: false }
+    }
+
+    pub fn value(self) -> Expression {
+        Expression::slot(self.slot, self.declared)
+    }
+}
+
+impl Record {
+    pub fn shape(&self) -> Expression {
+        Expression::constant(Value::Int(self.shape), Type::Int8)
+    }
+
+    pub(crate) fn scalars(&self) -> Result<Vec<Scalar>> {
+        if self.fields.len() > RECORD_WIDTH {
+            unsupported!("a record of more than {RECORD_WIDTH} fields");
+        }
+        Ok((self.slot + 1..)
+            .zip(&self.fields)
+            .map(|(slot, field)| Scalar::plain(slot, field.declared))
+            .collect())
+    }
+
+    /// Whether it lacks the field shows only when it is read: another assignment may give it one.
+    fn field(&self, record: &str, name: &str) -> Result<Expression> {
+        let value = match self.fields.iter().position(|field| field.name == name) {
+            Some(position) => self.scalars()?[position].value(),
+            None => Expression::failure(
+                error!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
+                Type::Unknown,
+            ),
+        };
+        Ok(self.guarded(record, value))
+    }
+
+    fn whole(&self, record: &str) -> Result<Expression> {
+        let names = self.fields.iter().map(|field| field.name.as_str().into()).collect();
+        let values = self.scalars()?.into_iter().map(Scalar::value).collect();
+        Ok(self.guarded(record, bind::row(values, names)))
+    }
+
+    /// `value`, provided that the record has the fields that it was compiled to have.
+    pub fn guarded(&self, record: &str, value: Expression) -> Expression {
+        let has = |shape| {
+            Expression::condition(
+                Operation::In,
+                vec![Expression::slot(self.slot, Type::Int8), shape],
+            )
+        };
+        let unassigned =
+            error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet");
+        // PostgreSQL would go on, so no handler may take this for a mistake of the routine's.
+        let reshaped = SqlError::unsupported(format_args!(
+            "reading record \"{record}\" with fields that make this routine use other tables or routines"
+        ));
+        let declared = value.declared;
+        let failure = |error| Expression::failure(error, declared);
+        let branches = vec![
+            has(Expression::constant(Value::Int(0), Type::Int8)),
+            failure(unassigned),
+            has(self.shape()),
+            value,
+            failure(reshaped),
+        ];
+        Expression::new(Operation::Case, branches, declared)
+    }
+}
+
+impl Variables {
+    pub fn types(&self) -> &[Type] {
+        &self.types
+    }
+
+    pub(super) fn allocate(&mut self, declared: impl Into<DeclaredType>) -> Scalar {
+        let scalar = Scalar::plain(self.types.len(), declared);
+        self.types.push(scalar.declared.base);
+        scalar
+    }
+
+    pub(super) fn allocate_record(&mut self) -> Record {
+        let slot = self.types.len();
+        self.types.resize(slot + 1 + RECORD_WIDTH, Type::Void);
+        Record { slot, fields: Vec::new(), shape: 0 }
+    }
+
+    pub(super) fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {
+        self.entries.push(Entry { name: name.to_owned(), label: label.map(str::to_owned), kind });
+    }
+
+    /// For [`Variables::release`], at the end of a block.
+    pub(super) fn level(&self) -> (usize, usize) {
+        (self.entries.len(), self.types.len())
+    }
+
+    pub(super) fn release(&mut self, (entries, slots): (usize, usize)) {
+        self.entries.truncate(entries);
+        self.types.truncate(slots);
+    }
+
+    pub(super) fn find(&self, label: Option<&str>, name: &str) -> Option<&Kind> {
+        fuel::note(self.entries.len());
+        let mut entries = self.entries.iter().rev();
+        let entry = entries.find(|entry| {
+            entry.name == name && label.is_none_or(|_| entry.label.as_deref() == label)
+        });
+        entry.map(|entry| &entry.kind)
+    }
+
+    /// Whether the name means the same without its label. Absent if the label has no such name.
+    pub(crate) fn is_innermost(&self, label: &str, name: &str) -> Option<bool> {
+        Some(std::ptr::eq(self.find(Some(label), name)?, self.find(None, name)?))
+    }
+
+    pub(super) fn reshape(&mut self, record: Record) {
+        fuel::note(self.entries.len());
+        for entry in &mut self.entries {
+            if matches!(&entry.kind, Kind::Record(own) if own.slot == record.slot) {
+                entry.kind = Kind::Record(record.clone());
+            }
+        }
+    }
+
+    /// The record as the next instruction reads it.
+    fn as_read<'v>(&'v self, record: &'v Record) -> &'v Record {
+        let record = self.found.iter().find(|it| it.slot == record.slot).unwrap_or(record);
+        let mut reads = self.reads.lock();
+        if !reads.contains(&(record.slot, record.shape)) {
+            reads.push((record.slot, record.shape));
+        }
+        record
+    }
+
+    /// A field of the record or the row that has this name, in the block of this `label` if there is one.
+    pub(crate) fn read_field(
+        &self,
+        label: Option<&str>,
+        row: &str,
+        name: &str,
+    ) -> Option<Result<Expression>> {
+        match self.find(label, row)? {
+            Kind::Record(record) => Some(self.as_read(record).field(row, name)),
+            Kind::Scalar(it) => it.declared.base.fields().map(|_| bind::field(it.value(), name)),
+        }
+    }
+
+    /// The value of a variable or of a record's field, if the name means one.
+    pub fn read(&self, qualifier: Option<&str>, name: &str) -> Option<Result<Expression>> {
+        if let Some(field) = qualifier.and_then(|row| self.read_field(None, row, name)) {
+            return Some(field);
+        }
+        Some(match self.find(qualifier, name)? {
+            Kind::Scalar(scalar) => {
+                Ok(scalar.value().collated(scalar.declared.collation().max(Collation::OfCall)))
+            }
+            Kind::Record(record) => self.as_read(record).whole(name),
+        })
+    }
+
+    /// For `record.*`.
+    pub fn fields(&self, name: &str) -> Option<Vec<(Expression, String)>> {
+        let record = match self.find(None, name)? {
+            Kind::Record(record) => self.as_read(record),
+            Kind::Scalar(row) => {
+                return Some(
+                    bind::fields(&row.value())?.into_iter().map(|(a, b)| (b, a)).collect(),
+                );
+            }
+        };
+        let values =
+            record.scalars().ok()?.into_iter().map(|field| record.guarded(name, field.value()));
+        Some(values.zip(record.fields.iter().map(|field| field.name.clone())).collect())
+    }
+}

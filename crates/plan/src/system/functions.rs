@@ -1,0 +1,393 @@
+//! The functions that look at the catalog or the session.
+
+use conclave_syntax::ast::Privilege;
+use conclave_value::{
+    DeclaredType, NoChoice, Result, Shape, SqlError, SqlState, Text, Type, UserType, Value,
+    choose_overload, fuel,
+};
+
+use super::deparse::{Deparser, index_parts};
+use super::describe::{SYSTEM_SCHEMAS, default_access, privileges};
+use super::lookup::Lookup;
+use super::{Field, SessionView};
+use crate::catalog::{Grants, Object};
+use crate::plan::Expression;
+use crate::stop::{Flow, fail};
+
+const PRIVILEGES_BYTES_MAX: usize = 4096;
+/// To find an object by its name or its identifier may take a look at all.
+const LOOKUP_FUEL: usize = 4096;
+
+/// Its result is null if an argument is, but for the modifier of `format_type`. It has no effect, and may be stopped or run twice.
+pub struct SystemFunction {
+    names: &'static [&'static str],
+    pub parameters: &'static [Type],
+    pub result: Type,
+    /// The columns, if it returns a set. It gives that as an array, of rows if there are several.
+    pub yields: &'static [(&'static str, Type)],
+    body: fn(&dyn SessionView, &[Value]) -> Flow<Value>,
+}
+
+/// Declares functions as `"name"(parameters) -> Result = |session, arguments| body;`.
+macro_rules! functions {
+    ($($($name:literal)|+ ($($parameter:expr),*) -> $result:expr $(, yields $yields:expr)? => |$session:pat_param, $arguments:pat_param| $body:expr;)*) => {
+        &[$(SystemFunction {
+            names: &[$($name),+],
+            parameters: &[$($parameter),*],
+            result: $result,
+            yields: functions!(@yields $($yields)?),
+            body: |$session, $arguments| Ok(Field::value($body)),
+        }),*]
+    };
+    (@yields) => { &[] };
+    (@yields $yields:expr) => { &$yields };
+}
+
+static FUNCTIONS: &[SystemFunction] = {
+    use Type::*;
+    functions! {
+        "version"() -> Text => |_, _| concat!("PostgreSQL 15.0 (Conclave ", env!("CARGO_PKG_VERSION"), ")");
+        "current_schema"() -> Name => |it, _| listed_schemas(it).first().copied();
+        "current_schemas"(Bool) -> Array(&Name) => |it, given| {
+            let (listed, wants_all) = (listed_schemas(it), given[0].is_true());
+            let temporary = it.catalog().temporary_schema().filter(|_| wants_all);
+            let implicit = (wants_all && !listed.contains(&"pg_catalog")).then_some("pg_catalog");
+            Vec::from_iter(temporary.into_iter().chain(implicit).chain(listed))
+        };
+        "pg_my_temp_schema"() -> Oid => |it, _| temporary_schema(it);
+        "pg_is_other_temp_schema"(Oid) -> Bool => |it, given| oid(given) != temporary_schema(it)
+            && matches!(lookup(it).object(oid(given)), Some(Object::Schema(own)) if own.host.is_some());
+        "session_user"() -> Name => |it, _| it.user_name()?;
+        "current_database" | "current_catalog"() -> Name => |it, _| it.database_name()?;
+        "pg_get_serial_sequence"(Text, Text) -> Text => |it, names| match names {
+            [Value::Text(table), Value::Text(column)] => it.serial_sequence(table, column)?,
+            _ => Value::Null,
+        };
+        "pg_backend_pid"() -> Int4 => |it, _| it.pid()?;
+        "pg_trigger_depth"() -> Int4 => |it, _| it.trigger_depth();
+        "inet_client_addr"() -> Inet => |it, _| it.client_host()?
+            .and_then(|host| Value::from_text(Inet, &host, it.context()).ok());
+        "pg_is_in_recovery"() -> Bool => |_, _| false;
+        "pg_encoding_to_char"(Int4) -> Name => |_, given| if oid(given) == 6 { "UTF8" } else { "" };
+        "getdatabaseencoding" | "pg_client_encoding"() -> Name => |_, _| "UTF8";
+        "quote_ident"(Text) -> Text => |_, given| conclave_syntax::quote_identifier(text(given));
+
+        "regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given)?;
+        "regtype"(Text) -> RegType => |it, given| refer(it, RegType, given)?;
+        "regproc"(Text) -> RegProc => |it, given| refer(it, RegProc, given)?;
+        "regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given)?;
+        "regnamespace"(Text) -> RegNamespace => |it, given| refer(it, RegNamespace, given)?;
+        "regrole"(Text) -> RegRole => |it, given| refer(it, RegRole, given)?;
+        "regclass[]"(Array(&Text)) -> Array(&RegClass) => |it, given| refer_to_each(it, RegClass, given)?;
+        "regtype[]"(Array(&Text)) -> Array(&RegType) => |it, given| refer_to_each(it, RegType, given)?;
+        "to_regclass"(Text) -> RegClass => |it, given| try_to_refer(it, RegClass, given)?;
+        "to_regtype"(Text) -> RegType => |it, given| try_to_refer(it, RegType, given)?;
+        "to_regproc"(Text) -> RegProc => |it, given| try_to_refer(it, RegProc, given)?;
+        "to_regprocedure"(Text) -> RegProcedure => |it, given| try_to_refer(it, RegProcedure, given)?;
+        "to_regnamespace"(Text) -> RegNamespace => |it, given| try_to_refer(it, RegNamespace, given)?;
+        "to_regrole"(Text) -> RegRole => |it, given| try_to_refer(it, RegRole, given)?;
+        "pg_table_is_visible" | "pg_type_is_visible" | "pg_function_is_visible"(Oid) -> Bool =>
+            |it, given| lookup(it).is_visible(oid(given));
+        "pg_collation_is_visible" | "pg_opclass_is_visible" | "pg_opfamily_is_visible" | "pg_operator_is_visible"(Oid) -> Bool => |_, _| true;
+        "pg_get_userbyid"(Oid) -> Name => |it, given| lookup(it).role_name(oid(given)).unwrap_or("unknown");
+        "obj_description"(Oid) -> Text => |it, given| lookup(it).comment(oid(given), 0);
+        "obj_description" | "shobj_description"(Oid, Name) -> Text => |it, given| lookup(it).comment(oid(given), 0);
+        "col_description"(Oid, Int4) -> Text => |it, given| lookup(it).comment(oid(given), oid(&given[1..]) as usize);
+        "acldefault"(Letter, Oid) -> Array(&Text) => |it, given|
+            lookup(it).role_name(oid(&given[1..])).map(|owner| default_access(text(given), owner));
+        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Oid, Text) -> Bool =>
+            |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege" | "has_sequence_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_schema_privilege"(Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_schema_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_table_privilege" | "has_sequence_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
+        "has_table_privilege" | "has_sequence_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
+            |it, given| is_allowed(it, RegClass, given)?;
+        "has_function_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
+        "has_function_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
+        "has_schema_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_schema_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
+        "has_database_privilege"(Text, Text) -> Bool => |it, given|
+            it.configuration().role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
+        "pg_has_role"(Name, Text) -> Bool => |it, given| has_role(it, given)?;
+        "pg_has_role"(Oid, Text) -> Bool => |it, given| has_role(it, given)?;
+
+        "format_type"(Oid, Int4) -> Text => |it, given| format_type(it, given);
+        "pg_get_expr"(Text, Oid) -> Text => |it, given| expression(it, given)?;
+        "pg_get_expr"(Text, Oid, Bool) -> Text => |it, given| expression(it, given)?;
+        "pg_get_indexdef"(Oid) -> Text => |it, given| index(it, given)?;
+        "pg_get_indexdef"(Oid, Int4, Bool) -> Text => |it, given| index(it, given)?;
+        "pg_get_constraintdef"(Oid) -> Text => |it, given| constraint(it, given)?;
+        "pg_get_constraintdef"(Oid, Bool) -> Text => |it, given| constraint(it, given)?;
+        "pg_get_triggerdef"(Oid) -> Text => |it, given| trigger(it, given)?;
+        "pg_get_triggerdef"(Oid, Bool) -> Text => |it, given| trigger(it, given)?;
+        "pg_get_viewdef"(Oid) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Oid, Bool) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Text) -> Text => |it, given| view(it, given)?;
+        "pg_get_viewdef"(Text, Bool) -> Text => |it, given| view(it, given)?;
+        "pg_get_functiondef"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).routine(own));
+        "pg_get_function_arguments"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, true));
+        "pg_get_function_identity_arguments"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).map(|own| deparser(it, &[]).arguments(own, false));
+        "pg_get_function_result"(Oid) -> Text =>
+            |it, given| lookup(it).routine(oid(given)).and_then(|own| deparser(it, &[]).result(own));
+
+        "pg_size_pretty"(Int8) -> Text => |_, given| size(given[0].as_int().unwrap_or_default());
+        // The sizes of trees are not known here.
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size"(RegClass) -> Int8 =>
+            |_, _| Value::Null;
+
+        "pg_database_size"(Name) -> Int8 => |_, _| Value::Null;
+
+        // No object has what these describe.
+        "pg_get_function_sqlbody" | "pg_get_partkeydef" | "pg_get_ruledef" | "pg_get_statisticsobjdef"
+            | "pg_get_statisticsobjdef_columns" | "pg_get_partition_constraintdef"(Oid) -> Text => |_, _| Value::Null;
+        "pg_get_ruledef"(Oid, Bool) -> Text => |_, _| Value::Null;
+        "pg_tablespace_location"(Oid) -> Text => |_, _| "";
+        "pg_relation_is_publishable"(Oid) -> Bool => |_, _| false;
+        "pg_partition_ancestors"(Oid) -> Array(&RegClass), yields [("relid", RegClass)] => |_, _| Value::list([]);
+        "pg_options_to_table"(Array(&Text)) -> Array(&Record), yields [("option_name", Text), ("option_value", Text)] =>
+            |_, given| options(given);
+    }
+};
+
+/// The first argument, which is a number.
+fn oid(arguments: &[Value]) -> u32 {
+    if let [Value::Int(number), ..] = arguments { *number as u32 } else { 0 }
+}
+
+/// The first argument, which is a string.
+fn text(arguments: &[Value]) -> &str {
+    if let [Value::Text(text), ..] = arguments { text } else { "" }
+}
+
+fn lookup(session: &dyn SessionView) -> Lookup<'_> {
+    Lookup { catalog: session.catalog(), administrator: session.administrator() }
+}
+
+fn temporary_schema(session: &dyn SessionView) -> u32 {
+    let catalog = session.catalog();
+    catalog.temporary_schema().and_then(|name| catalog.schema(name)).map_or(0, |it| it.oid)
+}
+
+fn deparser<'s>(session: &'s dyn SessionView, arguments: &[Value]) -> Deparser<'s> {
+    let is_pretty = matches!(arguments, [.., Value::Bool(true)]);
+    Deparser { catalog: session.catalog(), is_pretty }
+}
+
+/// The first argument, which is an object's name or identifier.
+fn identify(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<u32> {
+    match arguments {
+        [Value::Text(name), ..] => lookup(session).find(kind, name),
+        _ => Ok(oid(arguments)),
+    }
+}
+
+fn listed_schemas(session: &dyn SessionView) -> Vec<&str> {
+    session.catalog().schemas_in(session.configuration().search_path())
+}
+
+fn refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Value> {
+    Ok(lookup(session).reference(kind, identify(session, kind, arguments)?))
+}
+
+/// Null if there is no such object.
+fn try_to_refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Value> {
+    refer(session, kind, arguments).or_else(|error| match error.state {
+        SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        _ => Ok(Value::Null),
+    })
+}
+
+fn refer_to_each(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Vec<Value>> {
+    let each = |it: &[Value]| {
+        fuel::burn(LOOKUP_FUEL)?;
+        if it[0].is_null() { Ok(Value::Null) } else { refer(session, kind, it) }
+    };
+    arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
+}
+
+/// With whether it is the option to grant it that is meant. `RULE` is a name that nobody has any more.
+fn privilege_named(text: &str) -> Result<(Option<Privilege>, bool)> {
+    let whole = text.trim().to_lowercase();
+    let name = whole.strip_suffix(" with grant option").unwrap_or(&whole);
+    let mut all = ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0);
+    let privilege = all.find(|it| format!("{it:?}").eq_ignore_ascii_case(name)).copied();
+    if privilege.is_none() && name != "rule" {
+        fail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{}\"", text.trim());
+    }
+    Ok((privilege, privilege.is_some() && name != whole))
+}
+
+fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
+    let (named, arguments) = arguments.split_at(arguments.len() - 2);
+    let role = match named {
+        [] => match session.rights() {
+            crate::catalog::Rights::None => return Ok(Some(false)),
+            crate::catalog::Rights::Of(role) => Some(role.name.as_str()),
+            crate::catalog::Rights::All => None,
+        },
+        _ if text(named) == lookup(session).administrator => None,
+        _ if text(named) == Grants::EVERYONE || session.catalog().role(text(named)).is_some() => {
+            Some(text(named))
+        }
+        _ => fail!(UNDEFINED_OBJECT, "role \"{}\" does not exist", text(named)),
+    };
+    let role = role.filter(|name| !session.catalog().role(name).is_some_and(|it| it.is_superuser));
+    let oid = identify(session, kind, arguments)?;
+    if text(&arguments[1..]).len() > PRIVILEGES_BYTES_MAX {
+        fail!(INVALID_PARAMETER_VALUE, "the list of privileges is too long");
+    }
+    let named: Vec<_> =
+        text(&arguments[1..]).split(',').map(privilege_named).collect::<Result<_>>()?;
+    // Only an owner has the option, since it cannot be granted.
+    let owner = lookup(session).object(oid).and_then(Object::owner);
+    let has_option = role.is_none() || role == owner;
+    if has_option && named.iter().any(|(_, with_option)| *with_option) {
+        return Ok(Some(true));
+    }
+    let wanted = |privilege: &&Privilege| named.contains(&(Some(**privilege), false));
+    let Some(grants) = lookup(session).object(oid).and_then(Object::grants) else {
+        if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {
+            return Ok(Some(role.is_none() || wanted(&&Privilege::Usage)));
+        }
+        return Ok(lookup(session).is_visible(oid).map(|_| wanted(&&Privilege::Select)));
+    };
+    let mut wanted =
+        ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
+    Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
+}
+
+/// Roles have no members, so a role has only itself, and an administrator has every role.
+fn has_role(session: &dyn SessionView, arguments: &[Value]) -> Result<bool> {
+    let (catalog, lookup) = (session.catalog(), lookup(session));
+    let asked = match &arguments[0] {
+        Value::Text(_) => Some(text(arguments)),
+        _ => lookup.role_name(oid(arguments)),
+    };
+    // PostgreSQL's predefined roles, which psql asks about, begin with `pg_`.
+    let exists = |name: &str| {
+        name == lookup.administrator || name.starts_with("pg_") || catalog.role(name).is_some()
+    };
+    if let Some(name) = asked.filter(|name| !exists(name)) {
+        fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
+    }
+    Ok(match session.rights() {
+        crate::catalog::Rights::None => false,
+        crate::catalog::Rights::Of(own) => own.is_superuser || asked == Some(own.name.as_str()),
+        crate::catalog::Rights::All => true,
+    })
+}
+
+fn format_type(session: &dyn SessionView, arguments: &[Value]) -> String {
+    let modifier = if let Value::Int(number) = arguments[1] { number as i32 } else { -1 };
+    match lookup(session).declared(oid(arguments)) {
+        Some(it) if it.domain().is_some() => deparser(session, &[]).declared(it),
+        // Without a length, `character` would mean a length of one.
+        Some(DeclaredType { base: Type::Char, .. }) if modifier < 0 && !arguments[1].is_null() => {
+            "bpchar".to_owned()
+        }
+        Some(DeclaredType { base, .. }) => {
+            deparser(session, &[]).declared(DeclaredType::with_wire_modifier(base, modifier))
+        }
+        None => if oid(arguments) == 0 { "-" } else { "???" }.to_owned(),
+    }
+}
+
+fn expression(session: &dyn SessionView, arguments: &[Value]) -> Result<String> {
+    deparser(session, arguments).text(text(arguments))
+}
+
+fn index(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<String>> {
+    let Some((table, path)) = lookup(session).index(oid(arguments)) else { return Ok(None) };
+    let deparser = deparser(session, arguments);
+    match (oid(&arguments[1..]) as usize).checked_sub(1) {
+        None => deparser.index(table, path),
+        Some(at) => index_parts(table, path)?
+            .get(at)
+            .map_or(Ok(String::new()), |it| deparser.text(&it.text)),
+    }
+    .map(Some)
+}
+
+fn constraint(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<String>> {
+    if let Some(Object::Domain(domain)) = session.catalog().look_up_oid(oid(arguments)) {
+        let found = domain.checks.iter().find(|it| it.oid == oid(arguments));
+        return found.map(|it| deparser(session, arguments).domain_check(it)).transpose();
+    }
+    let Some(table) = lookup(session).table(oid(arguments)) else { return Ok(None) };
+    let found = super::constraints(table).find(|it| it.oid == oid(arguments));
+    found.map(|it| deparser(session, arguments).constraint(table, it.kind)).transpose()
+}
+
+fn trigger(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<String>> {
+    let Some(table) = lookup(session).table(oid(arguments)) else { return Ok(None) };
+    let found = table.triggers.iter().find(|it| it.oid == oid(arguments));
+    found.map(|it| deparser(session, arguments).trigger(table, it)).transpose()
+}
+
+fn view(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<String>> {
+    match lookup(session).object(identify(session, Type::RegClass, arguments)?) {
+        Some(Object::View(view)) => deparser(session, arguments).view(view).map(Some),
+        _ => Ok(None),
+    }
+}
+
+fn size(bytes: i64) -> String {
+    let scaled = |step: usize| (i128::from(bytes).abs() * 2 / (1 << (10 * step)) + 1) / 2;
+    let step = (0..5).find(|&step| scaled(step) < 10240).unwrap_or(5);
+    format!(
+        "{} {}",
+        scaled(step) * i128::from(bytes.signum()),
+        ["bytes", "kB", "MB", "GB", "TB", "PB"][step]
+    )
+}
+
+fn options(arguments: &[Value]) -> Vec<Vec<Option<&str>>> {
+    let options = arguments[0].items().unwrap_or_default().chunks(1).map(text);
+    options
+        .map(|it| {
+            it.split_once('=')
+                .map_or(vec![Some(it), None], |(name, value)| vec![Some(name), Some(value)])
+        })
+        .collect()
+}
+
+impl SystemFunction {
+    pub fn call(&self, session: &dyn SessionView, arguments: &[Value]) -> Flow<Value> {
+        let needed = if self.names == ["format_type"] { &arguments[..1] } else { arguments };
+        if needed.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (self.body)(session, arguments)
+    }
+}
+
+pub fn function(name: &str, arguments: &[Type]) -> Result<Option<&'static SystemFunction>> {
+    let named: Vec<_> = FUNCTIONS.iter().filter(|it| it.names.contains(&name)).collect();
+    let signatures: Vec<_> = named.iter().map(|function| function.parameters).collect();
+    match choose_overload(&signatures, arguments) {
+        _ if named.is_empty() => Ok(None),
+        Ok(chosen) => Ok(Some(named[chosen])),
+        Err(NoChoice::NoneFits) => {
+            Err(SqlError::unsupported(format_args!("this form of the function {name}")))
+        }
+        Err(why) => Err(why.explain("function", name, arguments)),
+    }
+}
+
+/// Converts a name or an oid to one of the `reg…` types.
+pub fn cast_to(target: Type) -> &'static SystemFunction {
+    FUNCTIONS.iter().find(|it| it.names == [target.internal_name()]).expect("each has a cast")
+}
+
+/// A declared type for the rows of a built-in function, so that a field can be selected from one.
+pub fn row_type_of(function: &str, names: &[Text], values: &[Expression]) -> Option<Type> {
+    let fields = || names.iter().cloned().zip(values.iter().map(|it| it.base().into())).collect();
+    let intern = || UserType::new(Type::Record.oid(), "record", Shape::Row(fields())).intern();
+    // Types are never freed, so a loop must not be able to make ever deeper ones.
+    let is_made = |it: &Expression| it.base().user().is_some_and(|it| it.oid == Type::Record.oid());
+    (function == "_pg_expandarray" && !values.iter().any(is_made)).then(intern)
+}

@@ -1,0 +1,262 @@
+//! `pg_catalog` and `information_schema`: relations and functions that describe the catalog.
+//!
+//! Nothing here is stored. The relations are declared in `relations.txt`. A table's rows are made
+//! from the catalog when it is first read in a schema version; a view is a query of those tables.
+
+mod conclave;
+mod deparse;
+mod describe;
+mod functions;
+mod lookup;
+mod parts;
+
+use std::collections::BTreeMap;
+use std::sync::{LazyLock, Mutex};
+
+use conclave_syntax::ast;
+use conclave_value::{Context, Type, Value};
+
+pub use self::conclave::view;
+pub use self::deparse::{default as default_text, formula as formula_text};
+use self::describe::Describer;
+pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
+pub use self::parts::constraints;
+use crate::catalog::{Catalog, Oid, Rights};
+use crate::configuration::Configuration;
+use crate::stop::Flow;
+
+pub const PUBLIC_OID: Oid = 2200;
+const ADMINISTRATOR_OID: Oid = 10;
+
+/// What the system's relations and functions know of the session that uses them. What only a session's own instance
+/// knows fails on any other.
+pub trait SessionView {
+    fn catalog(&self) -> &Catalog;
+    fn configuration(&self) -> &Configuration;
+    fn context(&self) -> &Context;
+    fn rights(&self) -> Rights<'_>;
+    fn administrator(&self) -> &str;
+    fn trigger_depth(&self) -> usize;
+    /// The name of the sequence that a column owns, or null.
+    fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value>;
+    fn user_name(&self) -> Flow<&str>;
+    fn database_name(&self) -> Flow<&str>;
+    fn pid(&self) -> Flow<i32>;
+    fn client_host(&self) -> Flow<Option<String>>;
+}
+
+/// The object that the text of a `regclass` or one of its relatives names, unless that is a role.
+pub fn identify(
+    catalog: &crate::catalog::Catalog,
+    kind: Type,
+    text: &str,
+) -> conclave_value::Result<Oid> {
+    lookup::Lookup { catalog, administrator: "" }.find(kind, text)
+}
+
+/// The rows of the system tables that have been read, for one catalog.
+#[derive(Default)]
+pub struct Description(Mutex<BTreeMap<&'static str, Value>>);
+
+pub struct SystemRelation {
+    pub schema: &'static str,
+    pub name: &'static str,
+    pub oid: u32,
+    pub definition: Definition,
+}
+
+impl SystemRelation {
+    /// In PostgreSQL the texts of the catalog's tables, whose oids are low, and those of the standard's
+    /// views have the collation "C".
+    pub(crate) fn has_ascii_texts(&self) -> bool {
+        self.oid < 10_000 || self.schema == "information_schema"
+    }
+}
+
+pub enum Definition {
+    Table(SystemTable),
+    View(Box<ast::Query>),
+}
+
+pub struct SystemTable {
+    pub name: &'static str,
+    pub columns: Vec<SystemColumn>,
+}
+
+pub struct SystemColumn {
+    pub name: &'static str,
+    pub base: Type,
+    /// Its value in a row that gives it none.
+    usual: Value,
+}
+
+static RELATIONS: LazyLock<Vec<SystemRelation>> = LazyLock::new(|| {
+    let entries = include_str!("relations.txt").split("\n\n").filter(|it| !it.starts_with('#'));
+    let declare = |entry| declare(entry).unwrap_or_else(|| panic!("a bad declaration: {entry}"));
+    entries.map(declare).collect()
+});
+
+fn declare(entry: &'static str) -> Option<SystemRelation> {
+    let (head, body) = entry.split_once('\n')?;
+    let (name, oid) = head.split_once(' ')?;
+    let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
+    let definition = if body.trim_start().starts_with("SELECT") {
+        let ast::Statement::Query(query) = conclave_syntax::parse(body).ok()?.pop()?.tree else {
+            return None;
+        };
+        Definition::View(query)
+    } else {
+        let columns = body.split(',').map(declare_column).collect::<Option<_>>()?;
+        Definition::Table(SystemTable { name, columns })
+    };
+    Some(SystemRelation { schema, name, oid: oid.parse().ok()?, definition })
+}
+
+fn declare_column(text: &'static str) -> Option<SystemColumn> {
+    let (name, rest) = text.trim().split_once(' ')?;
+    let (base, usual) = rest.split_once('=').map_or((rest, None), |(base, it)| (base, Some(it)));
+    let base = match base.strip_suffix("[]") {
+        Some(element) => Type::from_internal_name(element)?.array()?,
+        None => Type::from_internal_name(base)?,
+    };
+    let usual = match usual {
+        None => Value::Null,
+        Some("-") if base.is_reference() => Value::labeled(0, "-"),
+        Some(text) => Value::from_text(base, text, &Context::default()).ok()?,
+    };
+    Some(SystemColumn { name, base, usual })
+}
+
+/// `pg_catalog` is searched before any other schema.
+pub fn relation(schema: Option<&str>, name: &str) -> Option<&'static SystemRelation> {
+    let schema = schema.or(name.starts_with("pg_").then_some("pg_catalog"))?;
+    RELATIONS.iter().find(|relation| (relation.schema, relation.name) == (schema, name))
+}
+
+pub fn oid_of(table: &str) -> Oid {
+    relation(None, table).map_or(0, |relation| relation.oid)
+}
+
+impl SystemTable {
+    /// The rows of the others are few, or are made once for all who read them.
+    pub fn is_of_sessions(&self) -> bool {
+        matches!(self.name, "pg_stat_activity" | "pg_locks")
+    }
+
+    /// An array with an array for each row, for a table that is not of sessions.
+    pub fn read(&self, session: &dyn SessionView, earlier: Option<&Catalog>) -> Flow<Value> {
+        assert!(!self.is_of_sessions(), "its rows come from a survey of the cluster");
+        let mut rows = Rows::of(self);
+        match self.name {
+            "pg_database" => add!(rows, oid: 5, datname: session.database_name()?),
+            "pg_settings" => {
+                // Another instance knows only some of the session's parameters.
+                session.pid()?;
+                for (name, setting) in session.configuration().all() {
+                    add!(rows, name: name, setting: setting);
+                }
+            }
+            _ => return self.describe(session, earlier.unwrap_or(session.catalog()), rows),
+        }
+        Ok(rows.into_value())
+    }
+
+    /// Whether its rows are the same whatever relations and types there are.
+    fn ignores_relations(&self) -> bool {
+        const NAMES: &str = "pg_am pg_auth_members pg_cast pg_collation pg_db_role_setting pg_extension \
+            pg_language pg_opclass pg_proc pg_range pg_roles pg_shdescription pg_tablespace";
+        NAMES.split(' ').any(|name| name == self.name)
+    }
+
+    fn describe(&self, session: &dyn SessionView, catalog: &Catalog, rows: Rows) -> Flow<Value> {
+        if !self.ignores_relations() {
+            session.catalog().note_all_absent();
+        }
+        let made = || catalog.description().0.lock().expect("nothing panics while it is held");
+        if let Some(rows) = made().get(self.name) {
+            return Ok(rows.clone());
+        }
+        let administrator = session.administrator();
+        let mut describer =
+            Describer { catalog: &catalog.ignoring_absences(), administrator, rows };
+        describer.walk()?;
+        let rows = Value::list(describer.rows.rows);
+        made().insert(self.name, rows.clone());
+        Ok(rows)
+    }
+}
+
+/// The rows of a table in the making.
+pub struct Rows<'t> {
+    table: &'t SystemTable,
+    rows: Vec<Value>,
+}
+
+impl<'t> Rows<'t> {
+    pub fn of(table: &'t SystemTable) -> Self {
+        Self { table, rows: Vec::new() }
+    }
+
+    /// An array with an array for each row.
+    pub fn into_value(self) -> Value {
+        Value::list(self.rows)
+    }
+
+    pub fn add<const N: usize>(&mut self, given: [(&str, Value); N]) {
+        let columns = &self.table.columns;
+        let mut row: Vec<_> = columns.iter().map(|column| column.usual.clone()).collect();
+        for (name, value) in given {
+            row[columns.iter().position(|it| it.name == name).expect("it is declared")] = value;
+        }
+        self.rows.push(Value::list(row));
+    }
+}
+
+/// Adds a row, given as `column: value` for each column that has not its usual value.
+#[macro_export]
+macro_rules! add {
+    ($rows:expr, $($column:ident: $value:expr),* $(,)?) => {
+        $rows.add([$((stringify!($column), $crate::system::Field::value($value))),*])
+    };
+}
+pub use add;
+
+/// What can be given as a column's value.
+pub trait Field {
+    fn value(self) -> Value;
+}
+
+macro_rules! fields {
+    ($($kind:ty: $own:ident => $value:expr;)*) => {$(
+        impl Field for $kind {
+            fn value(self) -> Value {
+                let $own = self;
+                $value
+            }
+        }
+    )*};
+}
+
+fields! {
+    Value: value => value;
+    bool: truth => Value::Bool(truth);
+    i32: number => Value::Int(number.into());
+    u32: number => Value::Int(number.into());
+    i64: number => Value::Int(number);
+    usize: number => Value::Int(number as i64);
+    &str: text => Value::text(text);
+    &String: text => Value::text(text.as_str());
+    String: text => Value::text(text);
+}
+
+impl<T: Field> Field for Option<T> {
+    fn value(self) -> Value {
+        self.map_or(Value::Null, T::value)
+    }
+}
+
+impl<T: Field> Field for Vec<T> {
+    fn value(self) -> Value {
+        Value::list(self.into_iter().map(T::value))
+    }
+}

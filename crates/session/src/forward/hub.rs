@@ -1,0 +1,239 @@
+//! The hub's side: running what an origin has sent, and choosing the reply.
+
+use std::borrow::Cow;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::Engine;
+use conclave_execute::answers::Answers;
+use conclave_execute::executor::Interrupts;
+use conclave_execute::work::Work;
+use conclave_plan::catalog::{Catalog, SchemaVersion};
+use conclave_plan::configuration::Configuration;
+use conclave_plan::stop::{Flow, Stop};
+use conclave_profile::Stopwatch;
+use conclave_routing::{Forwarded, RequestId};
+use conclave_runtime::Instant;
+use conclave_transaction::{AccessSet, Error};
+use conclave_types::codec;
+use conclave_value::SqlState;
+use smallvec::SmallVec;
+
+use super::message::{Call, Message, Reference, Reply, Request};
+use crate::remote::Name;
+use crate::script::{Ending, Script, Site};
+use crate::server::Server;
+use crate::step::{Arguments, Prepared, Run, Step};
+
+/// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
+/// origin finds the outcome in its log.
+pub(super) const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+/// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
+/// the origin would only double its client's wait.
+const BLOCKED_AFTER: Duration = Duration::from_secs(5);
+
+/// What the hub knows of a forwarded transaction, beyond its steps.
+pub(crate) struct ForwardedRequest {
+    id: RequestId,
+    version: SchemaVersion,
+}
+
+impl ForwardedRequest {
+    pub fn require_version(&self, catalog: &Catalog) -> Flow<()> {
+        if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
+    }
+
+    pub async fn commit(&self, engine: &Engine, work: &mut Work) -> Flow<()> {
+        let reply = answered(work);
+        Ok(engine.router().commit_forwarded(&mut work.transaction, self.id, &reply).await?)
+    }
+}
+
+fn answered(work: &Work) -> Vec<u8> {
+    let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
+    codec::encode_into(
+        &Reply::Answered { answers: work.answers.held(), drawn: Cow::Borrowed(&work.drawn) },
+        &mut reply,
+    );
+    reply
+}
+
+/// In a task of its own, so that the small transactions of this worker do not wait for it.
+async fn serve_batch(
+    server: Arc<Server>,
+    engine: Engine,
+    Forwarded { id, request, .. }: &Forwarded,
+) -> Option<Vec<u8>> {
+    let serving = super::batch::serve(server, engine.clone(), *id, request.clone());
+    engine.runtime().spawn_owned(id.answer_for(serving)).await.ok().flatten()
+}
+
+/// Nothing is awaited once a commit has been applied, so giving a run up is giving up all of it.
+async fn until<T>(
+    engine: &Engine,
+    deadline: Instant,
+    run: impl Future<Output = Result<T, Stop>>,
+) -> Result<T, Stop> {
+    engine.runtime().timeout_at(deadline, run).await.unwrap_or_else(|_| {
+        engine.runtime().probe("sql: a hub gave up a request in time");
+        Err(Error::Unavailable.into())
+    })
+}
+
+/// Runs what another instance has forwarded. Returns the reply, unless it committed.
+pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> Option<Vec<u8>> {
+    let Some(server) = server else { return Some(codec::encode(&Reply::Declined)) };
+    let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
+    let (engine, request) = match (server.engine.upgrade(), message) {
+        (Some(engine), Ok(Message::Batch)) => return serve_batch(server, engine, &forwarded).await,
+        (Some(engine), Ok(Message::Request(request))) => (
+            engine.for_role(request.role.as_ref().map(|role| role.oid.unwrap_or_default())),
+            request,
+        ),
+        (Some(engine), Ok(Message::Farewell(number))) => {
+            server.hosted_sessions.dismiss((forwarded.origin, number), engine.runtime().now());
+            return Some(Vec::new());
+        }
+        _ => return Some(codec::encode(&Reply::Declined)),
+    };
+    let name = request.stay.map(|stay| (forwarded.origin, stay.number));
+    name.inspect(|_| engine.runtime().hurry());
+    let deadline = forwarded.arrived_at + Duration::from_millis(request.time_left.into());
+    let Some(mut script) = receive(&server, &engine, request, forwarded.id, name) else {
+        return Some(codec::encode(&Reply::Unacquainted));
+    };
+    script.work.transaction.time_with(forwarded.stopwatch);
+    let mut access_set = AccessSet::default();
+    if name.is_none()
+        && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.catalog.version)
+    {
+        script.predict(&engine, 0, &mut access_set);
+    }
+    let outcome = until(&engine, deadline, pin!(script.run(&engine, None, &access_set))).await;
+    let was_blocked =
+        || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
+    let reply = match outcome {
+        Ok((Ending::Committed, _)) => return None,
+        // Rows are limited as they are made, but an error may be of any length.
+        Ok(_) if script.work.answers.held().len() > engine.settings().stream_chunk_bytes => {
+            script.decline()
+        }
+        Ok((_, Some(_))) => return Some(answered(&script.work)),
+        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => script.pause(),
+        Ok((_, None)) => script.decline(),
+        Err(Stop::Queued) => {
+            script.steps.truncate(script.first);
+            script.start_over(&engine);
+            codec::encode(&Reply::Queued)
+        }
+        Err(stop @ Stop::Dismissed) => return Some(codec::encode(&Reply::Lost(stop.into_error()))),
+        Err(stop) => match stop.into_error() {
+            // That this instance cannot serve does not mean that the origin cannot.
+            error if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked() => {
+                script.decline()
+            }
+            error => {
+                if error.state == SqlState::CANNOT_CONNECT_NOW {
+                    script.work.transaction.dismiss_queues();
+                }
+                drop(script);
+                if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+                    engine.runtime().sleep(SILENCE_WHEN_UNSURE).await;
+                }
+                return Some(codec::encode(&Reply::Lost(error)));
+            }
+        },
+    };
+    // Even if it was declined, it has places that its origin goes on using.
+    if let Some(name) = name {
+        script.work.transaction.time_with(Stopwatch::default());
+        server.hosted_sessions.keep(name, Box::new(script), engine.runtime().now());
+    }
+    Some(reply)
+}
+
+impl Script {
+    fn decline(&mut self) -> Vec<u8> {
+        self.work.transaction.rewind();
+        codec::encode(&Reply::Declined)
+    }
+
+    /// The reply for a remote session whose new steps have all been answered.
+    fn pause(&mut self) -> Vec<u8> {
+        let is_awaited = self.work.transaction.is_awaited();
+        let Work { answers, drawn, tape, .. } = &mut self.work;
+        let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
+        let reply =
+            codec::encode(&Reply::Paused { answers: answers.held(), drawn, draws, is_awaited });
+        answers.release(true, |_| ());
+        reply
+    }
+}
+
+/// Returns nothing if a statement, or the beginning of the transaction, is not known here.
+fn receive(
+    server: &Server,
+    engine: &Engine,
+    request: Request,
+    id: RequestId,
+    name: Option<Name>,
+) -> Option<Script> {
+    let steps = steps_of(engine, request.calls)?;
+    let (known, patience) = request.stay.map_or((0, None), |stay| (stay.known, stay.patience));
+    let hosted = name.and_then(|name| server.hosted_sessions.take(name));
+    let mut script = if known > 0 {
+        let mut hosted = *hosted?;
+        assert!(hosted.steps.len() == known && hosted.work.answers.given() == request.given);
+        hosted.extend(steps.into_iter(), patience.is_none());
+        hosted
+    } else {
+        let transaction = match hosted {
+            Some(mut hosted) => {
+                hosted.work.transaction.rewind();
+                hosted.work.transaction
+            }
+            None => {
+                let mut transaction = engine.router().begin_forwarded(id);
+                name.inspect(|&(origin, number)| transaction.stand_in_for(origin, number));
+                transaction
+            }
+        };
+        let zone = request.zone.unwrap_or_default();
+        let configuration = Configuration::borrowed(
+            (zone, request.interval_style),
+            request.role,
+            request.is_read_only,
+            request.default_isolation,
+            request.path,
+        );
+        let mut work =
+            Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
+        (work.answers, work.tape.draws) =
+            (Answers::owing(request.given), request.draws.into_owned());
+        work.is_interactive = patience.is_some();
+        Script::forwarded(work, steps, request.answered)
+    };
+    (script.work.is_interactive, script.work.patience) =
+        (patience.is_some(), patience.unwrap_or_default());
+    script.work.transaction.take_findings(request.findings);
+    script.site = Site::Forwarded(ForwardedRequest { id, version: request.version });
+    Some(script)
+}
+
+fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
+    let mut steps = Vec::with_capacity(calls.len());
+    for call in calls {
+        let statement = match call.statement {
+            Reference::Fingerprint(fingerprint) => engine.statements().find(&fingerprint)?,
+            Reference::Template(template) => {
+                let add = || engine.statements().add(None, template.as_ref().clone());
+                Interrupts::Nothing.run(add).ok()?.ok()?
+            }
+        };
+        let run =
+            Run::simple(Prepared::new(statement), Arguments::Values(call.arguments.into_owned()));
+        steps.push(Step::Run(Run { formats: call.formats.into_owned(), sent: call.sent, ..run }));
+    }
+    Some(steps)
+}

@@ -1,0 +1,257 @@
+//! The origin's side: sending the steps, and putting the hub's answers among its own.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_execute::answers::responses;
+use conclave_execute::executor::{interruptible, timed_out};
+use conclave_execute::{Engine, Identity};
+use conclave_plan::protocol::Response;
+use conclave_plan::stop::{Flow, Stop};
+use conclave_transaction::{AccessSet, Error};
+use conclave_types::{Member, codec};
+use conclave_value::TimeZone;
+
+use super::message::{Call, Message, Reference, Reply, Request, Stay};
+use crate::remote::{Deadlines, RemoteSession};
+use crate::script::{Ended, Ending, Phase, Script, Site};
+use crate::step::Step;
+
+/// Larger work gains little from a hub, and would keep it from the small.
+const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// How many hubs may die under one transaction before its origin runs it.
+const HUBS_MAX: usize = 3;
+/// How many may die under a role's before it fails. A hub that panics or aborts names the request that is to
+/// blame, but one that the kernel kills cannot.
+const HUBS_OF_ROLE_MAX: usize = 2;
+
+/// For a commit that the hub applies at the last moment to become durable, and to be told of.
+const TIME_TO_REPLY: Duration = Duration::from_millis(500);
+
+/// In milliseconds. Once this instance stops waiting, only "unknown" is left to say.
+fn time_left_for_hub(identity: &Identity, engine: &Engine) -> Flow<u16> {
+    let spent = identity.deadline.spent(engine.runtime().now());
+    let left = engine.settings().request_limit.saturating_sub(spent);
+    let left = left.min(engine.database().settings().blocked_limit + TIME_TO_REPLY / 2);
+    let left = left.checked_sub(TIME_TO_REPLY).ok_or(Error::Unavailable)?;
+    Ok(left.as_millis().try_into().unwrap_or(u16::MAX))
+}
+
+/// The hub has said that the request is still queued, and so has had no effect. That is the moment
+/// to heed a cancellation, such as a drain's: later its outcome would be unknown again.
+pub(super) fn go_on_queueing(identity: &Identity, engine: &Engine) -> Flow<()> {
+    identity.deadline.renew(engine.runtime().now());
+    identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Lost(reason)))
+}
+
+/// Work that stayed on a draining hub would take the hot pages back from its heir, and in the end wait until
+/// that hub has gone. There is no other to send it to if this instance is the heir.
+fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
+    if !engine.router().is_draining(hub) {
+        return Some(hub);
+    }
+    engine.runtime().probe("sql: a transaction left a draining hub");
+    engine.router().other_hub().filter(|&heir| heir != hub)
+}
+
+impl Script {
+    /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
+    /// been predicted to be forwardable, like those before them.
+    pub(crate) async fn forward(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        mut hub: Member,
+        access_set: &AccessSet,
+    ) -> Flow<Option<Ended>> {
+        let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
+        let deadlines = self.deadlines(runtime);
+        // A whole transaction has done so on its way here.
+        if self.first > 0 || self.work.is_interactive {
+            self.work.transaction.look_ahead(access_set).await;
+        }
+        if !self.work.is_interactive {
+            assert!(self.phase != Phase::Behind || self.first == 0, "it has no writes to commit");
+            self.phase = Phase::InDoubt;
+        }
+        loop {
+            let Some(on_duty) = hub_or_heir(engine, hub) else { return Ok(None) };
+            hub = on_duty;
+            let stay = self.stay(engine, hub, deadlines);
+            let request = self.request(stay, time_left_for_hub(identity, engine)?, with_texts);
+            if request.len() > REQUEST_BYTES_MAX {
+                return Ok(None);
+            }
+            let reply = match self.send(engine, identity, hub, &request, deadlines).await {
+                Err(Stop::Conflict) => {
+                    let Some(next) = self.next_hub(engine, access_set, hubs)? else {
+                        return Ok(None);
+                    };
+                    (hub, hubs) = (next, hubs + 1);
+                    continue;
+                }
+                reply => reply?,
+            };
+            match codec::decode(&reply).map_err(|_| Error::Unknown)? {
+                Reply::Answered { answers, drawn } => {
+                    runtime.probe(match (self.first, &self.site) {
+                        (0, _) => "sql: forwarded a whole transaction",
+                        (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
+                        _ => "sql: forwarded the replay of a transaction",
+                    });
+                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+                    self.work.drawn = drawn.into_owned();
+                    return Ok(Some(self.merge(answers)));
+                }
+                Reply::Paused { answers, drawn, draws, is_awaited } => {
+                    if is_awaited {
+                        runtime.stay_alert(1);
+                    }
+                    (self.work.drawn, self.work.tape.draws) =
+                        (drawn.into_owned(), draws.into_owned());
+                    self.note_away(engine);
+                    return Ok(Some(self.merge(answers)));
+                }
+                Reply::Queued => {
+                    runtime.probe("sql: a transaction is still queued on the hub");
+                    deadlines.require_time_to_queue(runtime)?;
+                    go_on_queueing(identity, engine)?;
+                }
+                Reply::Judged { .. } => return Err(Error::Unknown.into()),
+                Reply::Lost(error) => {
+                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+                    return Err(Stop::Lost(error));
+                }
+                // A remote session that began again for want of a text would have to repeat its answers.
+                Reply::Unacquainted if !with_texts => with_texts = true,
+                refusal @ (Reply::Unacquainted | Reply::Declined) => {
+                    self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
+                    if matches!(refusal, Reply::Declined) || stay.is_none_or(|it| it.known == 0) {
+                        runtime.probe("sql: a hub declined a transaction");
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A request that cannot commit may be given up, and has no outcome to be unsure of.
+    async fn send(
+        &mut self,
+        engine: &Engine,
+        identity: &Identity,
+        hub: Member,
+        request: &[u8],
+        deadlines: Deadlines,
+    ) -> Flow<Bytes> {
+        let is_interactive = self.work.is_interactive;
+        let reply = engine.router().forward(&mut self.work.transaction, hub, request);
+        if !is_interactive {
+            return Ok(reply.await?);
+        }
+        match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
+            Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
+            Some(reply) => Ok(reply?),
+            None => Err(Stop::Lost(identity.canceller.reason().unwrap_or_else(timed_out))),
+        }
+    }
+
+    /// Where to go on once so many hubs have died, unless that is here.
+    fn next_hub(
+        &self,
+        engine: &Engine,
+        access_set: &AccessSet,
+        dead: usize,
+    ) -> Flow<Option<Member>> {
+        if engine.role().is_some() && dead >= HUBS_OF_ROLE_MAX {
+            return Err(Error::Unavailable.into());
+        }
+        let next = match self.site {
+            Site::Remote(_) => engine.router().other_hub(),
+            _ => engine.router().route(access_set),
+        };
+        Ok(next.filter(|_| dead < HUBS_MAX))
+    }
+
+    fn stay(&mut self, engine: &Engine, hub: Member, deadlines: Deadlines) -> Option<Stay> {
+        if !self.work.is_interactive && !self.work.transaction.has_number() {
+            return None;
+        }
+        let number = self.work.transaction.number();
+        if self.site.remote().is_none_or(|remote| remote.hub != hub) {
+            self.site.set_remote(RemoteSession::new(engine, hub, number));
+        }
+        let known = self.site.remote().map_or(0, |remote| remote.steps_there);
+        let patience = self.work.is_interactive.then(|| deadlines.patience(engine));
+        Some(Stay { number, known, patience })
+    }
+
+    fn request(&self, stay: Option<Stay>, time_left: u16, with_texts: bool) -> Vec<u8> {
+        let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
+            let Step::Run(run) = step else { return None };
+            let statement = &run.prepared.statement;
+            Some(Call {
+                statement: match with_texts {
+                    true => Reference::Template(Cow::Borrowed(&statement.template)),
+                    false => Reference::Fingerprint(statement.fingerprint),
+                },
+                arguments: run.bound.as_ref().map_or(&[][..], |(_, values)| values).into(),
+                formats: Cow::Borrowed(&run.formats),
+                sent: run.sent,
+            })
+        });
+        let (work, configuration) = (&self.work, self.work.initial_configuration());
+        let request = Request {
+            stay,
+            time_left,
+            version: work.catalog.version,
+            findings: work.transaction.findings(),
+            now: work.context.now,
+            zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
+            interval_style: configuration.interval_style,
+            role: configuration.role.clone(),
+            is_read_only: configuration.is_read_only,
+            default_isolation: configuration.default_isolation,
+            path: configuration.path.clone(),
+            draws: Cow::Borrowed(&work.tape.draws),
+            given: work.answers.given(),
+            answered: self.first,
+            calls: calls.collect(),
+        };
+        let mut bytes = Vec::with_capacity(64 + 64 * request.calls.len());
+        codec::encode_into(&Message::Request(request), &mut bytes);
+        bytes
+    }
+
+    /// Puts the hub's answers among those of the steps that were not sent. The transaction may
+    /// have committed, so nothing here may fail.
+    pub(crate) fn merge(&mut self, answers: &[u8]) -> Ended {
+        let mut responses = responses(answers);
+        for (position, step) in self.steps[self.first..].iter().enumerate() {
+            if step.is_framing() {
+                let framing = step
+                    .frame(&self.work.catalog, &self.work.context)
+                    .expect("it was predicted with this catalog");
+                framing
+                    .for_each(|response| self.work.answers.put_encoded(&codec::encode(&response)));
+                continue;
+            }
+            for (response, bytes) in responses.by_ref() {
+                self.work.answers.put_encoded(bytes);
+                match response {
+                    Response::Complete(_) => break,
+                    Response::Error(_) if self.is_explicit_after(position) => {
+                        return (Ending::Failed, Some(position));
+                    }
+                    Response::Error(_) => return (Ending::RolledBack, Some(position)),
+                    _ => {}
+                }
+            }
+        }
+        // Deferred triggers may have had something to say after the last statement.
+        responses.for_each(|(_, bytes)| self.work.answers.put_encoded(bytes));
+        self.block.is_explicit = self.is_explicit_after(usize::MAX);
+        (if self.work.is_interactive { Ending::Stays } else { Ending::Committed }, None)
+    }
+}

@@ -1,0 +1,641 @@
+//! One client's conversation.
+//!
+//! A batch of messages is first turned into [`Step`]s, which need no names any more and can be run
+//! any number of times. The steps up to the end of a transaction, or of the batch, are then added
+//! to that transaction's [`Script`] and run together, here or at the hub (`forward`, `remote`).
+//!
+//! This crate also exports all that the layers above need of `execute` and `plan`.
+//!
+//! # Invariants
+//!
+//! `plan`, `execute` and `session` number their invariants together, so a number means the same in all three.
+//!
+//! - **2. A transaction commits only with the answers that its client saw.** After a conflict it runs
+//!   again from its first step, and must reproduce, byte for byte, all that has left. The run that
+//!   commits is therefore one that the client cannot tell from what it observed.
+//! - **7. Forwarded work runs at most once.** The origin runs it itself only after a reply that says
+//!   that nothing happened, or after the layer below has proved as much.
+
+// The future of a request nests those of all the layers below.
+#![recursion_limit = "256"]
+
+mod command;
+mod deposit;
+mod forward;
+mod names;
+mod remote;
+mod respond;
+mod script;
+mod server;
+mod step;
+mod sweeper;
+
+use std::mem::{replace, take};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::Identity;
+use conclave_execute::activity::{Activity, Listing};
+use conclave_execute::executor::{HeldCursors, Interrupts, Origin};
+use conclave_execute::locks::advisory::{AdvisoryLocks, release_is_blocked};
+use conclave_execute::sequence::Drawn;
+use conclave_execute::statement::Statement;
+use conclave_execute::work::Work;
+pub use conclave_execute::{
+    Blockage, Busy, Canceller, Engine, Login, Pace, Pid, Report, Settings, Stage,
+};
+use conclave_plan::catalog::RoleId;
+use conclave_plan::configuration::Configuration;
+pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
+use conclave_plan::plan::effort::PREDICTING_FUEL;
+pub use conclave_plan::protocol::*;
+use conclave_plan::stop::{Stop, blames_a_failure, not_serving};
+use conclave_profile::Stopwatch;
+use conclave_runtime::Runtime;
+use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
+use conclave_transaction::AccessSet;
+use conclave_value::{SqlError, fuel, timestamp_of};
+
+use self::deposit::Deposit;
+use self::names::{Names, Reader};
+use self::script::{Ending, Script};
+pub use self::server::start;
+use self::step::Step;
+
+/// One client's prepared statements, settings and open transaction. It is tied to an [`Engine`]
+/// only while a transaction is open, so a connection can outlive an eviction. Dropping it rolls
+/// that transaction back.
+pub struct Session {
+    identity: Identity,
+    configuration: Arc<Configuration>,
+    /// The configuration that the client was last told of.
+    reported: Arc<Configuration>,
+    names: Names,
+    state: State,
+    /// Messages are passed over until the next `Sync`.
+    is_skipping: bool,
+    was_blocked: bool,
+    /// That of the last engine, for the time without one.
+    clock: Option<Runtime>,
+
+    // Kept only to be used again.
+    steps: Vec<Step>,
+    access_set: AccessSet,
+}
+
+enum State {
+    Idle,
+    Open(Engine, Box<Script>),
+    /// The transaction's engine is gone, and its client has yet to be told.
+    Orphaned {
+        is_explicit: bool,
+    },
+    /// A transaction block that only waits to be ended.
+    Failed,
+}
+
+/// What came of some steps.
+#[derive(Default)]
+struct Progress {
+    /// Which of them failed. Those after it were not run.
+    failed: Option<usize>,
+    /// Whether the client was asked for the data of a `COPY`.
+    has_copied: bool,
+    /// The failure says nothing about the statement: the instance could not serve it.
+    is_refusal: bool,
+}
+
+impl Session {
+    /// Starts a session for an authenticated `user`. `options` are the other startup parameters,
+    /// such as `application_name` and `options`.
+    pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
+        let configuration = Arc::new(Configuration::at_startup(&user, options)?);
+        let canceller = Canceller::default();
+        let activity = Activity::new(&user, database, &canceller);
+        activity.describe_client(configuration.application(), None);
+        let identity = Identity {
+            activity,
+            listing: None,
+            user,
+            database: database.to_owned(),
+            canceller,
+            deadline: Arc::default(),
+            excuses: Arc::default(),
+            startup: configuration.clone(),
+            drawn: Drawn::default(),
+            held_cursors: HeldCursors::new(),
+            locks: AdvisoryLocks::default(),
+            readings: Default::default(),
+            tenancy: Default::default(),
+        };
+        Ok(Self {
+            identity,
+            reported: configuration.clone(),
+            configuration,
+            names: Names::default(),
+            state: State::Idle,
+            is_skipping: false,
+            was_blocked: false,
+            clock: None,
+            steps: Vec::new(),
+            access_set: AccessSet::default(),
+        })
+    }
+
+    /// Says which role of the user's name has logged in. Until then a role's session has no rights.
+    pub fn identify_role(&mut self, oid: u32) {
+        if !self.identity.user.is_administrator {
+            let role = Some(RoleId { name: self.identity.user.name.clone(), oid: Some(oid) });
+            Arc::make_mut(&mut self.configuration).role = role;
+            self.identity.activity.identify_role(oid);
+            self.identity.startup = self.configuration.clone();
+            self.reported = self.configuration.clone();
+        }
+    }
+
+    /// Queues a `ParameterStatus` for every reported setting, as a connection must at its start.
+    pub fn report_parameters(&self, client: &mut dyn Client) {
+        self.reported
+            .reported()
+            .for_each(|(name, value)| client.send(Response::ParameterStatus { name, value }));
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace(self.identity.deadline.clone())
+    }
+
+    pub fn canceller(&self) -> &Canceller {
+        &self.identity.canceller
+    }
+
+    /// Makes the session known to those who ask `engine` about its sessions, also while it is idle.
+    pub fn list_in(&mut self, engine: &Engine) -> Pid {
+        if !self.identity.listing.as_ref().is_some_and(|listing| listing.is_in(engine)) {
+            self.forfeit_belongings();
+            self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
+            self.clock = Some(engine.runtime().clone());
+        }
+        self.identity.pid()
+    }
+
+    /// A client must not go on believing that it has a lock or a table that ended with an incarnation.
+    fn forfeit_belongings(&self) {
+        if self.identity.locks.forfeit() | self.identity.tenancy.lock().take().is_some() {
+            self.identity.canceller.terminate();
+        }
+    }
+
+    /// For `pg_stat_activity`: `host:port`.
+    pub fn set_client_address(&self, address: &str) {
+        self.identity.activity.describe_client(self.configuration.application(), Some(address));
+    }
+
+    /// Answers `requests`, and empties it. A batch ends with its only `Query` or `Sync`; or with
+    /// neither, when the client sent `Flush` or the batch grew too large. `engine` is `None` while
+    /// the instance is not serving, and every request then gets 57P03. A role is held to its share
+    /// of the memory if `engine` was made by [`Engine::for_role`].
+    ///
+    /// The session itself passes over messages between an error and the next `Sync`, and calls
+    /// [`Client::ready`]. The caller flushes afterwards. The future must not be dropped unless
+    /// the session is dropped too. It returns promptly once `engine` is evicted.
+    pub async fn run(
+        &mut self,
+        engine: Option<&Engine>,
+        requests: &mut Vec<Request>,
+        client: &mut dyn Client,
+    ) -> Result<(), Disconnected> {
+        self.identity.canceller.reset();
+        self.identity.deadline.forget_failures();
+        self.was_blocked = false;
+        if matches!(&self.state, State::Open(own, _) if engine.is_none_or(|engine| !engine.is(own)))
+        {
+            self.release_engine();
+        }
+        let has_sync = matches!(requests.last(), Some(Request::Sync));
+        let mut steps = take(&mut self.steps);
+        let query = if let Some(Request::Query(text)) = requests.last() {
+            Some(text.clone())
+        } else {
+            None
+        };
+        let query_start = self.resolve(engine, requests, &mut steps);
+        let limited = engine.filter(|engine| engine.role().is_some());
+        let opens_block = Step::leave_block_open(&steps);
+        let is_paid = match limited {
+            Some(engine) => self.pay(engine, &mut steps, client).await,
+            None => true,
+        };
+        client.note_parsed();
+        if self.is_skipping && !has_sync {
+            return Ok(());
+        }
+        if let Some(engine) = engine {
+            self.list_in(engine);
+            let text = query.as_deref().or_else(|| Step::main_text(&steps));
+            self.identity.activity.begin(text, engine.runtime().now());
+        }
+        drop(query);
+        // PostgreSQL ignores a Sync during a copy, and the client sends another after the data.
+        let expects_copy = query_start.is_none() && steps.iter().any(Step::is_copy_in);
+        let closes = query_start.is_some() || (has_sync && !expects_copy);
+        let Progress { failed, has_copied, is_refusal } =
+            self.run_steps(engine, &mut steps, closes, client).await?;
+        // A client may go on after an error. What it meant for one block must not commit piece by piece.
+        if opens_block && (is_refusal || !is_paid) && matches!(self.state, State::Idle) {
+            self.state = State::Failed;
+        }
+        engine.inspect(|engine| self.identity.activity.end(self.status(), engine.runtime().now()));
+        steps.shrink_to(64);
+        self.steps = steps;
+        self.names.settle(
+            failed,
+            matches!(self.state, State::Idle | State::Failed),
+            limited.is_some(),
+        );
+
+        let is_ready = match query_start {
+            Some(start) => failed.is_none_or(|failed| failed >= start),
+            None => has_sync && !has_copied,
+        };
+        self.is_skipping = !is_ready && failed.is_some();
+        if is_ready {
+            self.report_changes(client);
+            client.ready(self.status());
+        }
+        Ok(())
+    }
+
+    /// Turns requests into steps, until one fails. Returns where those of a `Query` start.
+    fn resolve(
+        &mut self,
+        engine: Option<&Engine>,
+        requests: &mut Vec<Request>,
+        steps: &mut Vec<Step>,
+    ) -> Option<usize> {
+        let (identity, timeout) = (&self.identity, self.current_configuration().statement_timeout);
+        let mut query_start = None;
+        for request in requests.drain(..) {
+            if self.is_skipping || matches!(steps.last(), Some(Step::Fail(_))) {
+                break;
+            }
+            query_start = matches!(request, Request::Query(_)).then_some(steps.len());
+            let clock = engine.map(Engine::runtime).or(self.clock.as_ref());
+            let deadline = clock.zip(timeout).map(|(clock, limit)| clock.now() + limit);
+            let interrupts = match engine {
+                Some(engine) => Interrupts::Session { identity, engine, deadline },
+                None => Interrupts::Unserved(&identity.canceller, clock.zip(deadline)),
+            };
+            self.names.resolve(request, Reader { engine, interrupts }, steps);
+        }
+        query_start
+    }
+
+    /// Charges a role for its statements and their names. The first that it cannot afford fails.
+    /// Returns whether it could afford all.
+    async fn pay(
+        &mut self,
+        engine: &Engine,
+        steps: &mut Vec<Step>,
+        client: &mut dyn Client,
+    ) -> bool {
+        let (mut deposit, mut is_paid) = (Deposit::default(), true);
+        let mut refuse = |steps: &mut Vec<Step>, (position, error)| {
+            steps.truncate(position);
+            steps.push(Step::Fail(error));
+            is_paid = false;
+        };
+        let names = self.names.weigh(engine).map_err(|error| (0, error));
+        if let Err(refusal) = names.and_then(|()| deposit.cover(steps, engine)) {
+            refuse(steps, refusal);
+        }
+        client.note_parsed();
+        if let Err((position, stop)) = self.pay_for_statements(engine, steps, deposit).await {
+            refuse(steps, (position, stop.into_error()));
+        }
+        is_paid
+    }
+
+    /// A statement is planned to be weighed, and there may be thousands.
+    async fn pay_for_statements(
+        &mut self,
+        engine: &Engine,
+        steps: &[Step],
+        mut deposit: Deposit,
+    ) -> Result<(), (usize, Stop)> {
+        let (identity, runtime, mut burnt) = (&self.identity, engine.runtime(), 0);
+        let timeout = self.current_configuration().statement_timeout;
+        fuel::take();
+        for (position, step) in steps.iter().enumerate() {
+            let deadline = timeout.map(|limit| runtime.now() + limit);
+            let interrupts = Interrupts::Session { identity, engine, deadline };
+            let pay = |it: &Statement| it.pay(engine, interrupts, || deposit.refund(position));
+            step.unpaid_statement().map_or(Ok(()), pay).map_err(|stop| (position, stop))?;
+            burnt += fuel::take();
+            if burnt > PREDICTING_FUEL {
+                runtime.yield_now().await;
+                identity.canceller.reason().map_or(Ok(()), |error| Err((0, error.into())))?;
+                burnt = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the steps until one fails. If the batch `closes`, an implicit transaction commits.
+    async fn run_steps(
+        &mut self,
+        engine: Option<&Engine>,
+        steps: &mut Vec<Step>,
+        closes: bool,
+        client: &mut dyn Client,
+    ) -> Result<Progress, Disconnected> {
+        const TRANSACTIONS_PER_YIELD: usize = 8;
+        let (mut done, mut transactions, mut has_copied) = (0, 0, false);
+        let mut rest = steps.drain(..);
+        while rest.len() > 0 || (closes && self.is_in_implicit_transaction()) {
+            let end = rest.as_slice().iter().position(Step::ends_transaction);
+            let length = end.map_or(rest.len(), |end| end + 1);
+            let segment = rest.by_ref().take(length);
+            let progress = match (engine, &self.state) {
+                (Some(engine), State::Idle | State::Open(..)) => {
+                    self.advance(engine, segment, closes, client).await?
+                }
+                _ => self.refuse(engine, segment.collect(), client),
+            };
+            has_copied |= progress.has_copied;
+            if let Some(failed) = progress.failed {
+                return Ok(Progress { failed: Some(done + failed), has_copied, ..progress });
+            }
+            done += length;
+            // Each transaction counts its own work, and one that reads nothing never waits.
+            transactions += 1;
+            if let Some(engine) = engine.filter(|_| transactions % TRANSACTIONS_PER_YIELD == 0) {
+                engine.runtime().yield_now().await;
+                let is_between = rest.len() > 0 && matches!(self.state, State::Idle);
+                if let Some(reason) = self.identity.canceller.reason().filter(|_| is_between) {
+                    client.send(Response::Error(reason));
+                    return Ok(Progress { failed: Some(done), has_copied, is_refusal: true });
+                }
+            }
+        }
+        Ok(Progress { has_copied, ..Progress::default() })
+    }
+
+    fn new_script(&self, engine: &Engine) -> Box<Script> {
+        let (now, catalog) = (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
+        let mut transaction = engine.database().begin();
+        transaction.set_session(self.identity.pid().0.cast_unsigned());
+        Box::new(Script::new(Work::new(transaction, catalog, self.configuration.clone(), now)))
+    }
+
+    /// Adds steps to the open transaction, or to a new one, and runs them.
+    async fn advance(
+        &mut self,
+        engine: &Engine,
+        steps: impl Iterator<Item = Step>,
+        closes: bool,
+        client: &mut dyn Client,
+    ) -> Result<Progress, Disconnected> {
+        let mut script = match replace(&mut self.state, State::Idle) {
+            State::Open(_, script) => script,
+            _ => self.new_script(engine),
+        };
+        script.extend(steps, closes);
+        let began = engine.runtime().now();
+        self.identity.deadline.start(began);
+        engine.database().yield_to_congestion().await;
+        let stopwatch = engine.router().profiler().time_request(began.as_nanos());
+        script.work.transaction.time_with(stopwatch.clone());
+        let origin = Origin { client, identity: &self.identity };
+        let result = {
+            // Pinned here, so that it is not moved again with all that it holds.
+            let advance = pin!(script.advance(engine, origin, &mut self.access_set));
+            engine.unless_given_up(Some(&self.identity.deadline), stopwatch.time(advance)).await
+        };
+        script.work.transaction.time_with(Stopwatch::default());
+        let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
+        let (has_copied, mut is_refusal) = (take(&mut script.work.has_copied), false);
+        let mut is_released = true;
+        let (mut ending, mut failed) = match result {
+            Ok(ended) => {
+                script.work.drop_promises();
+                if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
+                    is_released = self.await_release(engine, released).await;
+                }
+                ended
+            }
+            Err(Stop::Disconnected) => return Err(Disconnected),
+            Err(stop) => {
+                let error = script.work.redacted(stop.into_error());
+                is_refusal = blames_a_failure(&error);
+                self.was_blocked = is_refusal
+                    && engine.runtime().now() - began >= engine.settings().request_limit / 2;
+                if self.was_blocked {
+                    script.work.transaction.dismiss_queues();
+                }
+                // Otherwise they are kept a little later, when the script is dropped.
+                if !is_refusal {
+                    let kept = script.work.keep_promises(engine);
+                    Box::pin(engine.see_out(&self.identity.deadline, kept)).await;
+                }
+                client.send(Response::Error(error));
+                (script.ending_when_lost(), Some(script.unanswered()))
+            }
+        };
+        if ending == Ending::Committed && !script.work.catalog.changes.is_empty() {
+            engine.runtime().probe("sql: committed a change of schema");
+        }
+        if ending == Ending::Stays && !is_released && failed.is_none() {
+            script.work.make_promises(engine);
+            script.work.deliver(client, true);
+            ending = script.ending_when_lost();
+        }
+        if ending == Ending::Stays {
+            script.keep_for_replay(failed, engine, client);
+            self.state = State::Open(engine.clone(), script);
+        } else {
+            is_released &= self.end_transaction(engine, &mut script.work, ending, client).await;
+            if !is_released && failed.is_none() {
+                client.send(Response::Error(release_is_blocked()));
+                (failed, is_refusal) = (Some(script.new_steps().len()), true);
+            }
+        }
+        Ok(Progress { failed, has_copied, is_refusal })
+    }
+
+    /// Returns whether advisory locks have been released in time.
+    async fn await_release(
+        &mut self,
+        engine: &Engine,
+        release: impl Future<Output = bool>,
+    ) -> bool {
+        if !self.was_blocked {
+            let is_done = Box::pin(engine.see_out(&self.identity.deadline, release)).await;
+            self.was_blocked = is_done != Some(true);
+        }
+        !self.was_blocked
+    }
+
+    /// Delivers the last answers, and leaves the session what outlives its transaction. Returns whether
+    /// its locks have been released.
+    async fn end_transaction(
+        &mut self,
+        engine: &Engine,
+        work: &mut Work,
+        ending: Ending,
+        client: &mut dyn Client,
+    ) -> bool {
+        work.deliver(client, false);
+        let has_committed = ending == Ending::Committed;
+        if has_committed && work.catalog.is_private {
+            self.identity.audit(&work.catalog, ChangeStage::Committed, client);
+        }
+        if !self.identity.locks.is_empty() {
+            work.note_draw_under_lock();
+        }
+        self.identity.drawn.absorb(take(&mut work.drawn));
+        self.identity.keep_cursors(work, has_committed);
+        // Its holds may linger, but nobody waits for this session then.
+        self.identity.activity.note_hold(None);
+        let is_released = match self.identity.locks.end_transaction() {
+            Some(released) => self.await_release(engine, released).await,
+            None => true,
+        };
+        match (ending, work.lasting.take()) {
+            (Ending::Committed, Some(lasting)) => self.configuration = lasting,
+            (Ending::Failed, _) => self.state = State::Failed,
+            _ => {}
+        }
+        if !Arc::ptr_eq(&self.configuration, &work.configuration) {
+            self.configuration = self.configuration.knowing_names_of(&work.configuration);
+        }
+        is_released
+    }
+
+    /// Answers steps that cannot be run, for want of an engine or of a sound transaction.
+    fn refuse(
+        &mut self,
+        engine: Option<&Engine>,
+        steps: Vec<Step>,
+        client: &mut dyn Client,
+    ) -> Progress {
+        let is_failed = matches!(self.state, State::Failed);
+        let is_in_block = is_failed || matches!(self.state, State::Orphaned { is_explicit: true });
+        // A Sync alone must not pass for the commit of an implicit transaction that was lost.
+        let mut failed = steps.is_empty().then(|| (0, not_serving()));
+        for (position, step) in steps.iter().enumerate() {
+            let refusal = match (step, step.control()) {
+                (Step::Fail(error), _) if engine.is_some() => error.clone(),
+                (Step::Fail(_), _) => not_serving(),
+                (Step::Run(_), Some(RollbackTo(name))) if is_failed => {
+                    command::no_such_savepoint(name)
+                }
+                // A commit that finds its transaction lost must say so.
+                (Step::Run(_), Some(Commit | RollbackTo(_))) if !is_failed => not_serving(),
+                _ if is_in_block && step.is_way_out() => {
+                    step.answer_without_transaction(client);
+                    continue;
+                }
+                _ if is_failed && engine.is_some() => command::in_failed_transaction(),
+                _ => not_serving(),
+            };
+            failed = Some((position, refusal));
+            break;
+        }
+        let is_reached = |position| failed.as_ref().is_none_or(|(failed, _)| position <= *failed);
+        let has_ended = steps.iter().position(Step::ends_transaction).is_some_and(is_reached);
+        self.state = match &failed {
+            _ if has_ended || !is_in_block => State::Idle,
+            Some(_) => State::Failed,
+            None => replace(&mut self.state, State::Idle),
+        };
+        let is_refusal = failed.as_ref().is_some_and(|(_, error)| blames_a_failure(error));
+        let failed = failed.map(|(position, error)| {
+            client.send(Response::Error(error));
+            position
+        });
+        Progress { failed, has_copied: false, is_refusal }
+    }
+
+    fn is_in_implicit_transaction(&self) -> bool {
+        match &self.state {
+            State::Open(_, script) => !script.block.is_explicit,
+            State::Orphaned { is_explicit } => !is_explicit,
+            State::Idle | State::Failed => false,
+        }
+    }
+
+    fn status(&self) -> TransactionStatus {
+        match &self.state {
+            State::Idle => TransactionStatus::Idle,
+            State::Open(_, script) if script.block.is_failed => TransactionStatus::Failed,
+            State::Open(..) | State::Orphaned { .. } => TransactionStatus::Open,
+            State::Failed => TransactionStatus::Failed,
+        }
+    }
+
+    fn current_configuration(&self) -> &Arc<Configuration> {
+        if let State::Open(_, script) = &self.state {
+            &script.work.configuration
+        } else {
+            &self.configuration
+        }
+    }
+
+    fn report_changes(&mut self, client: &mut dyn Client) {
+        let current = self.current_configuration();
+        if !Arc::ptr_eq(current, &self.reported) {
+            let changed = current
+                .reported()
+                .zip(self.reported.reported())
+                .filter(|(now, before)| now != before);
+            changed.for_each(|((name, value), _)| {
+                client.send(Response::ParameterStatus { name, value })
+            });
+            self.identity.activity.describe_client(current.application(), None);
+            self.reported = current.clone();
+        }
+    }
+
+    /// How long the client may now stay silent before the connection is closed with 25P03.
+    pub fn idle_limit(&self) -> Option<Duration> {
+        let own = self.current_configuration().idle_timeout;
+        match &self.state {
+            State::Idle => None,
+            State::Open(engine, script) if script.work.tape.has_holds() => {
+                own.into_iter().chain([engine.settings().holder_silence_limit]).min()
+            }
+            _ => own,
+        }
+    }
+
+    /// Whether the last batch was given up after a failure had long blocked it. Those that the
+    /// client has sent meanwhile have waited as long, and should be refused.
+    pub fn was_blocked(&self) -> bool {
+        self.was_blocked
+    }
+
+    /// Whether parts of the messages since the transaction began may still be in memory.
+    pub fn keeps_messages(&self) -> bool {
+        matches!(&self.state, State::Open(_, script)
+            if script.work.is_replayable || self.names.has_named_portals())
+    }
+
+    /// Whether an open transaction keeps an engine alive.
+    pub fn holds_engine(&self) -> bool {
+        matches!(self.state, State::Open(..))
+    }
+
+    /// Lets go of an evicted engine, so that its memory is freed. The transaction that was open
+    /// fails with 57P03 at its next statement.
+    pub fn release_engine(&mut self) {
+        self.forfeit_belongings();
+        if let State::Open(_, script) = &mut self.state {
+            self.identity.keep_cursors(&mut script.work, false);
+            self.state = match script.block.is_failed {
+                true => State::Failed,
+                false => State::Orphaned { is_explicit: script.block.is_explicit },
+            };
+        }
+    }
+}

@@ -1,0 +1,432 @@
+//! Turns a client's messages into steps, by way of its prepared statements and portals.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use conclave_execute::Engine;
+use conclave_execute::executor::Interrupts;
+use conclave_execute::statement::{Statement, Template};
+use conclave_plan::memory::Charge;
+use conclave_plan::protocol::{Bind, Formats, Request, Target};
+use conclave_plan::stop::{Stop, error, fail, unsupported};
+use conclave_syntax::{Lifter, ast};
+use conclave_types::{HashMap, codec};
+use conclave_value::{Result, SqlError, Type, client_text};
+
+use crate::step::{Arguments, Prepared, Run, Sent, Step};
+
+const STATEMENTS_MAX: usize = 10_000;
+/// Of their texts together. Trees and plans take some dozens of times as much.
+const STATEMENT_BYTES_MAX: usize = 2 << 20;
+const PORTALS_MAX: usize = 1_000;
+/// The shapes of simple queries that a session remembers, which spares it the shared cache's lock.
+const SHAPES_MAX: usize = 32;
+
+/// So many statements of one text are given their names between two looks for a cancellation.
+const STATEMENTS_PER_LOOK: usize = 256;
+
+type Name = Box<[u8]>;
+
+#[derive(Default)]
+pub(super) struct Names {
+    statements: HashMap<Name, Arc<Prepared>>,
+    /// The changes that this batch has made to them: at which step, and what was there before.
+    undo: Vec<(usize, Name, Option<Arc<Prepared>>)>,
+    portals: Vec<(Bytes, Portal)>,
+    portal_count: u64,
+    lifter: Lifter,
+    shapes: HashMap<Name, Arc<Prepared>>,
+    /// For the names. The statements are shared, and paid for once.
+    charge: Charge,
+}
+
+struct Portal {
+    id: u64,
+    prepared: Arc<Prepared>,
+    formats: Formats,
+    /// Absent once it has been executed.
+    arguments: Option<Arguments>,
+}
+
+impl Portal {
+    fn first_run(&mut self) -> Option<Run> {
+        let run = Run::simple(self.prepared.clone(), self.arguments.take()?);
+        Some(Run {
+            formats: self.formats.clone(),
+            sent: Sent::AsPortal,
+            portal: Some(self.id),
+            ..run
+        })
+    }
+}
+
+fn shown(name: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(name)
+}
+
+/// What parses the texts of a batch.
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    /// Absent while the instance is not serving.
+    pub engine: Option<&'a Engine>,
+    pub interrupts: Interrupts<'a>,
+}
+
+fn watch<T>(reader: Reader, parse: impl FnMut() -> Result<T>) -> Result<T> {
+    reader.interrupts.run(parse).map_err(Stop::into_error)?
+}
+
+/// Keys begin with the kind of message, so that a text is never taken for a shape.
+fn look_up(
+    reader: Reader,
+    key: &[&[u8]],
+    template: impl Fn() -> Template,
+) -> Result<Arc<Prepared>> {
+    let find = || match reader.engine {
+        Some(engine) => engine.statements().get(&key.concat(), &template),
+        None => Statement::parse(template()),
+    };
+    watch(reader, find).map(Prepared::new)
+}
+
+/// The `BEGIN` among the first statements of a text whose parsing was stopped.
+fn leading_begin(source: &str) -> Option<Step> {
+    const HEAD_BYTES: usize = 4096;
+    let pieces = source[..source.floor_char_boundary(HEAD_BYTES)].split(';');
+    let parsed = pieces.filter_map(|piece| conclave_syntax::parse(piece).ok()?.pop());
+    let prepared = parsed.map(|one| Prepared::new(Statement::of(one, Vec::new())));
+    let mut steps = prepared.map(|it| Step::Run(Run::simple(it, Arguments::Values(Vec::new()))));
+    steps.find(Step::begins_transaction)
+}
+
+impl Names {
+    /// Adds the steps for one message. If the last is a failure, no more may follow.
+    pub fn resolve(&mut self, request: Request, reader: Reader, steps: &mut Vec<Step>) {
+        let position = steps.len();
+        self.add_steps(request, reader, steps);
+        if steps.get(position).is_some_and(|it| !it.is_framing() && !it.is_way_out()) {
+            self.open_bound_queries(steps, position);
+        }
+        if steps[position..].iter().any(Step::ends_transaction) {
+            self.portals.clear();
+        }
+    }
+
+    /// A query reads as of its `Bind`, and so begins before any other statement that comes after that.
+    fn open_bound_queries(&mut self, steps: &mut Vec<Step>, position: usize) {
+        let mut openings = Vec::new();
+        for (_, portal) in self.portals.iter_mut().filter(|(name, _)| !name.is_empty()) {
+            if portal.arguments.is_some() && portal.prepared.statement.is_unchanging_query() {
+                let limit = Some((portal.id, 0));
+                openings.extend(portal.first_run().map(|run| Step::Run(Run { limit, ..run })));
+            }
+        }
+        let later = self.undo.iter_mut().rev().take_while(|(at, ..)| *at >= position);
+        later.for_each(|(at, ..)| *at += openings.len());
+        if !openings.is_empty() {
+            steps.splice(position..position, openings);
+        }
+    }
+
+    fn add_steps(&mut self, request: Request, reader: Reader, steps: &mut Vec<Step>) {
+        let position = steps.len();
+        match &request {
+            Request::Query(_) => self.drop_unnamed(position),
+            Request::Parse { name, .. } if name.is_empty() => self.drop_unnamed(position),
+            _ => {}
+        }
+        let step = match request {
+            Request::Sync => return,
+            Request::Query(text) => match self.query(&text, reader, steps) {
+                Ok(()) => return,
+                Err(error) => Err(error),
+            },
+            Request::Parse { name, text, parameter_types } => {
+                self.parse(&name, &text, &parameter_types, reader, position)
+            }
+            Request::Bind(bind) => self.bind(bind),
+            Request::Describe(Target::Statement(name)) => {
+                self.statement(&name).map(|found| Step::Describe(found.clone(), None))
+            }
+            // It may be a cursor's, which is described as a fetch from it is.
+            Request::Describe(Target::Portal(name))
+                if !name.is_empty() && self.portal(&name).is_err() =>
+            {
+                let text = format!("FETCH {}", conclave_syntax::quote_identifier(&shown(&name)));
+                let fetch = Statement::parse(Template::new(text, Vec::new()));
+                fetch.map(|fetch| Step::Describe(Prepared::new(fetch), Some(Formats::default())))
+            }
+            Request::Describe(Target::Portal(name)) => self.portal(&name).map(|portal| {
+                Step::Describe(portal.prepared.clone(), Some(portal.formats.clone()))
+            }),
+            Request::Execute { portal, row_limit } => self.execute(&portal, row_limit, position),
+            Request::Close(Target::Statement(name)) => {
+                self.replace(&name, None, position).map(|()| Step::Close)
+            }
+            Request::Close(Target::Portal(name)) => {
+                self.portals.retain(|(own, _)| *own != name);
+                Ok(Step::Close)
+            }
+            Request::Invalid(error) => Err(error),
+        };
+        steps.push(step.unwrap_or_else(Step::Fail));
+    }
+
+    /// It goes once the step at `position` is reached, even if that fails. A `Bind` must not run it again.
+    fn drop_unnamed(&mut self, position: usize) {
+        if let (Some((name, before)), Some(previous)) =
+            (self.statements.remove_entry(&[][..]), position.checked_sub(1))
+        {
+            self.undo.push((previous, name, Some(before)));
+        }
+    }
+
+    /// Ends a batch: takes back what the steps from the one that `failed` did to the statements.
+    pub fn settle(&mut self, failed: Option<usize>, has_transaction_ended: bool, is_limited: bool) {
+        for (position, name, before) in self.undo.drain(..).rev() {
+            match before {
+                _ if failed.is_none_or(|failed| position < failed) => None,
+                Some(before) => self.statements.insert(name, before),
+                None => self.statements.remove(&name),
+            };
+        }
+        if failed.is_some() && is_limited {
+            self.shapes.retain(|_, prepared| prepared.statement.is_paid());
+        }
+        if has_transaction_ended {
+            self.portals.clear();
+        }
+    }
+
+    /// Charges a role for the names that this batch has changed.
+    pub fn weigh(&mut self, engine: &Engine) -> Result<()> {
+        const OVERHEAD: usize = 256;
+        if self.undo.iter().all(|(_, name, _)| name.is_empty()) {
+            return Ok(());
+        }
+        self.charge.resize(self.statements.keys().map(|name| OVERHEAD + name.len()).sum(), engine)
+    }
+
+    pub fn has_named_portals(&self) -> bool {
+        self.portals.iter().any(|(name, _)| !name.is_empty())
+    }
+
+    fn statement(&self, name: &[u8]) -> Result<&Arc<Prepared>> {
+        let missing = || {
+            error!(
+                INVALID_SQL_STATEMENT_NAME,
+                "prepared statement \"{}\" does not exist",
+                shown(name)
+            )
+        };
+        self.statements.get(name).ok_or_else(missing)
+    }
+
+    fn portal(&mut self, name: &[u8]) -> Result<&mut Portal> {
+        let found = self.portals.iter_mut().find(|(own, _)| own == name).map(|(_, portal)| portal);
+        found
+            .ok_or_else(|| error!(INVALID_CURSOR_NAME, "portal \"{}\" does not exist", shown(name)))
+    }
+
+    fn is_full(&self) -> bool {
+        let named = self.statements.iter().filter(|(name, _)| !name.is_empty());
+        let bytes: usize = named.map(|(_, prepared)| prepared.statement.template.text.len()).sum();
+        self.statements.len() >= STATEMENTS_MAX || bytes > STATEMENT_BYTES_MAX
+    }
+
+    fn replace(
+        &mut self,
+        name: &[u8],
+        prepared: Option<Arc<Prepared>>,
+        position: usize,
+    ) -> Result<()> {
+        let before = match prepared {
+            None => self.statements.remove(name),
+            Some(_) if !name.is_empty() && self.statements.contains_key(name) => {
+                fail!(
+                    DUPLICATE_PREPARED_STATEMENT,
+                    "prepared statement \"{}\" already exists",
+                    shown(name)
+                )
+            }
+            Some(_) if !name.is_empty() && self.is_full() => {
+                fail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "the session's prepared statements are too many or too long"
+                )
+            }
+            Some(prepared) => self.statements.insert(name.into(), prepared),
+        };
+        self.undo.push((position, name.into(), before));
+        Ok(())
+    }
+
+    fn parse(
+        &mut self,
+        name: &[u8],
+        text: &[u8],
+        oids: &[u32],
+        reader: Reader,
+        position: usize,
+    ) -> Result<Step> {
+        let of_oid = |&oid| {
+            Type::from_oid(oid).ok_or_else(|| {
+                SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
+            })
+        };
+        let (types, source): (Vec<_>, _) =
+            (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
+        let key = [b"P", &codec::encode(&types)[..], text];
+        let template = || Template::new(source.to_owned(), types.clone());
+        let prepared = look_up(reader, &key, template)?;
+        let prepared =
+            if name.is_empty() { prepared } else { Prepared::named(prepared.statement.clone()) };
+        if let Some(ast::Statement::Execute { .. }) = prepared.statement.tree {
+            unsupported!("EXECUTE as a prepared statement");
+        }
+        self.replace(name, Some(prepared.clone()), position)?;
+        Ok(Step::Parse(prepared))
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<Step> {
+        let prepared = self.statement(&bind.statement)?.clone();
+        if !bind.parameter_formats.fits(bind.parameters.len()) {
+            fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of parameter formats");
+        }
+        self.portals.retain(|(name, _)| !name.is_empty() || !bind.portal.is_empty());
+        if self.portals.iter().any(|(name, _)| *name == bind.portal) {
+            fail!(DUPLICATE_CURSOR, "portal \"{}\" already exists", shown(&bind.portal));
+        }
+        if self.portals.len() >= PORTALS_MAX {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "a transaction can have at most {PORTALS_MAX} portals");
+        }
+        self.portal_count += 1;
+        let arguments = Some(Arguments::Wire(bind.parameters, bind.parameter_formats));
+        let portal = Portal {
+            id: self.portal_count,
+            prepared: prepared.clone(),
+            formats: bind.result_formats,
+            arguments,
+        };
+        self.portals.push((bind.portal, portal));
+        Ok(Step::Bind(prepared))
+    }
+
+    fn execute(&mut self, name: &[u8], limit: u32, position: usize) -> Result<Step> {
+        let portal = self.portal(name)?;
+        let Some(mut run) = portal.first_run() else {
+            return Ok(Step::Resume { portal: portal.id, limit });
+        };
+        run.limit = (limit > 0).then_some((portal.id, limit));
+        self.name_statements(run, position).map(Step::Run)
+    }
+
+    fn query(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
+        let first = steps.len();
+        self.statements(text, reader, steps)?;
+        if let several @ [_, _, ..] = &mut steps[first..] {
+            for step in several {
+                let Step::Run(run) = step else { unreachable!("a query only runs statements") };
+                run.sent = Sent::InBlock;
+            }
+        }
+        Ok(())
+    }
+
+    fn statements(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
+        let (source, first) = (client_text(text)?, steps.len());
+        if self.lifter.lift(source)
+            && self.lifted(text, reader, steps).is_ok()
+            && steps.len() > first
+        {
+            return Ok(());
+        }
+        steps.truncate(first);
+        let parsed = watch(reader, || Ok(conclave_syntax::parse_paced(source)));
+        // A client may go on after the error. What it meant for one block must not commit piece by piece.
+        let mut statements: Vec<_> = parsed
+            .inspect_err(|_| steps.extend(leading_begin(source)))??
+            .into_iter()
+            .map(|one| Statement::of(one, Vec::new()))
+            .collect();
+        if statements.is_empty() {
+            statements.push(Statement::parse(Template::new(String::new(), Vec::new()))?);
+        }
+        for (count, statement) in (1_usize..).zip(statements) {
+            if count.is_multiple_of(STATEMENTS_PER_LOOK) {
+                reader.interrupts.check().map_err(Stop::into_error)?;
+            }
+            let run = Run::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
+            let run = self.name_statements(run, steps.len())?;
+            steps.push(Step::Run(run));
+        }
+        Ok(())
+    }
+
+    fn lifted(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
+        const SHAPE_LENGTH_MAX: usize = 1024;
+        for (position, lifted) in self.lifter.statements().enumerate() {
+            let prepared = match self.shapes.get(lifted.shape) {
+                Some(prepared) => prepared.clone(),
+                None => {
+                    let template = || {
+                        let (text, types) = lifted.template();
+                        Template::new(text, types)
+                    };
+                    let prepared = look_up(reader, &[b"Q", lifted.shape], template)?;
+                    if self.shapes.len() == SHAPES_MAX {
+                        self.shapes.clear();
+                    }
+                    self.shapes.extend(
+                        (lifted.shape.len() <= SHAPE_LENGTH_MAX)
+                            .then(|| (lifted.shape.into(), prepared.clone())),
+                    );
+                    prepared
+                }
+            };
+            let arguments = Arguments::Lifted {
+                literals: lifted.literals.to_vec(),
+                text: text.clone(),
+                position,
+            };
+            steps.push(Step::Run(Run::simple(prepared, arguments)));
+        }
+        Ok(())
+    }
+
+    /// Does what `PREPARE`, `EXECUTE`, `DEALLOCATE` and `DISCARD` have to do with names.
+    fn name_statements(&mut self, run: Run, position: usize) -> Result<Run> {
+        match &run.prepared.statement.tree {
+            Some(ast::Statement::Prepare { name, parameters, statement }) => {
+                let types = parameters.iter().map(|declared| declared.base).collect();
+                let prepared = Prepared::named(Statement::of((**statement).clone(), types));
+                self.replace(name.as_bytes(), Some(prepared.clone()), position)?;
+                return Ok(Run { arguments: Arguments::Naming(prepared), ..run });
+            }
+            Some(ast::Statement::Execute { name, arguments }) => {
+                return Ok(Run::simple(
+                    self.statement(name.as_bytes())?.clone(),
+                    Arguments::Expressions(arguments.clone()),
+                ));
+            }
+            Some(ast::Statement::Deallocate(Some(name))) => {
+                self.statement(name.as_bytes())?;
+                self.replace(name.as_bytes(), None, position)?;
+            }
+            Some(ast::Statement::Deallocate(None) | ast::Statement::DiscardAll) => {
+                let named = self.statements.extract_if(|name, _| !name.is_empty());
+                self.undo.extend(named.map(|(name, before)| (position, name, Some(before))));
+            }
+            Some(ast::Statement::DiscardPlans) => {
+                for (name, prepared) in &mut self.statements {
+                    if let Some(unread) = prepared.with_literals_unread() {
+                        let before = std::mem::replace(prepared, unread);
+                        self.undo.push((position, name.clone(), Some(before)));
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(run)
+    }
+}

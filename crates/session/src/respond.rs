@@ -1,0 +1,487 @@
+//! Turns a statement's rows into answers, and streams those that are too many to hold.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use conclave_execute::change::copy_format;
+use conclave_execute::executor::{Executor, Frame, HeldCursor, HeldCursors, Portal, RowStore};
+use conclave_execute::query::Cursor;
+use conclave_execute::routine::run_statement;
+use conclave_plan::plan::{Body, Plan, Query};
+use conclave_plan::protocol::{Field, Format, Formats, Outcome, Response};
+use conclave_plan::stop::{Flow, Stop, error, fail};
+use conclave_value::copy::{CopyEncoder, CopyOptions};
+use conclave_value::{Context, Value};
+
+/// Answers one of a client's statements.
+pub(crate) struct Responder<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+}
+
+impl<'e, 'a> Responder<'e, 'a> {
+    pub fn new(executor: &'e mut Executor<'a>) -> Self {
+        Self { executor }
+    }
+
+    /// Runs a client's statement and answers with all its rows.
+    pub async fn answer(
+        &mut self,
+        plan: &Plan,
+        arguments: &[Value],
+        formats: &Formats,
+    ) -> Flow<Outcome> {
+        let mut frame = Frame::new(arguments, plan.slot_count);
+        let fields = plan.fields.as_deref().unwrap_or_default();
+        let outcome = match &plan.body {
+            Body::Query(query) if plan.preludes.is_empty() => {
+                self.executor.enter(&plan.uses, &mut frame)?;
+                let mut cursor = Cursor::Fresh;
+                let sending =
+                    self.send_rows(plan, query, formats, (&mut cursor, &mut frame), u64::MAX);
+                Outcome::counted("SELECT", Box::pin(sending).await?)
+            }
+            Body::Declare { name, is_held, inner } => {
+                Box::pin(self.declare(name, *is_held, inner, arguments)).await?
+            }
+            Body::CopyOut(query, options) if plan.preludes.is_empty() => {
+                Box::pin(self.copy_out(plan, query, options, &mut frame)).await?
+            }
+            _ => {
+                let mut rows = RowStore::default();
+                let outcome =
+                    run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
+                for position in 0..rows.len() {
+                    self.put_row(fields, formats, rows.get(position).expect("it is there"))?;
+                    self.executor.relieve(false).await?;
+                }
+                outcome
+            }
+        };
+        self.complete(outcome).map(|()| outcome)
+    }
+
+    pub fn complete(&mut self, outcome: Outcome) -> Flow<()> {
+        let Some(count) = outcome.count else {
+            return self.executor.work.answers.put(&Response::Complete(outcome.verb));
+        };
+        let tag = &mut self.executor.work.value;
+        tag.clear();
+        write!(tag, "{} {count}", outcome.verb).expect("a vector takes anything");
+        self.executor
+            .work
+            .answers
+            .put(&Response::Complete(str::from_utf8(tag).expect("it was text")))
+    }
+
+    /// Returns how many rows there were, up to `limit`.
+    async fn send_rows(
+        &mut self,
+        plan: &Plan,
+        query: &Query,
+        formats: &Formats,
+        (cursor, frame): (&mut Cursor, &mut Frame),
+        limit: u64,
+    ) -> Flow<u64> {
+        let (mut count, mut row) = (0, Vec::new());
+        self.executor.shown_draws = (!self.executor.may_write(&plan.uses.routines)).then(Vec::new);
+        while count < limit && self.next_output(query, cursor, frame, &mut row).await? {
+            self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, &row)?;
+            self.executor.relieve(plan.uses.scans).await?;
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    async fn next_output(
+        &mut self,
+        query: &Query,
+        cursor: &mut Cursor,
+        frame: &mut Frame,
+        row: &mut Vec<Value>,
+    ) -> Flow<bool> {
+        if !cursor.next_inline(&query.node, self.executor, frame).await? {
+            return Ok(false);
+        }
+        row.clear();
+        for output in &query.outputs {
+            row.push(self.executor.value(output, frame).await?);
+        }
+        Ok(true)
+    }
+
+    pub fn put_row(&mut self, fields: &[Field], formats: &Formats, row: &[Value]) -> Flow<()> {
+        let interrupts = self.executor.interrupts();
+        let (body, context) = (&mut self.executor.work.value, &self.executor.work.context);
+        body.clear();
+        body.extend((row.len() as u16).to_be_bytes());
+        for (position, (value, field)) in row.iter().zip(fields).enumerate() {
+            body.extend((-1i32).to_be_bytes());
+            if value.is_null() {
+                continue;
+            }
+            let start = body.len();
+            interrupts.run(|| {
+                body.truncate(start);
+                match formats.of(position) {
+                    Format::Text => value.write_text(context, body),
+                    Format::Binary => value.write_binary(field.declared.base, body),
+                }
+            })?;
+            if body.len() > self.executor.engine.settings().operator_memory_bytes {
+                fail!(PROGRAM_LIMIT_EXCEEDED, "a row of the result is too long");
+            }
+            let length = (body.len() - start) as u32;
+            body[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+        self.executor.work.answers.put(&Response::Row(body))
+    }
+
+    async fn copy_out(
+        &mut self,
+        plan: &Plan,
+        query: &Query,
+        options: &CopyOptions,
+        frame: &mut Frame,
+    ) -> Flow<Outcome> {
+        self.executor.enter(&plan.uses, frame)?;
+        let columns =
+            plan.fields.iter().flatten().map(|field| (field.name.clone(), field.declared.base));
+        let encoder = CopyEncoder::new(options.clone(), columns.collect());
+        let (format, columns) = (copy_format(options), query.outputs.len() as u16);
+        self.executor.work.answers.put(&Response::CopyOut { format, columns })?;
+        let (mut cursor, mut row, mut data, mut count) = (Cursor::Fresh, Vec::new(), Vec::new(), 0);
+        encoder.write_header(&mut data);
+        // Clients take each message of text for one line, but expect a binary header with a row.
+        if format == Format::Text {
+            self.put_copy_data(&mut data)?;
+        }
+        while self.next_output(query, &mut cursor, frame, &mut row).await? {
+            let start = data.len();
+            self.executor.interrupts().run(|| {
+                data.truncate(start);
+                encoder.write_row(&row, &self.executor.work.context, &mut data)
+            })?;
+            self.put_copy_data(&mut data)?;
+            self.executor.relieve(plan.uses.scans).await?;
+            count += 1;
+        }
+        encoder.write_trailer(&mut data);
+        self.put_copy_data(&mut data)?;
+        self.executor.work.answers.put(&Response::CopyDone)?;
+        Ok(Outcome::counted("COPY", count))
+    }
+
+    fn put_copy_data(&mut self, data: &mut Vec<u8>) -> Flow<()> {
+        if !data.is_empty() {
+            self.executor.work.answers.put(&Response::CopyData(data))?;
+            data.clear();
+        }
+        Ok(())
+    }
+
+    /// Runs a client's statement, answers with at most `limit` rows, and keeps the rest for later.
+    /// For no rows at all there is no answer.
+    pub async fn open_portal(
+        &mut self,
+        id: u64,
+        plan: &Arc<Plan>,
+        arguments: &[Value],
+        formats: &Formats,
+        limit: u32,
+    ) -> Flow<()> {
+        let (mut frame, mut stored) = (Frame::new(arguments, plan.slot_count), None);
+        if matches!(plan.body, Body::Query(_)) && plan.preludes.is_empty() {
+            self.executor.enter_cursor(&plan.uses, &mut frame)?;
+        } else {
+            let mut rows = RowStore::default();
+            let outcome =
+                run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;
+            (frame, stored) = (Frame::default(), Some((rows, 0, outcome)));
+        }
+        let (statement, plan, formats) =
+            (self.executor.work.statement, plan.clone(), formats.clone());
+        let catalog = self.executor.work.catalog.clone();
+        let bound_to = self.context_of_literals(&plan).filter(|_| stored.is_none());
+        self.executor.work.portals.push(Portal {
+            id,
+            name: None,
+            is_held: false,
+            statement,
+            plan,
+            formats,
+            frame,
+            cursor: Cursor::Fresh,
+            stored,
+            catalog,
+            failure: None,
+            bound_to,
+        });
+        if limit == 0 { Ok(()) } else { self.resume_portal(id, limit).await }
+    }
+
+    /// PostgreSQL has read a cursor's literals when it is opened, and we read them for each row.
+    fn context_of_literals(&self, plan: &Plan) -> Option<Context> {
+        plan.uses.has_moments().then(|| self.executor.work.context.clone())
+    }
+
+    /// Answers with up to `limit` more rows, or with all that are left if it is zero.
+    pub async fn resume_portal(&mut self, id: u64, limit: u32) -> Flow<()> {
+        let Some(position) = self.executor.work.portals.iter().position(|portal| portal.id == id)
+        else {
+            return self.complete(self.executor.work.effects.finished_portals.run_again(id)?);
+        };
+        let mut portal = self.executor.work.portals.swap_remove(position);
+        self.prepare_to_read(&portal).await?;
+        let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
+        let limit = if limit == 0 { u64::MAX } else { limit.into() };
+        let (count, outcome) = match (stored, &plan.body) {
+            (None, Body::Query(query)) => (
+                self.send_rows(plan, query, formats, (cursor, frame), limit).await?,
+                Outcome::counted("SELECT", 0),
+            ),
+            (None, _) => unreachable!("only a query is left running"),
+            (Some((rows, sent, outcome)), _) => {
+                let mut count = 0;
+                while let Some(row) = rows.get(*sent).filter(|_| count < limit) {
+                    self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, row)?;
+                    self.executor.relieve(false).await?;
+                    (*sent, count) = (*sent + 1, count + 1);
+                }
+                (count, *outcome)
+            }
+        };
+        if count < limit {
+            portal.failure.map_or(Ok(()), Err)?;
+            self.executor.work.effects.finished_portals.add(id, Some(outcome));
+            return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
+        }
+        if portal.stored.is_none() && portal.plan.uses.scans && self.executor.work.is_interactive {
+            self.executor.move_to_snapshot()?;
+        }
+        self.executor.work.portals.push(portal);
+        self.executor.work.answers.put(&Response::PortalSuspended)
+    }
+
+    /// For a portal that has been taken from among the others, which its functions may overtake.
+    async fn prepare_to_read(&mut self, portal: &Portal) -> Flow<()> {
+        portal.require_fit(self.executor)?;
+        if portal.stored.is_none()
+            && !self.executor.work.portals.is_empty()
+            && self.executor.may_write(&portal.plan.uses.routines)
+        {
+            Box::pin(self.drain_portals()).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the open portals from seeing what is about to change. One is run to its end, unless that
+    /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
+    pub async fn drain_portals(&mut self) -> Flow<()> {
+        // One at a time, so that the others are left if it is interrupted.
+        for position in (0..self.executor.work.portals.len()).rev() {
+            let mut portal = self.executor.work.portals.swap_remove(position);
+            self.drain(&mut portal).await?;
+            self.executor.work.portals.push(portal);
+        }
+        Ok(())
+    }
+
+    /// An error is the portal's, and waits for whoever reads that far, unless it may leave changes behind.
+    async fn drain(&mut self, portal: &mut Portal) -> Flow<()> {
+        let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) else { return Ok(()) };
+        if portal.is_held || !self.executor.may_read_ahead(&portal.plan) {
+            assert!(portal.frame.as_of.is_some(), "invariant 6: a cursor sees later changes");
+            return Ok(());
+        }
+        // If it is read on, it will be refused.
+        if portal.require_fit(self.executor).is_err() {
+            return Ok(());
+        }
+        let uses = &portal.plan.uses;
+        let may_write = self.executor.may_write(&uses.routines);
+        portal.bound_to = (uses.reads_context || !uses.routines.is_empty())
+            .then(|| self.executor.work.context.clone());
+        let mut rows = RowStore::default();
+        let reading = async {
+            while portal.cursor.next(&query.node, self.executor, &mut portal.frame).await? {
+                self.executor.add_row(&query.outputs, &mut portal.frame, &mut rows).await?;
+            }
+            Ok(())
+        };
+        match reading.await {
+            Err(Stop::Error(error)) if !may_write => portal.failure = Some(error),
+            outcome => outcome?,
+        }
+        portal.stored = Some((rows, 0, Outcome::counted("SELECT", 0)));
+        Ok(())
+    }
+}
+
+/// Cursors. One that ends with its transaction is a portal with a name. One that is held has all
+/// its rows worked out when it is declared; but if anything could tell, it is a portal until the commit.
+impl Responder<'_, '_> {
+    /// The transaction's own copy, so that a second run finds the cursors as the first did.
+    fn held(&mut self) -> Flow<&mut HeldCursors> {
+        let session = &self.executor.identity()?.held_cursors;
+        Ok(self.executor.work.held_cursors.get_or_insert_with(|| session.clone()))
+    }
+
+    fn find_cursor(&self, name: &str) -> Option<usize> {
+        self.executor.work.portals.iter().position(|portal| portal.name.as_deref() == Some(name))
+    }
+
+    pub fn cursor_fields(&mut self, name: &str) -> Flow<Vec<Field>> {
+        let open = self.find_cursor(name).map(|at| self.executor.work.portals[at].plan.clone());
+        let plan = open.or(self.held()?.get(name).map(|cursor| cursor.plan.clone()));
+        let plan =
+            plan.ok_or_else(|| error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist"))?;
+        Ok(plan.fields.clone().unwrap_or_default())
+    }
+
+    async fn declare(
+        &mut self,
+        name: &str,
+        is_held: bool,
+        plan: &Arc<Plan>,
+        arguments: &[Value],
+    ) -> Flow<Outcome> {
+        const CURSORS_MAX: usize = 1000;
+        if self.cursor_fields(name).is_ok() {
+            fail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
+        } else if self.held()?.len() + self.executor.work.portals.len() >= CURSORS_MAX {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "a session can have at most {CURSORS_MAX} cursors");
+        } else if !plan.preludes.is_empty() {
+            conclave_plan::stop::unsupported!("a data-modifying WITH in a cursor");
+        }
+        let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
+        if is_held && self.executor.may_read_ahead(&plan) {
+            let mut rows = RowStore::default();
+            run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
+            let cursor =
+                HeldCursor::new(plan, rows, self.executor.work.statement, self.executor.engine)?;
+            self.held()?.insert(name.to_owned(), cursor);
+        } else {
+            self.executor.enter_cursor(&plan.uses, &mut frame)?;
+            if plan.uses.scans && self.executor.work.is_interactive {
+                self.executor.move_to_snapshot()?;
+            }
+            let (statement, name) = (self.executor.work.statement, Some(name.to_owned()));
+            let (formats, cursor) = Default::default();
+            let bound_to = self.context_of_literals(&plan);
+            let portal = Portal {
+                id: u64::MAX,
+                name,
+                is_held,
+                statement,
+                plan,
+                formats,
+                frame,
+                cursor,
+                stored: None,
+                catalog: self.executor.work.catalog.clone(),
+                failure: None,
+                bound_to,
+            };
+            self.executor.work.portals.push(portal);
+        }
+        Ok(Outcome::of("DECLARE CURSOR"))
+    }
+
+    /// Before a commit. Returns whether there was any, whose functions may then have deferred more.
+    pub async fn keep_held_portals(&mut self) -> Flow<bool> {
+        let mut has_any = false;
+        while let Some(position) = self.executor.work.portals.iter().position(|it| it.is_held) {
+            let (mut portal, mut rows) =
+                (self.executor.work.portals.remove(position), RowStore::default());
+            self.prepare_to_read(&portal).await?;
+            let Portal { name: Some(name), plan, frame, cursor, statement, .. } = &mut portal
+            else {
+                unreachable!("it was declared")
+            };
+            let Body::Query(query) = &plan.body else { unreachable!("a cursor is over a query") };
+            while cursor.next(&query.node, self.executor, frame).await? {
+                self.executor.add_row(&query.outputs, frame, &mut rows).await?;
+            }
+            let cursor = HeldCursor::new(plan.clone(), rows, *statement, self.executor.engine)?;
+            self.held()?.insert(name.clone(), cursor);
+            has_any = true;
+        }
+        Ok(has_any)
+    }
+
+    /// Without `formats`, the rows are only passed over.
+    pub async fn fetch(
+        &mut self,
+        name: &str,
+        limit: Option<u32>,
+        formats: Option<&Formats>,
+        describes: bool,
+    ) -> Flow<()> {
+        let (fields, mut row, mut count) = (self.cursor_fields(name)?, Vec::new(), 0);
+        if describes && formats.is_some() {
+            self.executor
+                .work
+                .answers
+                .put(&Response::RowDescription(fields.clone(), Formats::default()))?;
+        }
+        let mut portal =
+            self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
+        let reading = async {
+            if let Some(portal) = &portal {
+                self.prepare_to_read(portal).await?;
+            }
+            while limit.is_none_or(|limit| count < limit.into())
+                && self.next_of_cursor(name, portal.as_mut(), &mut row).await?
+            {
+                formats.map(|formats| self.put_row(&fields, formats, &row)).transpose()?;
+                self.executor.relieve(false).await?;
+                count += 1;
+            }
+            Ok(())
+        };
+        if let Err(stop) = reading.await {
+            self.executor.work.portals.extend(portal.map(Portal::into_failed));
+            return Err(stop);
+        }
+        self.executor.work.portals.extend(portal);
+        self.complete(Outcome::counted(if formats.is_some() { "FETCH" } else { "MOVE" }, count))
+    }
+
+    async fn next_of_cursor(
+        &mut self,
+        name: &str,
+        portal: Option<&mut Portal>,
+        row: &mut Vec<Value>,
+    ) -> Flow<bool> {
+        let (rows, position) = match portal {
+            Some(Portal { stored: Some((rows, position, _)), failure: Some(error), .. })
+                if *position >= rows.len() =>
+            {
+                return Err(error.clone().into());
+            }
+            Some(Portal { stored: Some((rows, position, _)), .. }) => (&*rows, position),
+            Some(Portal { plan, cursor, frame, .. }) => {
+                let Body::Query(query) = &plan.body else {
+                    unreachable!("a cursor is over a query")
+                };
+                return self.next_output(query, cursor, frame, row).await;
+            }
+            None => self
+                .held()?
+                .get_mut(name)
+                .map(|it| (&*it.rows, &mut it.position))
+                .expect("it was found"),
+        };
+        *position += 1;
+        Ok(rows.get(*position - 1).map(|next| next.clone_into(row)).is_some())
+    }
+
+    /// Closes one cursor or all, and returns the tag for that.
+    pub fn close_cursor(&mut self, name: Option<&str>) -> Flow<&'static str> {
+        name.map(|name| self.cursor_fields(name)).transpose()?;
+        let stays = |own: &String| name.is_some_and(|name| name != own);
+        self.executor.work.portals.retain(|portal| portal.name.as_ref().is_none_or(stays));
+        self.held()?.retain(|own, _| stays(own));
+        Ok(if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" })
+    }
+}

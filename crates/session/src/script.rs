@@ -1,0 +1,801 @@
+//! A transaction as the list of its steps, which is run again from its start after a conflict.
+//!
+//! One loop serves all three forms. A transaction that arrives whole has given no answers yet, so
+//! running it again is invisible. An interactive one must give again the answers that its client
+//! has seen (see [`conclave_execute::answers`]), and fails with 40001 if it does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::answers::Seal;
+use conclave_execute::change::Changer;
+use conclave_execute::executor::{Executor, Interrupts, Origin};
+use conclave_execute::locks::access::Patience;
+use conclave_execute::work::Work;
+use conclave_execute::{Engine, Identity, routine};
+use conclave_plan::catalog::{Hold, Table};
+use conclave_plan::plan::Body;
+use conclave_plan::plan::effort::PREDICTING_FUEL;
+use conclave_plan::protocol::{Client, Response};
+use conclave_plan::stop::{Flow, Stop, snapshot_too_old};
+use conclave_runtime::Instant;
+use conclave_syntax::ast::TransactionControl;
+use conclave_transaction::{AccessSet, Error};
+use conclave_types::Member;
+use conclave_value::{SqlError, SqlState, fuel};
+
+use crate::command::Block;
+use crate::forward::{ForwardedRequest, send_batch};
+use crate::remote::RemoteSession;
+use crate::step::{Step, Surroundings};
+
+/// A hub declines work that was planned for an older schema. It is planned and sent again, so many
+/// times at most: run here, all such work at once would pull the hot pages away from the hub.
+pub(super) const SCHEMAS_MAX: usize = 8;
+
+/// A role's turns for quicker runs compete with others' as any load does.
+const SLOW_RUN: Duration = Duration::from_millis(50);
+
+pub(super) struct Script {
+    pub work: Work,
+    pub block: Block,
+    pub steps: Vec<Step>,
+    /// The steps before this one were run and answered earlier.
+    pub first: usize,
+    /// Whether an implicit transaction ends with the last step.
+    closes: bool,
+    /// How long the new steps may wait for a lock, which holds for a replay on their behalf too.
+    patience: Patience,
+    /// The answers that had left before the new steps, if there was a savepoint then.
+    guarded: Option<Seal>,
+    pub site: Site,
+    pub phase: Phase,
+}
+
+/// Whose transaction it is, and where its statements run.
+pub(super) enum Site {
+    /// Ours, and all of it has run here. A hub that has been asked to take it may keep its places.
+    Local(Option<RemoteSession>),
+    /// Ours, and some of it has run only on a hub.
+    Remote(RemoteSession),
+    /// Ours, and it moves no more before its commit.
+    Pinned(Option<RemoteSession>),
+    /// Another instance's.
+    Forwarded(ForwardedRequest),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    /// The answered steps have not been run here.
+    Behind,
+    Running,
+    /// It is being committed with writes, or is with a hub that may commit it.
+    InDoubt,
+}
+
+impl Site {
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Remote(_))
+    }
+
+    pub fn remote(&mut self) -> Option<&mut RemoteSession> {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => remote.as_mut(),
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => None,
+        }
+    }
+
+    pub fn set_remote(&mut self, new: RemoteSession) {
+        match self {
+            Self::Local(remote) | Self::Pinned(remote) => *remote = Some(new),
+            Self::Remote(remote) => *remote = new,
+            Self::Forwarded(_) => unreachable!("only its origin forwards a transaction"),
+        }
+    }
+
+    /// Leaves it local, for the caller to give it its next site.
+    pub fn take_remote(&mut self) -> Option<RemoteSession> {
+        match std::mem::replace(self, Self::Local(None)) {
+            Self::Local(remote) | Self::Pinned(remote) => remote,
+            Self::Remote(remote) => Some(remote),
+            Self::Forwarded(_) => unreachable!("only its origin moves a transaction"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Stays,
+    Committed,
+    RolledBack,
+    /// It is rolled back, but its client has yet to end the block.
+    Failed,
+}
+
+/// How the new steps left the transaction, and which of them failed.
+pub(super) type Ended = (Ending, Option<usize>);
+
+impl Script {
+    pub fn new(work: Work) -> Self {
+        let (block, steps) = Default::default();
+        Self {
+            work,
+            block,
+            steps,
+            first: 0,
+            closes: false,
+            patience: Patience::default(),
+            guarded: None,
+            site: Site::Local(None),
+            phase: Phase::Running,
+        }
+    }
+
+    /// Another instance's transaction, of which that has answered `first` steps.
+    pub fn forwarded(work: Work, steps: Vec<Step>, first: usize) -> Self {
+        let closes = !work.is_interactive;
+        Self {
+            first: first.min(steps.len()),
+            steps,
+            closes,
+            phase: Phase::Behind,
+            ..Self::new(work)
+        }
+    }
+
+    /// Only the last of the steps may end the transaction.
+    pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
+        (self.first, self.closes) = (self.steps.len(), closes);
+        self.steps.extend(steps);
+        (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
+        (self.work.tape.naps, self.work.tape.spending) = Default::default();
+        self.patience = Patience::of(&self.work.configuration);
+        self.guarded = self
+            .work
+            .answers
+            .given()
+            .filter(|_| self.block.has_savepoints() && !self.block.is_failed);
+    }
+
+    pub fn new_steps(&self) -> &[Step] {
+        &self.steps[self.first..]
+    }
+
+    /// Whether the transaction is in a block once this many of the new steps have run.
+    pub fn is_explicit_after(&self, count: usize) -> bool {
+        self.block.is_explicit || self.new_steps().iter().take(count).any(Step::begins_transaction)
+    }
+
+    /// Whether the new steps end the transaction, if none of them fails.
+    fn will_end(&self) -> bool {
+        self.new_steps().last().is_some_and(Step::ends_transaction)
+            || (self.closes && !self.is_explicit_after(usize::MAX))
+    }
+
+    /// Runs the new steps, here or on a hub. The answers are left to be delivered.
+    pub async fn advance(
+        &mut self,
+        engine: &Engine,
+        origin: Origin<'_>,
+        access_set: &mut AccessSet,
+    ) -> Flow<Ended> {
+        access_set.clear();
+        if self.first > 0 {
+            self.heed_leading_timeouts(origin.identity);
+        }
+        self.work.is_interactive = !self.will_end();
+        if self.work.is_interactive {
+            engine.runtime().hurry();
+        }
+        let may_leave = origin.identity.locks.is_empty();
+        let may_go_remote = match self.site {
+            Site::Local(_) if !may_leave => false,
+            Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
+            Site::Remote(_) => true,
+            Site::Pinned(_) | Site::Forwarded(_) => false,
+        };
+        if may_go_remote {
+            if let Some(ended) =
+                Box::pin(self.advance_on_hub(engine, origin.identity, access_set)).await?
+            {
+                return Ok(ended);
+            }
+            access_set.clear();
+        } else if self.first > 0 {
+            engine.router().give_way(&mut self.work.transaction).await;
+        }
+        let rolls_back = self
+            .steps
+            .last()
+            .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
+        let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
+        if may_leave && will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
+            for _ in 0..SCHEMAS_MAX {
+                let is_forwardable = self.predict(engine, 0, access_set);
+                let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
+                let Some(hub) = hub else { break };
+                if let Some(ended) = self.forward(engine, origin.identity, hub, access_set).await? {
+                    return Ok(ended);
+                }
+                if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
+                    break;
+                }
+                engine.runtime().probe("sql: forwarded again after a change of schema");
+                access_set.clear();
+            }
+        }
+        if self.phase == Phase::InDoubt {
+            // The hub has said, or its log has shown, that nothing happened there.
+            self.phase = Phase::Running;
+        }
+        self.run(engine, Some(origin), access_set).await
+    }
+
+    /// A replay may come before any of the new steps, but is on behalf of the first that is no `SET`.
+    fn heed_leading_timeouts(&mut self, identity: &Identity) {
+        let steps = self.new_steps().iter().filter(|it| !it.is_framing());
+        let mut configuration = self.work.configuration.clone();
+        for (name, value) in steps.map_while(Step::setting) {
+            if ["lock_timeout", "statement_timeout"].contains(&name) {
+                // A bad value is reported by its own step.
+                _ = Arc::make_mut(&mut configuration).set(name, value, &identity.user);
+            }
+        }
+        self.patience = Patience::of(&configuration);
+    }
+
+    async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
+        if self.first > 0 {
+            return Ok(engine.router().route(access_set));
+        }
+        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
+    }
+
+    /// Notes the rows that the steps from `start` on will touch, and says whether another instance
+    /// could run them.
+    pub fn predict(&mut self, engine: &Engine, start: usize, access_set: &mut AccessSet) -> bool {
+        use TransactionControl::{Begin, Commit, SetModes, Start};
+        let work = &mut self.work;
+        // The earlier steps would be bound to other tables than they have used.
+        if start < self.first
+            && !work.configuration.has_search_path_of(work.initial_configuration())
+        {
+            return false;
+        }
+        let (mut is_forwardable, mut only_reads, mut scans) =
+            (work.is_replayable && !work.wants_snapshot, true, false);
+        // A plan that a role has yet to pay for ends the prediction, which would keep them all.
+        let is_charged = work.configuration.role.is_some();
+        let (catalog, context, interrupts) = (&*work.catalog, &work.context, Interrupts::Nothing);
+        let (around, mut burnt) = (Surroundings { engine, catalog, context, interrupts }, 0);
+        fuel::take();
+        for step in &mut self.steps[start..] {
+            // Nothing interrupts this.
+            burnt += fuel::take();
+            if burnt > PREDICTING_FUEL {
+                return false;
+            }
+            let is_simple_control = match step.control() {
+                // A report of several statements needs a snapshot that lasts.
+                Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
+                    !work.is_interactive || modes.read_only != Some(true)
+                }
+                control => control == Some(&Commit),
+            };
+            match step {
+                Step::Run(_) if is_simple_control => {}
+                Step::Run(run)
+                    if run.prepared.statement.planned().is_some() && !work.catalog.is_private =>
+                {
+                    let takes_all_rows = run.limit.is_none();
+                    let Ok((plan, arguments)) = run.bind(around) else {
+                        return false;
+                    };
+                    if is_charged && plan.is_unpaid() {
+                        return false;
+                    }
+                    let role = work.configuration.role.as_ref();
+                    let asker = (&*work.catalog, work.catalog.rights_of(role));
+                    if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
+                        return false;
+                    }
+                    is_forwardable &=
+                        plan.is_forwardable() && (takes_all_rows || plan.fields.is_none());
+                    (only_reads, scans) =
+                        (only_reads && plan.is_plain_query(), scans || plan.uses.scans);
+                }
+                _ if step.is_framing()
+                    && step.described_cursor().is_none()
+                    && step
+                        .to_be_planned()
+                        .is_none_or(|prepared| prepared.fits(&work.catalog, is_charged)) => {}
+                // What follows may mean something else by the time that it runs.
+                _ => return false,
+            }
+        }
+        if only_reads && scans && start == 0 && !self.work.is_interactive {
+            self.expect_trees();
+        }
+        is_forwardable && self.work.tape.is_portable()
+    }
+
+    /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.
+    fn expect_trees(&mut self) {
+        let plans = self
+            .steps
+            .iter()
+            .filter_map(|step| if let Step::Run(run) = step { run.bound.as_ref() } else { None });
+        let tables = plans.flat_map(|(plan, _)| &plan.uses.tables);
+        let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
+        self.work.transaction.expect_trees(&trees);
+    }
+
+    /// All that the transaction will use, if that can be told.
+    fn tables_in_use(&self) -> Option<Vec<Arc<Table>>> {
+        let mut tables = (!self.work.is_interactive).then(|| self.work.subjects.clone())?;
+        for step in &self.steps {
+            if let Step::Run(run) = step
+                && run.prepared.statement.planned().is_some()
+            {
+                let (plan, _) = run.bound.as_ref()?;
+                (plan.uses.routines.is_empty()
+                    && !matches!(plan.body, Body::Call(_) | Body::Block(_)))
+                .then_some(())?;
+                tables.extend_from_slice(&plan.uses.tables);
+            }
+        }
+        Some(tables)
+    }
+
+    /// Has the next run begin with the first step.
+    pub fn start_over(&mut self, engine: &Engine) {
+        self.work.rewind(engine);
+        (self.phase, self.block) = (Phase::Behind, Block::default());
+    }
+
+    /// Runs the new steps here, and all of them again for as long as conflicts call for it.
+    pub async fn run(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<Origin<'_>>,
+        access_set: &AccessSet,
+    ) -> Flow<Ended> {
+        let mut start = self.first_to_run(engine);
+        let mut was_too_old = false;
+        loop {
+            let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
+            let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
+            was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
+            let was_draft = self.work.is_draft();
+            let was_on_snapshot = self.work.transaction.is_on_snapshot();
+            if matches!(outcome, Err(Stop::Again | Stop::Long | Stop::TooLarge)) {
+                self.work.tape.spending.forgive_other_steps();
+            }
+            let is_long = match outcome {
+                Err(Stop::Interrupted(error)) if self.blame_new_step(&error) => {
+                    origin.iter().for_each(|origin| origin.identity.canceller.reset());
+                    start = self.begin_again(engine);
+                    continue;
+                }
+                Err(stop @ (Stop::Again | Stop::Unbarred)) if self.work.is_replayable => {
+                    self.work.tape.spending.lose_run()?;
+                    start = self.begin_again_after(&stop, engine);
+                    continue;
+                }
+                Err(Stop::Conflict) if self.work.is_replayable => {
+                    Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
+                }
+                Err(Stop::Diverged) if origin.is_some() && self.work.may_need_its_plans() => true,
+                Err(Stop::Conflict | Stop::Diverged) if was_too_old => {
+                    return Err(Stop::Lost(snapshot_too_old()));
+                }
+                Err(Stop::Lost(error))
+                    if error.state == SqlState::DISK_FULL && self.work.spare_space() =>
+                {
+                    false
+                }
+                Err(Stop::Long) if self.work.is_replayable => true,
+                Err(Stop::TooLarge)
+                    if self.work.is_replayable
+                        && self.work.expects_writes
+                        && !self.work.prefers_loads =>
+                {
+                    self.work.prefers_loads = true;
+                    true
+                }
+                other => return other,
+            };
+            if is_long && !self.work.is_draft() {
+                origin.as_ref().ok_or(Stop::Declined)?;
+                Box::pin(self.become_draft(engine)).await?;
+            }
+            self.phase = Phase::Running;
+            self.work.tape.spending.lose_run()?;
+            if self.work.answers.given().is_some() {
+                engine.runtime().probe("sql: replayed an interactive transaction");
+            }
+            match Box::pin(self.work.restart(engine)).await {
+                Err(Stop::Lost(error))
+                    if was_too_old && error.state == SqlState::SERIALIZATION_FAILURE =>
+                {
+                    return Err(Stop::Lost(snapshot_too_old()));
+                }
+                outcome => outcome?,
+            }
+            // A long query has asked for a snapshot or for a wider one, or a write to leave it.
+            if !was_draft && (was_on_snapshot || self.work.will_read_snapshot()) {
+                self.work.tape.spending.forgive_other_steps();
+            }
+            (start, self.block) = (0, Block::default());
+        }
+    }
+
+    async fn become_draft(&mut self, engine: &Engine) -> Flow<()> {
+        engine.runtime().probe("sql: a transaction became a draft");
+        self.work.start_drafting(engine, self.tables_in_use());
+        if self.work.tape.contests.is_open() {
+            // Large work may hold fewer of them.
+            self.phase = Phase::Running;
+            self.work.transaction.let_go();
+            self.work.release_sequences(engine).await?;
+        }
+        Ok(())
+    }
+
+    /// After a conflict, takes the measures that this layer has against the next. A role's run `began` then.
+    async fn needs_draft(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<&mut Origin<'_>>,
+        began: Option<Instant>,
+    ) -> Flow<bool> {
+        if self.hold_sequences(engine, origin.as_deref_mut()).await? {
+            return Ok(false);
+        } else if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
+            return Ok(true);
+        } else if self.is_starving(origin.as_deref()) {
+            return Ok(!self.relieve(engine, origin).await?);
+        }
+        let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
+        if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
+            && run_time >= SLOW_RUN
+            && self.work.transaction.keeps_losing()
+        {
+            self.phase = Phase::Running;
+            let mut executor =
+                Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
+            executor.rest_before_turn(run_time).await?;
+        }
+        Ok(false)
+    }
+
+    /// Returns whether it has kept out those whose draws end its runs.
+    async fn hold_sequences(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+    ) -> Flow<bool> {
+        let is_starving = self.is_starving(origin.as_deref());
+        let Some(origin) = origin.filter(|_| self.work.tape.contests.is_open()) else {
+            return Ok(false);
+        };
+        self.phase = Phase::Running;
+        Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call)
+            .hold_contested_sequences(is_starving)
+            .await
+    }
+
+    /// A short request that loses for long is blocked by a failure, and must not stop all others.
+    fn is_starving(&self, origin: Option<&Origin<'_>>) -> bool {
+        self.work.transaction.is_starving()
+            && origin.is_some_and(|it| it.identity.deadline.is_long_by_nature())
+    }
+
+    /// Has the next run read a snapshot, or keep its rivals out. Returns false if only a draft can help.
+    async fn relieve(&mut self, engine: &Engine, origin: Option<&mut Origin<'_>>) -> Flow<bool> {
+        self.phase = Phase::Running;
+        if !self.work.expects_writes {
+            self.work.wants_snapshot = true;
+            return Ok(true);
+        }
+        let origin = origin.map(Origin::reborrow);
+        Executor::new(engine, &mut self.work, origin, routine::call).hold_against_rivals().await
+    }
+
+    fn first_to_run(&mut self, engine: &Engine) -> usize {
+        // A rollback needs no replay, which could only fail.
+        let only_rolls_back =
+            self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback));
+        match std::mem::replace(&mut self.phase, Phase::Running) {
+            Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
+            Phase::Behind => 0,
+            _ if self.owes_a_run(engine) && !only_rolls_back => self.begin_again(engine),
+            Phase::Running => self.first,
+        }
+    }
+
+    /// Whether it must run again before it goes on, or before its steps are dropped.
+    fn owes_a_run(&self, engine: &Engine) -> bool {
+        self.work.has_given_up_tables()
+            || (self.work.is_behind_its_setvals() && self.work.has_outgrown_replay(engine))
+    }
+
+    /// Returns the step to begin with.
+    fn begin_again(&mut self, engine: &Engine) -> usize {
+        self.work.begin_again(engine);
+        self.block = Block::default();
+        0
+    }
+
+    fn begin_again_after(&mut self, stop: &Stop, engine: &Engine) -> usize {
+        let Stop::Unbarred = stop else { return self.begin_again(engine) };
+        self.work.begin_again_on_snapshot(engine);
+        self.block = Block::default();
+        0
+    }
+
+    /// Has the first new step fail with what has interrupted a replay, if a savepoint is to outlive that.
+    /// The replay must still be finished, so only once.
+    fn blame_new_step(&mut self, error: &SqlError) -> bool {
+        let is_meant = self.guarded.take().is_some_and(|it| Some(it) == self.work.answers.given())
+            && self.work.answers.is_replaying()
+            && error.state != SqlState::DEADLOCK_DETECTED;
+        let Some(step) =
+            self.steps.get_mut(self.first).filter(|it| is_meant && !it.ends_transaction())
+        else {
+            return false;
+        };
+        (*step, self.patience) = (Step::Fail(error.clone()), Patience::default());
+        true
+    }
+
+    async fn attempt(
+        &mut self,
+        engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
+        start: usize,
+        access_set: &AccessSet,
+    ) -> Flow<Ended> {
+        if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
+            self.work.transaction.prefetch(access_set).await?;
+        }
+        if let Site::Forwarded(forwarded) = &self.site {
+            self.work.read_catalog(engine).await?;
+            forwarded.require_version(&self.work.catalog)?;
+        }
+        let identity = origin.as_ref().map(|origin| origin.identity);
+        let origin = origin.map(Origin::reborrow);
+        let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+        if start == 0 && executor.work.is_draft() {
+            Box::pin(prepare_draft(&mut executor)).await?;
+        }
+        let (mut failed, mut mark) = (None, executor.work.answers.mark());
+        let draft_began = executor.work.is_draft().then(|| engine.runtime().now());
+        for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
+            executor.work.step = position.saturating_sub(self.first);
+            let is_new = position >= self.first;
+            if position > self.first && step.setting().is_none() {
+                self.patience = Patience::of(&executor.work.configuration);
+            }
+            executor.make_room_for_step().await?;
+            executor.replay_patience = (!is_new).then_some(self.patience);
+            mark = executor.work.answers.mark();
+            match take_step(&mut self.block, step, is_new, &mut executor).await {
+                Ok(()) => {}
+                Err(Stop::Error(error)) => {
+                    answer_with(error, &mut executor)?;
+                    self.block.fail(executor.work);
+                    failed = position.checked_sub(self.first);
+                    if is_new {
+                        break;
+                    }
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        let commits = || self.block.ending(self.closes) == Ending::Committed;
+        if self.block.has_duties(executor.work)
+            && commits()
+            && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
+        {
+            if let Stop::Barred(hold) = &stop {
+                Box::pin(executor.outlast_hold(**hold)).await?;
+            }
+            let Stop::Error(error) = stop else { return Err(stop) };
+            // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
+            let last = self.steps[self.first..].last();
+            _ = last.is_some_and(|it| !it.is_framing()) && executor.work.answers.take_back(mark);
+            answer_with(error, &mut executor)?;
+            failed = Some(self.steps.len() - self.first);
+        }
+        let ending = self.block.ending(self.closes);
+        vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
+        if ending == Ending::Committed && executor.has_effects_to_commit() {
+            Box::pin(executor.commit_effects()).await?;
+        } else if executor.work.has_pending_setval() {
+            Box::pin(executor.secure_values(ending == Ending::Stays)).await?;
+            if ending != Ending::Stays {
+                // It is confirmed there, and must not be run again afterwards.
+                return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
+            }
+        }
+        if ending == Ending::Committed && executor.work.is_draft_with_changes() {
+            let commit = commit_draft(&mut executor, &mut self.phase);
+            return Box::pin(commit).await.map(|()| (ending, failed));
+        }
+        drop(executor);
+        self.conclude(engine, identity, ending).await.map(|()| (ending, failed))
+    }
+
+    /// Commits or confirms what has been run.
+    #[inline]
+    async fn conclude(
+        &mut self,
+        engine: &Engine,
+        identity: Option<&Identity>,
+        ending: Ending,
+    ) -> Flow<()> {
+        if ending == Ending::Stays {
+            self.work.weigh(engine, 0)?;
+        }
+        let is_away = self.site.is_remote() && ending != Ending::RolledBack;
+        assert!(!is_away, "invariant 7: it goes on here, but its statements ran on a hub");
+        if ending == Ending::Committed && self.work.transaction.has_writes() {
+            self.begin_commit();
+        }
+        let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
+        if transaction.is_batch()
+            && identity.is_none_or(|it| it.locks.is_empty())
+            && Box::pin(send_batch(engine, transaction, identity, commits)).await?
+        {
+            return Ok(());
+        }
+        match (commits, &self.site) {
+            (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
+            (true, _) => self.work.transaction.commit().await?,
+            _ if self.work.has_read() => self.work.transaction.confirm().await?,
+            _ => {}
+        }
+        if ending == Ending::Stays && self.work.tape.contests.is_open() {
+            Box::pin(self.work.end_contests(engine)).await?;
+        }
+        if ending == Ending::Stays && self.work.tape.has_holds() {
+            Box::pin(self.work.give_up_tables(engine)).await?;
+        }
+        Ok(())
+    }
+
+    fn begin_commit(&mut self) {
+        assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
+        self.phase = Phase::InDoubt;
+        if self.first > 0 {
+            self.work.transaction.commit_patiently();
+        }
+    }
+
+    /// Why [`Script::advance`] has no result, if it was dropped.
+    pub fn stop_when_given_up(&self) -> Stop {
+        if self.phase == Phase::InDoubt { Error::Unknown } else { Error::Unavailable }.into()
+    }
+
+    /// For a transaction that cannot go on. Its client sees an error in place of all the answers
+    /// that were held, and a block stays failed unless those steps would have ended it.
+    pub fn ending_when_lost(&mut self) -> Ending {
+        self.work.answers.abandon();
+        self.work.forget_unreserved_values();
+        self.work.held_cursors.clone_from(&self.work.tape.cursors);
+        let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
+        let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
+        if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
+    }
+
+    /// The first of the new steps whose answer has not left.
+    pub fn unanswered(&self) -> usize {
+        self.work.answered_steps
+    }
+
+    /// Delivers the answers of a transaction that stays open, and keeps what a replay would need.
+    pub fn keep_for_replay(
+        &mut self,
+        failed: Option<usize>,
+        engine: &Engine,
+        client: &mut dyn Client,
+    ) {
+        assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
+        self.work.make_promises(engine);
+        self.work.deliver(client, true);
+        let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
+        Step::announce(answered, &self.work.catalog);
+        failed.inspect(|_| self.work.tape.failures.note_failure(self.work.statement));
+        let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
+        self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
+        self.steps.extend(last);
+        self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
+        if self.work.has_outgrown_replay(engine) && !self.owes_a_run(engine) {
+            (self.steps, self.work.is_replayable) = (Vec::new(), false);
+            self.work.tape.forget_copies();
+            self.work.step_bytes = 0;
+        }
+    }
+}
+
+async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
+    executor.keep_other_drafts_out().await?;
+    executor.bar_readers_again().await?;
+    executor.prepare_for_newcomers().await
+}
+
+/// Must follow the last of the new steps. If it is a draft that stays open, they `began` then.
+#[inline]
+async fn vouch_for_answers(executor: &mut Executor<'_>, began: Option<Instant>) -> Flow<()> {
+    if executor.has_unsettled_absences() {
+        Box::pin(executor.settle_absences()).await?;
+    }
+    executor.work.answers.require_caught_up()?;
+    executor.require_effects()?;
+    let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_RUN);
+    if is_slow && executor.work.is_replayable {
+        Box::pin(Changer::new(executor).run_again_if_missed()).await?;
+    }
+    Ok(())
+}
+
+async fn take_step(
+    block: &mut Block,
+    step: &mut Step,
+    is_new: bool,
+    executor: &mut Executor<'_>,
+) -> Flow<()> {
+    let (statement, mark) = (executor.work.statement, executor.work.answers.mark());
+    let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
+    executor.is_in_step = true;
+    let outcome = match block.perform(step, executor).await {
+        Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
+        outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.has_unsettled_absences() => {
+            Box::pin(executor.settle_absences()).await.and(outcome)
+        }
+        outcome => outcome,
+    };
+    executor.is_in_step = false;
+    let outcome = match outcome {
+        Err(Stop::Interrupted(error)) if let Some(undo) = undo => {
+            // From now on the step is just its error, unless some of its rows have left.
+            if executor.work.answers.take_back(mark) {
+                executor.work.forget_step(undo);
+            } else {
+                // Those rows may show values that it has drawn and locks that it has taken.
+                executor.work.is_replayable = false;
+            }
+            executor.identity()?.canceller.reset();
+            (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
+            Err(Stop::Error(error))
+        }
+        outcome => outcome,
+    };
+    executor.check_order(outcome.is_ok()).await?;
+    outcome.and_then(|()| executor.follow_mode())
+}
+
+async fn wait_out_bar(step: &Step, hold: Hold, executor: &mut Executor<'_>) -> Flow<()> {
+    let is_query = !executor.work.expects_writes
+        && matches!(step, Step::Run(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
+    let identity = executor.identity().ok().filter(|_| is_query);
+    let _noted = identity.map(|it| it.activity.note_barred_query());
+    executor.outlast_hold(hold).await
+}
+
+async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
+    let targets = Vec::from_iter(executor.work.draft().targets.iter().copied());
+    let _excuse = executor.excuse_last_round(&targets);
+    let settled = Changer::new(executor).settle_draft().await?;
+    // Others' rows may have got values from its own sequences meanwhile.
+    executor.store_places().await?;
+    *phase = Phase::InDoubt;
+    settled.commit(executor).await
+}
+
+fn answer_with(mut error: SqlError, executor: &mut Executor<'_>) -> Flow<()> {
+    executor.redact(&mut error);
+    executor.work.answers.put(&Response::Error(error))
+}

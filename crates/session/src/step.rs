@@ -1,0 +1,595 @@
+//! What a client asked for, in a form that can be run again.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use conclave_execute::Engine;
+use conclave_execute::executor::{Executor, Interrupts};
+use conclave_execute::statement::Statement;
+use conclave_plan::bind::Binder;
+use conclave_plan::catalog::{Catalog, Object, Oid};
+use conclave_plan::memory::Reservation;
+use conclave_plan::plan::{Body, Expression, Moment, Plan};
+use conclave_plan::protocol::{Client, Field, Format, Formats, Response};
+use conclave_plan::stop::{Flow, Stop, error, fail};
+use conclave_syntax::ast;
+use conclave_syntax::ast::{CopyDirection, TransactionControl};
+use conclave_value::{
+    Cast, Coercion, Context, Result, SqlError, TimeZone, Type, Value, client_text, fuel,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A short text can stand for a large value, so the length of a message does not bound its arguments.
+const ARGUMENT_BYTES_MAX: usize = 256 << 20;
+/// So much is not charged for. A batch may have thousands of statements, so it is less than a grain.
+const ARGUMENT_BYTES_FREE: usize = 512;
+
+pub(super) enum Step {
+    /// Checks that a statement can be bound.
+    Parse(Arc<Prepared>),
+    /// Acknowledges a `Bind`.
+    Bind(Arc<Prepared>),
+    Close,
+    /// Describes a portal with these result formats, or else the statement itself.
+    Describe(Arc<Prepared>, Option<Formats>),
+    Run(Run),
+    /// Takes more rows from a portal.
+    Resume {
+        portal: u64,
+        limit: u32,
+    },
+    Fail(SqlError),
+}
+
+/// A statement as one session knows it.
+pub(super) struct Prepared {
+    pub statement: Arc<Statement>,
+    /// The plan whose parameters and columns the client has been told, and goes by.
+    announced: Arc<OnceLock<Arc<Plan>>>,
+    /// The same statement with the parameters that were announced, once it would infer others.
+    pinned: OnceLock<Arc<Self>>,
+    /// A named statement keeps the columns that it had when it was prepared.
+    is_named: bool,
+    reading: Mutex<Option<Box<Reading>>>,
+    /// After `DISCARD PLANS`, its next run reads its literals.
+    is_unread: AtomicBool,
+    /// That whose [`Reading::fixed`] this is.
+    original: Weak<Self>,
+}
+
+/// As in PostgreSQL, a prepared statement's literals keep the values with which they were read, until a
+/// change of what it uses, or of the list of schemas, has them read again.
+struct Reading {
+    plan: Arc<Plan>,
+    moment: Moment,
+    schemas: Vec<Oid>,
+    /// The same statement with those values, once it has been run where they would have others.
+    fixed: Option<Arc<Prepared>>,
+}
+
+impl Reading {
+    fn of(plan: &Arc<Plan>, catalog: &Catalog, context: &Context) -> Option<Box<Self>> {
+        plan.uses.has_moments().then(|| {
+            let schemas = schemas_of(catalog);
+            Box::new(Self { plan: plan.clone(), moment: Moment::of(context), schemas, fixed: None })
+        })
+    }
+
+    fn holds_in(&self, catalog: &Catalog) -> bool {
+        self.plan.is_for(catalog) && schemas_of(catalog) == self.schemas
+    }
+}
+
+fn schemas_of(catalog: &Catalog) -> Vec<Oid> {
+    let schemas = catalog.relations_from("").filter(|it| matches!(it, Object::Schema(_)));
+    schemas.map(Object::oid).collect()
+}
+
+pub(super) struct Run {
+    pub prepared: Arc<Prepared>,
+    pub arguments: Arguments,
+    pub formats: Formats,
+    pub sent: Sent,
+    /// The portal that keeps the rest, if only so many rows are wanted now. That may be none.
+    pub limit: Option<(u64, u32)>,
+    /// The portal that it is executed through.
+    pub portal: Option<u64>,
+    /// The plan last used, and the arguments as it wants them.
+    pub bound: Option<(Arc<Plan>, Vec<Value>)>,
+    /// The time zone in which those arguments were read.
+    pub zone: TimeZone,
+    /// A role's, for those arguments.
+    pub payment: Option<Box<Reservation>>,
+}
+
+/// What a statement's arguments are read with.
+#[derive(Clone, Copy)]
+pub(super) struct Surroundings<'a> {
+    pub engine: &'a Engine,
+    pub catalog: &'a Catalog,
+    pub context: &'a Context,
+    pub interrupts: Interrupts<'a>,
+}
+
+/// How the client asked for a statement to be run.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Sent {
+    AsPortal,
+    AsQuery,
+    /// In a simple query with other statements, which makes them an implicit transaction block.
+    InBlock,
+}
+
+impl Sent {
+    /// Whether the columns are described before the rows.
+    pub fn describes(self) -> bool {
+        self != Self::AsPortal
+    }
+}
+
+pub(super) enum Arguments {
+    Wire(Vec<Option<Bytes>>, Formats),
+    /// Literals taken out of the statement that is at this position in the text.
+    Lifted {
+        literals: Vec<Value>,
+        text: Bytes,
+        position: usize,
+    },
+    /// Those of an `EXECUTE` statement.
+    Expressions(Vec<ast::Expr>),
+    /// A `PREPARE` has none, but this is the statement that it names.
+    Naming(Arc<Prepared>),
+    /// They are of the right types already.
+    Values(Vec<Value>),
+}
+
+impl Step {
+    fn tree(&self) -> Option<&ast::Statement> {
+        match self {
+            Self::Parse(prepared) | Self::Bind(prepared) | Self::Describe(prepared, _) => {
+                prepared.statement.tree.as_ref()
+            }
+            Self::Run(run) => run.prepared.statement.tree.as_ref(),
+            Self::Close | Self::Resume { .. } | Self::Fail(_) => None,
+        }
+    }
+
+    /// The first statement of a batch that does more than control the transaction, or else the last.
+    pub fn main_text(steps: &[Self]) -> Option<&[u8]> {
+        let mut run = steps.iter().filter_map(|step| match step {
+            Self::Run(run) => Some(&run.prepared.statement),
+            _ => None,
+        });
+        let main = run.clone().find(|it| it.planned().is_some()).or_else(|| run.next_back());
+        main.map(|statement| statement.template.text.as_bytes())
+    }
+
+    /// The transaction control that this runs, or prepares to.
+    pub fn control(&self) -> Option<&TransactionControl> {
+        if let ast::Statement::Transaction(control) = self.tree()? { Some(control) } else { None }
+    }
+
+    /// The name and the value, if it is a `SET`.
+    pub fn setting(&self) -> Option<(&str, &str)> {
+        let ast::Statement::Set { name, value, .. } = self.tree()? else { return None };
+        Some((name, value.as_deref()?))
+    }
+
+    pub fn runs(&self, is_meant: impl Fn(&TransactionControl) -> bool) -> bool {
+        matches!(self, Self::Run(_)) && self.control().is_some_and(is_meant)
+    }
+
+    pub fn begins_transaction(&self) -> bool {
+        self.runs(|control| {
+            matches!(control, TransactionControl::Begin(_) | TransactionControl::Start(_))
+        })
+    }
+
+    pub fn ends_transaction(&self) -> bool {
+        self.runs(|control| {
+            matches!(control, TransactionControl::Commit | TransactionControl::Rollback)
+        })
+    }
+
+    /// Whether the client means to be in a block after these. It may prepare a `BEGIN` before it runs it.
+    pub fn leave_block_open(steps: &[Self]) -> bool {
+        use TransactionControl::{Begin, Start};
+        let mut last = steps.iter().rev().take_while(|step| !step.ends_transaction());
+        last.any(|step| matches!(step.control(), Some(Begin(_) | Start(_))))
+    }
+
+    pub fn is_copy_in(&self) -> bool {
+        matches!((self, self.tree()), (Self::Run(_), Some(ast::Statement::Copy(copy))) if matches!(copy.direction, CopyDirection::In { .. }))
+    }
+
+    /// Whether it only prepares for or describes a statement, and so need not be run again.
+    pub fn is_framing(&self) -> bool {
+        matches!(self, Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Describe(..))
+    }
+
+    /// Whether a transaction that has failed accepts it.
+    pub fn is_way_out(&self) -> bool {
+        use TransactionControl::{Commit, Rollback, RollbackTo};
+        matches!(self, Self::Close | Self::Fail(_))
+            || matches!(self.control(), Some(Commit | Rollback | RollbackTo(_)))
+    }
+
+    /// The cursor whose columns this asks for.
+    pub fn described_cursor(&self) -> Option<&str> {
+        match (self, self.tree()?) {
+            (Self::Describe(..), ast::Statement::Fetch { name, gives_rows: true, .. }) => {
+                Some(name)
+            }
+            _ => None,
+        }
+    }
+
+    /// The statement whose plan a framing step needs.
+    pub fn to_be_planned(&self) -> Option<&Prepared> {
+        match self {
+            Self::Parse(prepared) | Self::Describe(prepared, _) => {
+                prepared.statement.planned().map(|_| &**prepared)
+            }
+            _ => None,
+        }
+    }
+
+    /// The answers to a framing step.
+    pub fn frame(
+        &self,
+        catalog: &Catalog,
+        context: &Context,
+    ) -> Result<impl Iterator<Item = Response<'static>> + use<>> {
+        let plan = self.to_be_planned().map(|prepared| prepared.plan(catalog)).transpose()?;
+        if let (Self::Parse(prepared) | Self::Describe(prepared, _), Some(plan)) = (self, &plan)
+            && (prepared.is_named || matches!(self, Self::Describe(_, None)))
+        {
+            prepared.announced.get_or_init(|| plan.clone());
+        }
+        if let (Self::Parse(prepared), Some(plan)) = (self, &plan) {
+            *prepared.reading.lock() = Reading::of(plan, catalog, context);
+        }
+        let answers = match self {
+            Self::Parse(_) => [Some(Response::ParseComplete), None],
+            Self::Bind(_) => [Some(Response::BindComplete), None],
+            Self::Describe(prepared, formats) => {
+                let statement = &prepared.statement;
+                let types =
+                    plan.as_ref().map_or(&statement.template.types, |plan| &plan.parameters);
+                let fields = plan.as_ref().map_or_else(
+                    || super::command::fields_of(statement),
+                    |plan| result_fields(plan),
+                );
+                let columns =
+                    |fields| Response::RowDescription(fields, formats.clone().unwrap_or_default());
+                let parameters =
+                    formats.is_none().then(|| Response::ParameterDescription(types.clone()));
+                [parameters, Some(fields.map_or(Response::NoData, columns))]
+            }
+            _ => [Some(Response::CloseComplete), None],
+        };
+        Ok(answers.into_iter().flatten())
+    }
+
+    /// For steps whose answers leave. A portal that is described and not yet run must keep its columns.
+    pub fn announce(steps: &[Self], catalog: &Catalog) {
+        let mut run: Option<&Arc<Prepared>> = None;
+        for step in steps.iter().rev() {
+            match step {
+                Self::Run(later) => run = Some(&later.prepared),
+                Self::Describe(prepared, Some(_))
+                    if run.is_none_or(|run| !Arc::ptr_eq(run, prepared))
+                        && let Some(Ok(plan)) = step.to_be_planned().map(|it| it.plan(catalog)) =>
+                {
+                    prepared.announced.get_or_init(|| plan);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Answers a way out of a transaction that is already gone.
+    pub fn answer_without_transaction(&self, client: &mut dyn Client) {
+        match self {
+            Self::Run(_) => client.send(Response::Complete("ROLLBACK")),
+            _ => self
+                .frame(&Catalog::default(), &Context::default())
+                .into_iter()
+                .flatten()
+                .for_each(|response| client.send(response)),
+        }
+    }
+
+    /// The statement that this uses or names, if nobody has paid for it.
+    pub fn unpaid_statement(&self) -> Option<&Statement> {
+        match self {
+            Self::Parse(prepared)
+            | Self::Run(
+                Run { arguments: Arguments::Naming(prepared), .. } | Run { prepared, .. },
+            ) => Some(&*prepared.statement).filter(|it| !it.is_paid()),
+            _ => None,
+        }
+    }
+
+    /// Roughly the memory that keeping it takes.
+    pub fn size(&self) -> usize {
+        let Self::Run(run) = self else { return size_of::<Self>() };
+        let is_shared =
+            Arc::strong_count(&run.prepared.statement) > 1 || Arc::strong_count(&run.prepared) > 1;
+        let statement = if is_shared { 0 } else { 64 * run.prepared.statement.template.text.len() };
+        let arguments = run.bound.iter().flat_map(|(_, values)| values).map(Value::memory_size);
+        size_of::<Self>() + statement + 3 * arguments.sum::<usize>()
+    }
+}
+
+/// The columns of the rows that a statement answers with. Those of a `COPY` come another way.
+pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
+    plan.fields.clone().filter(|_| !matches!(plan.body, Body::CopyOut(..)))
+}
+
+impl Prepared {
+    fn of(statement: Arc<Statement>, is_named: bool) -> Self {
+        let (announced, pinned, reading, is_unread, original) = Default::default();
+        Self { statement, announced, pinned, is_named, reading, is_unread, original }
+    }
+
+    pub fn new(statement: Arc<Statement>) -> Arc<Self> {
+        Arc::new(Self::of(statement, false))
+    }
+
+    pub fn named(statement: Arc<Statement>) -> Arc<Self> {
+        Arc::new(Self::of(statement, true))
+    }
+
+    /// What takes its place after `DISCARD PLANS`, unless it has had no use since the last. Earlier steps
+    /// keep this one, so that they mean the same if they are run again.
+    pub fn with_literals_unread(self: &Arc<Self>) -> Option<Arc<Self>> {
+        (Arc::strong_count(self) > 1 || !self.is_unread.load(Relaxed)).then(|| {
+            let fresh = Self::of(self.statement.clone(), self.is_named);
+            Arc::new(Self { announced: self.announced.clone(), is_unread: true.into(), ..fresh })
+        })
+    }
+
+    /// Whether the statement can be prepared and described by this catalog, with no more to pay.
+    pub fn fits(&self, catalog: &Catalog, is_charged: bool) -> bool {
+        let plan = Interrupts::Nothing.run(|| self.plan(catalog));
+        matches!(plan, Ok(Ok(plan)) if !(is_charged && plan.is_unpaid()))
+    }
+
+    /// Makes the plan that the executor's catalog gives, and charges a role for it.
+    pub fn pay(&self, executor: &Executor) -> Flow<()> {
+        if self.statement.planned().is_none() {
+            return Ok(());
+        }
+        let plan = executor.interrupts().run(|| self.statement.plan(executor.catalog()))??;
+        if self.is_named {
+            plan.pay_even_if_small(executor.engine)?;
+        }
+        Ok(self.statement.pay_for(&plan, executor.engine)?)
+    }
+
+    /// What stands for it in this catalog, if a change of schema would give its parameters other types
+    /// than its client goes by.
+    fn stand_in(&self, catalog: &Catalog) -> Option<&Arc<Self>> {
+        let (told, plan) = (self.announced.get()?, self.statement.plan(catalog).ok()?);
+        if Arc::ptr_eq(told, &plan) || told.parameters == plan.parameters {
+            return None;
+        }
+        // A user's type is inferred anew, since it may gain labels.
+        let lasting = |&it: &Type| if it.user().is_some() { Type::Unknown } else { it };
+        let types = Vec::from_iter(told.parameters.iter().map(lasting));
+        if types == self.statement.template.types {
+            return None;
+        }
+        Some(
+            self.pinned
+                .get_or_init(|| Arc::new(self.with_statement(self.statement.with_types(types)))),
+        )
+    }
+
+    /// What stands for it in this context, if its literals were read as other values.
+    fn as_read(self: &Arc<Self>, catalog: &Catalog, context: &Context) -> Option<Arc<Self>> {
+        if let Some(original) = self.original.upgrade() {
+            return Some(original.as_read(catalog, context).unwrap_or(original));
+        }
+        let mut guard = self.reading.lock();
+        if self.is_unread.load(Relaxed) || !guard.as_ref()?.holds_in(catalog) {
+            *guard = Reading::of(&self.statement.plan(catalog).ok()?, catalog, context);
+            self.is_unread.store(false, Relaxed);
+            return None;
+        }
+        let Reading { plan, moment, fixed, .. } = guard.as_deref_mut()?;
+        let new = || {
+            let fixed = self.with_statement(self.statement.read_at(moment.clone()));
+            Arc::new(Self { original: Arc::downgrade(self), ..fixed })
+        };
+        (!moment.agrees_with(context, &plan.uses.moments))
+            .then(|| fixed.get_or_insert_with(new).clone())
+    }
+
+    fn with_statement(&self, statement: Arc<Statement>) -> Self {
+        let announced = Arc::new(OnceLock::clone(&self.announced));
+        Self { announced, ..Self::of(statement, self.is_named) }
+    }
+
+    fn plan(&self, catalog: &Catalog) -> Result<Arc<Plan>> {
+        let plan = self.statement.plan(catalog)?;
+        if self.announced.get().is_some_and(|told| !Arc::ptr_eq(told, &plan))
+            && let Some(pinned) = self.stand_in(catalog)
+        {
+            return pinned.plan(catalog);
+        }
+        match self.announced.get() {
+            Some(told)
+                if !Arc::ptr_eq(told, &plan)
+                    && (told.fields != plan.fields || told.parameters != plan.parameters) =>
+            {
+                fail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            }
+            _ => Ok(plan),
+        }
+    }
+}
+
+impl Run {
+    pub fn simple(prepared: Arc<Prepared>, arguments: Arguments) -> Self {
+        Self {
+            prepared,
+            arguments,
+            formats: Formats::default(),
+            sent: Sent::AsQuery,
+            limit: None,
+            portal: None,
+            bound: None,
+            zone: TimeZone::UTC,
+            payment: None,
+        }
+    }
+
+    /// Makes `bound` fit this catalog and context.
+    pub fn bind(&mut self, around: Surroundings) -> Flow<(&Arc<Plan>, &[Value])> {
+        let Surroundings { catalog, context, interrupts, .. } = around;
+        // A stand-in's plan outlives a change of schema that has its literals read again.
+        let may_keep = self.zone.name() == context.zone.name()
+            && self.prepared.statement.template.read_at.is_none();
+        let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
+        if !self.bound.as_ref().is_some_and(is_current) {
+            if let Some(fixed) = interrupts.run(|| self.prepared.as_read(catalog, context))? {
+                self.prepared = fixed;
+            }
+            if let Some(pinned) = interrupts.run(|| self.prepared.stand_in(catalog).cloned())? {
+                self.prepared = pinned;
+            }
+            self.bound = Some(match self.bind_afresh(around) {
+                Err(Stop::Error(_)) if matches!(self.arguments, Arguments::Lifted { .. }) => {
+                    self.bind_unlifted(around)?
+                }
+                bound => bound?,
+            });
+            self.zone = context.zone.clone();
+        }
+        let (plan, arguments) = self.bound.as_ref().expect("it was just bound");
+        Ok((plan, arguments))
+    }
+
+    /// The statement as it was written is always right, and its errors have their true positions.
+    fn bind_unlifted(&mut self, around: Surroundings) -> Flow<(Arc<Plan>, Vec<Value>)> {
+        if let Arguments::Lifted { text, position, .. } = &self.arguments {
+            let text = client_text(text)?;
+            let mut parsed = around.interrupts.run(|| conclave_syntax::parse_paced(text))??;
+            let parsed = parsed.swap_remove(*position);
+            (self.prepared, self.arguments) =
+                (Prepared::new(Statement::of(parsed, Vec::new())), Arguments::Values(Vec::new()));
+        }
+        self.bind_afresh(around)
+    }
+
+    fn bind_afresh(&mut self, around: Surroundings) -> Flow<(Arc<Plan>, Vec<Value>)> {
+        let Surroundings { catalog, interrupts, .. } = around;
+        let (plan, count) = interrupts.run(|| match &self.arguments {
+            Arguments::Wire(values, _) => (self.prepared.plan(catalog), values.len()),
+            Arguments::Expressions(exprs) => (self.prepared.plan(catalog), exprs.len()),
+            Arguments::Lifted { literals: values, .. } | Arguments::Values(values) => {
+                (self.prepared.statement.plan(catalog), values.len())
+            }
+            Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
+        })?;
+        let plan = plan?;
+        let required = plan.parameters.len();
+        match &self.arguments {
+            _ if count == required => {}
+            Arguments::Wire(..) => {
+                fail!(
+                    PROTOCOL_VIOLATION,
+                    "bind message supplies {count} parameters, but prepared statement requires {required}"
+                )
+            }
+            Arguments::Expressions(_) => {
+                fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement")
+            }
+            _ => fail!(UNDEFINED_PARAMETER, "there is no parameter ${required}"),
+        }
+        if !self.formats.fits(plan.fields.as_ref().map_or(self.formats.0.len(), Vec::len)) {
+            fail!(PROTOCOL_VIOLATION, "bind message has a wrong number of result formats");
+        }
+        let mut expressions = Vec::new();
+        if let Arguments::Expressions(exprs) = &self.arguments {
+            expressions = interrupts.run(|| {
+                let mut binder = Binder::new(catalog, Vec::new());
+                exprs.iter().map(|it| binder.value(it, None)).collect::<Result<_>>()
+            })??;
+        }
+        self.payment = None;
+        let read = || self.read_arguments(&plan.parameters, &expressions, around);
+        let (values, payment) = interrupts.run(read)??;
+        self.payment = payment;
+        Ok((plan, values))
+    }
+
+    /// Each is paid for before the next is made.
+    fn read_arguments(
+        &self,
+        types: &[Type],
+        expressions: &[Expression],
+        Surroundings { engine, context, .. }: Surroundings,
+    ) -> Result<(Vec<Value>, Option<Box<Reservation>>)> {
+        let (mut values, mut bytes, mut payment) = (Vec::with_capacity(types.len()), 0, None);
+        for (position, &base) in types.iter().enumerate() {
+            let value = self.argument(position, base, expressions, context)?;
+            fuel::burn(value.memory_size())?;
+            bytes += value.memory_size();
+            if bytes > ARGUMENT_BYTES_MAX {
+                fail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "the arguments of a statement take more than {ARGUMENT_BYTES_MAX} bytes"
+                );
+            } else if bytes > ARGUMENT_BYTES_FREE && engine.role().is_some() {
+                let payment = payment.get_or_insert_with(|| Box::new(Reservation::new(engine)));
+                payment.resize_for_statement(bytes)?;
+            }
+            values.push(value);
+        }
+        Ok((values, payment))
+    }
+
+    fn argument(
+        &self,
+        position: usize,
+        base: Type,
+        expressions: &[Expression],
+        context: &Context,
+    ) -> Result<Value> {
+        match &self.arguments {
+            Arguments::Wire(values, formats) => match (&values[position], formats.of(position)) {
+                (None, _) => Ok(Value::Null),
+                (Some(bytes), Format::Text) => Value::from_text(base, client_text(bytes)?, context),
+                (Some(bytes), Format::Binary) => Value::from_binary(base, bytes),
+            },
+            Arguments::Lifted { literals, .. } => match &literals[position] {
+                Value::Text(text) => Value::from_text(base, text, context),
+                other => Ok(other.clone()),
+            },
+            Arguments::Expressions(exprs) => {
+                let value = &expressions[position];
+                let is_literal =
+                    matches!(exprs[position].kind, ast::ExprKind::Literal(_, Type::Unknown));
+                let found = if is_literal { Type::Unknown } else { value.base() };
+                let mismatch = || {
+                    error!(
+                        DATATYPE_MISMATCH,
+                        "parameter ${} of type {found} cannot be coerced to {base}",
+                        position + 1
+                    )
+                };
+                Cast::find(found, base, Coercion::Assignment)
+                    .ok_or_else(mismatch)?
+                    .apply(value.evaluate(&[], context)?, context)
+            }
+            Arguments::Values(values) => Ok(values[position].clone()),
+            Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the drafts of
+//! dead instances have announced.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::executor::{Tenancies, is_abandoned};
+use conclave_execute::large::newcomers::remove_void_announcements;
+use conclave_execute::{Engine, WeakEngine};
+use conclave_plan::catalog::{Object, TEMPORARY_PREFIX};
+use conclave_plan::protocol::{
+    Client, CopyInput, Disconnected, Request, Response, TransactionStatus, User,
+};
+use futures::future::BoxFuture;
+
+use crate::Session;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs for as long as `engine` lives. What fails is tried again in the next round.
+pub(crate) async fn sweep_temporary_schemas(
+    runtime: conclave_runtime::Runtime,
+    tenancies: Arc<Tenancies>,
+    engine: WeakEngine,
+) {
+    loop {
+        let has_ended = runtime.timeout(INTERVAL, tenancies.has_ended.notified()).await.is_ok();
+        let Some(engine) = engine.upgrade() else { return };
+        if has_ended {
+            // The session's last commit may be news even here.
+            _ = engine.current_catalog().await;
+        }
+        remove_void_announcements(&engine).await;
+        let catalog = engine.latest_catalog();
+        let abandoned =
+            catalog.relations_from(TEMPORARY_PREFIX).filter_map(|object| match object {
+                Object::Schema(schema) if is_abandoned(schema, &engine) => {
+                    Some(schema.name.as_str())
+                }
+                _ => None,
+            });
+        for name in Vec::from_iter(abandoned) {
+            drop_schema(&engine, name).await;
+        }
+    }
+}
+
+async fn drop_schema(engine: &Engine, name: &str) {
+    let user =
+        User { name: engine.settings().administrator.as_str().into(), is_administrator: true };
+    let mut session = Session::new(user, "", &[]).expect("no option can be wrong");
+    let query = Request::Query(format!("DROP SCHEMA IF EXISTS {name} CASCADE").into());
+    _ = session.run(Some(engine), &mut vec![query], &mut Log).await;
+    _ = engine.current_catalog().await;
+}
+
+/// A client that only logs errors.
+struct Log;
+
+impl Client for Log {
+    fn send(&mut self, response: Response<'_>) {
+        if let Response::Error(error) = response {
+            tracing::warn!(%error, "could not drop a temporary schema");
+        }
+    }
+
+    fn ready(&mut self, _: TransactionStatus) {}
+
+    fn flush(&mut self) -> BoxFuture<'_, Result<(), Disconnected>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn copy_input(&mut self) -> BoxFuture<'_, Result<CopyInput, Disconnected>> {
+        Box::pin(async { Err(Disconnected) })
+    }
+}

@@ -1,0 +1,121 @@
+//! The check notices damage that is done behind SQL's back.
+
+use conclave_routing::Router;
+use conclave_session::Settings;
+use conclave_simulator::simulate;
+use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId, testing};
+
+use crate::connection::Connection;
+
+#[test]
+fn a_row_that_is_changed_without_its_index_is_found() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            (
+                conclave_session::start(runtime, Router::small(&database), Settings::default()),
+                database,
+            )
+        };
+        let cluster = testing::start(&world, 1, Default::default(), open).await;
+        let (engine, database) = cluster.next_life(1).await.layers;
+        let mut connection = Connection::new(engine.clone(), "conclave", true);
+        connection.run("CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE CHECK (n > id))").await;
+        connection.run("INSERT INTO t VALUES (1, 2), (2, 3)").await;
+        assert_eq!(engine.check().await, Ok(Vec::new()));
+
+        let mut transaction = database.begin();
+        let all =
+            |tree, prefix: &[u8]| Cursor::prefix(tree, prefix, Direction::Forward, Intent::Write);
+        let tree = first_tree(&mut transaction).await;
+        let rows = transaction.scan(&mut all(tree, &[]), 2).await.unwrap();
+        transaction.put(tree, rows.get(1).unwrap().0, rows.get(0).unwrap().1).unwrap();
+        transaction.commit().await.unwrap();
+
+        let problems = engine.check().await.unwrap();
+        assert!(problems[0].contains("violates check constraint \"t_check\""), "{problems:?}");
+        assert!(problems[1].contains("index t_n_key does not match"), "{problems:?}");
+    });
+}
+
+/// The tree of the table whose name comes first. Its entry begins with its kind, oid, name and tree.
+async fn first_tree(transaction: &mut Transaction) -> TreeId {
+    let mut all = Cursor::prefix(TreeId::ROOT, &[1], Direction::Forward, Intent::Read);
+    let entries = transaction.scan(&mut all, 1).await.unwrap();
+    let ((_, _, _, tree), _): ((u8, u32, &str, TreeId), _) =
+        conclave_types::codec::decode_prefix(entries.get(0).unwrap().1).unwrap();
+    tree
+}
+
+#[test]
+fn orphans_and_wrong_generated_values_are_found_even_during_a_rename() {
+    simulate(0..1, |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            (
+                conclave_session::start(runtime, Router::small(&database), Settings::default()),
+                database,
+            )
+        };
+        let cluster = testing::start(&world, 1, Default::default(), open).await;
+        let (engine, database) = cluster.next_life(1).await.layers;
+        let mut connection = Connection::new(engine.clone(), "conclave", true);
+        connection
+            .run(
+                "CREATE TABLE a (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED);
+                INSERT INTO a SELECT generate_series(1, 20000);
+                CREATE TABLE z (id int REFERENCES a); INSERT INTO z VALUES (1), (1), (2), (NULL)",
+            )
+            .await;
+        assert_eq!(engine.check().await, Ok(Vec::new()));
+
+        let mut transaction = database.begin();
+        let tree = first_tree(&mut transaction).await;
+        let mut all = Cursor::prefix(tree, &[], Direction::Forward, Intent::Write);
+        let rows = transaction.scan(&mut all, 2).await.unwrap();
+        transaction.put(tree, rows.get(1).unwrap().0, rows.get(0).unwrap().1).unwrap();
+        transaction.delete(tree, rows.get(0).unwrap().0).unwrap();
+        transaction.commit().await.unwrap();
+
+        // The check lists the tables first, and is then held up until one has been renamed.
+        let mut check = std::pin::pin!(engine.check());
+        for _ in 0..2 {
+            assert!(futures::future::poll_immediate(&mut check).await.is_none());
+            world.sleep(std::time::Duration::from_millis(10)).await;
+        }
+        connection.run("ALTER TABLE z RENAME TO y").await;
+        let problems = check.await.unwrap();
+        assert!(problems[0].contains("generated column \"twice\""), "{problems:?}");
+        assert!(problems[1].contains("table y has 2 rows whose foreign key"), "{problems:?}");
+    });
+}
+
+#[test]
+fn a_catalog_of_an_unknown_format_is_refused() {
+    assert_format_is_refused(99);
+}
+
+/// Its views and defaults could call a user's function in place of a built-in one.
+#[test]
+fn a_catalog_of_the_last_format_is_refused() {
+    assert_format_is_refused(7);
+}
+
+fn assert_format_is_refused(format: u8) {
+    simulate(0..1, move |world| async move {
+        let open = async |runtime, database: conclave_transaction::Database| {
+            (
+                conclave_session::start(runtime, Router::small(&database), Settings::default()),
+                database,
+            )
+        };
+        let cluster = testing::start(&world, 1, Default::default(), open).await;
+        let (engine, database) = cluster.next_life(1).await.layers;
+        let mut transaction = database.begin();
+        transaction.put(TreeId::ROOT, &[0], &[&[format][..], &[0; 12]].concat()).unwrap();
+        transaction.commit().await.unwrap();
+
+        let error = engine.check().await.unwrap_err();
+        assert!(error.message.starts_with(&format!("the catalog has format {format},")), "{error}");
+        let mut connection = Connection::new(engine, "conclave", true);
+        assert_eq!(connection.refusal("CREATE TABLE t (id int)").await, "XX001");
+    });
+}

@@ -1,0 +1,251 @@
+//! A transaction that keeps losing a block of a sequence to others' draws has them wait.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use conclave_session::Engine;
+use conclave_simulator::{World, simulate};
+use conclave_transaction::testing::Cluster;
+use futures::future::{join, join_all};
+
+use crate::connection::Connection;
+use crate::{assert_sound, connect, pair, start};
+
+const SETUP: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextval('s'));
+    CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0)";
+const RESERVE: &str = "SELECT setval('s', nextval('s') + 99)";
+const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
+const HELD: &str = "sql: a starving transaction held a sequence";
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Given(RefCell<BTreeSet<i64>>);
+
+impl Given {
+    /// Runs the steps, whose numbers each end a block of this length.
+    async fn take(&self, client: &mut Connection, steps: &[&str], length: i64) {
+        for step in steps {
+            for end in client.run(step).await.split(' ').flat_map(str::parse::<i64>) {
+                let is_new = (end + 1 - length..=end).all(|it| self.0.borrow_mut().insert(it));
+                assert!(is_new, "given twice: {end}");
+            }
+        }
+    }
+
+    /// Does the `work` while both instances keep drawing, with no error. Returns their longest wait.
+    async fn beside_draws(
+        &self,
+        (world, cluster): (&World, &Cluster<Engine>),
+        (steps, pause): (&[&str], Duration),
+        work: impl Future<Output = ()>,
+    ) -> Duration {
+        let (is_done, longest) = (Cell::new(false), Cell::new(Duration::ZERO));
+        let draw = async |node| {
+            let mut client = connect(cluster, node).await;
+            while !is_done.get() {
+                let began = world.elapsed();
+                self.take(&mut client, steps, 1).await;
+                longest.update(|it| it.max(world.elapsed() - began));
+                world.sleep(pause).await;
+            }
+        };
+        let work = async {
+            world.sleep(pause * 10).await;
+            work.await;
+            is_done.set(true);
+        };
+        join(work, join_all([1, 2].map(draw))).await;
+        longest.get()
+    }
+}
+
+#[test]
+fn blocks_are_reserved_beside_draws_that_never_pause() {
+    for draw in ["SELECT nextval('s')", INSERT] {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, _) = pair(&world).await;
+            a.run(SETUP).await;
+            let given = Given::default();
+            let reserve = async |(node, steps): (u16, &[&str])| {
+                let mut client = connect(&cluster, node).await;
+                for _ in 0..3 {
+                    given.take(&mut client, steps, 100).await;
+                }
+            };
+            let reservers: [(_, &[_]); _] =
+                [(1, &[RESERVE]), (2, &[RESERVE]), (2, &["BEGIN", RESERVE, "COMMIT"])];
+            let work = async { _ = join_all(reservers.map(reserve)).await };
+            let pause = Duration::from_micros(100);
+            let longest = given.beside_draws((&world, &cluster), (&[draw], pause), work).await;
+            assert!(longest < 2 * SECOND, "{longest:?}");
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn slow_and_large_transactions_reserve_their_blocks_in_the_end() {
+    let fill = "CREATE TEMP TABLE u AS SELECT generate_series(1, 4000) n";
+    for more in ["SELECT pg_sleep(3)", "LOCK account; SELECT pg_sleep(1)", fill] {
+        simulate(0..1, move |world| async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            let (given, text) =
+                (Given::default(), format!("{RESERVE}; {more}; SELECT pg_sleep(1)"));
+            let steps = [&*text];
+            let both = join(given.take(&mut a, &steps, 100), given.take(&mut b, &steps, 100));
+            let work = async { _ = both.await };
+            given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
+            assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+/// In PostgreSQL no draw waits, so there is no cycle. Only the run under the hold asks for the lock.
+#[test]
+fn a_draw_under_a_lock_that_the_holder_needs_is_no_deadlock() {
+    for lock in ["SELECT pg_advisory_xact_lock(1) FROM", "DELETE FROM"] {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            let (given, lock) = (Given::default(), format!("{lock} account WHERE id = 2"));
+            let text = format!(
+                "BEGIN; DO $$ DECLARE first bigint := nextval('s'); BEGIN PERFORM pg_sleep(1);
+                EXECUTE '{lock}'; PERFORM setval('s', first + 9); END $$"
+            );
+            let work = async {
+                let hinder = async {
+                    world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                    world.sleep(SECOND / 2).await;
+                    b.run("INSERT INTO account VALUES (2, 0)").await;
+                    given.take(&mut b, &["BEGIN", &lock, INSERT, "COMMIT"], 1).await;
+                };
+                join(given.take(&mut a, &[&text, "COMMIT"], 1), hinder).await;
+            };
+            given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
+        });
+    }
+}
+
+/// Its run under the hold does not come to the `setval`, and its client then falls silent.
+#[test]
+fn a_sequence_is_not_held_while_its_transaction_is_idle() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        let text = "BEGIN; DO $$ DECLARE first bigint := nextval('s'); BEGIN PERFORM pg_sleep(1);
+            IF (SELECT n FROM account) = 0 THEN PERFORM setval('s', first + 9); END IF; END $$";
+        let work = async {
+            let dissuade = async {
+                world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                b.run("UPDATE account SET n = 1").await;
+            };
+            join(a.run(text), dissuade).await;
+            world.sleep(5 * SECOND).await;
+            a.run("COMMIT").await;
+        };
+        let (given, draws) = (Given::default(), (&[INSERT][..], SECOND / 4));
+        let longest = given.beside_draws((&world, &cluster), draws, work).await;
+        assert!(longest < 3 * SECOND, "{longest:?}");
+    });
+}
+
+#[test]
+fn draws_go_on_when_the_holder_dies() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut a = connect(&cluster, 3).await;
+        a.run(SETUP).await;
+        let text = format!("{RESERVE}; SELECT pg_sleep(1)");
+        let work = async {
+            let kill = async {
+                world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                world.sleep(SECOND / 2).await;
+                cluster.node(3).kill();
+            };
+            tokio::select! {
+                biased;
+                () = kill => {}
+                _ = a.run(&text) => panic!("it has held nothing"),
+            }
+        };
+        Given::default().beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
+    });
+}
+
+/// Returns how the reservation of a role with these rights on `t` has ended, and the longest wait of an insert.
+async fn reserve_as_role(world: World, rights: &str) -> (Option<String>, Duration) {
+    let (cluster, mut a, _) = pair(&world).await;
+    let grants = format!("GRANT ALL ON s TO guest; GRANT {rights} ON t TO guest");
+    a.run(&format!("{SETUP}; CREATE ROLE guest LOGIN; {grants}")).await;
+    let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+    let (given, mut error) = (Given::default(), None);
+    let text = format!("SET statement_timeout = 6000; {RESERVE}; SELECT pg_sleep(1)");
+    let work = async { error = guest.query(&text).await.err() };
+    let longest = given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
+    (error, longest)
+}
+
+#[test]
+fn a_role_holds_a_sequence_only_if_it_could_lock_the_tables_that_draw_from_it() {
+    simulate(0..1, |world| async { assert_eq!(reserve_as_role(world, "UPDATE").await.0, None) });
+    simulate(0..1, |world| async {
+        assert!(reserve_as_role(world, "INSERT").await.1 < SECOND / 4)
+    });
+}
+
+#[test]
+#[should_panic(expected = "it starves")]
+fn known_issue_any_role_can_reserve_a_block_beside_steady_draws() {
+    simulate(0..1, |world| async {
+        assert_eq!(reserve_as_role(world, "INSERT").await.0, None, "it starves");
+    });
+}
+
+#[test]
+fn large_work_holds_no_sequence_of_a_table_that_it_only_reads() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("SET statement_timeout = 6000").await;
+        let text = format!("LOCK account; {RESERVE}; SELECT count(*) FROM t; SELECT pg_sleep(1)");
+        let (given, work) = (Given::default(), async { _ = a.query(&text).await });
+        let longest = given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
+        assert!(longest < SECOND / 4, "{longest:?}");
+    });
+}
+
+/// Each reads so much that it soon takes a turn, which has the leaves of the sequence and of the catalog.
+#[test]
+fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
+    let coverage = simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        let text = format!(
+            "DO $$ BEGIN FOR i IN 1..150 LOOP PERFORM FROM account WHERE id = i; END LOOP; END $$;
+            UPDATE account SET n = n + 1 WHERE id = 1; {RESERVE}"
+        );
+        let (given, is_done) = (Given::default(), Cell::new(false));
+        let reserve = async |_| {
+            let mut client = connect(&cluster, 1).await;
+            given.take(&mut client, &[&*text; 4], 100).await;
+        };
+        let work = async {
+            join_all((0..2).map(reserve)).await;
+            is_done.set(true);
+        };
+        let pay = async |node| {
+            let mut client = connect(&cluster, node).await;
+            while !is_done.get() {
+                let began = world.elapsed();
+                client.run("UPDATE account SET n = n + 1 WHERE id = 1").await;
+                assert!(world.elapsed() - began < SECOND / 2, "a payment has waited");
+                world.sleep(SECOND / 500).await;
+            }
+        };
+        join(work, join_all([1, 2].map(pay))).await;
+    });
+    coverage.assert_reached(&["transaction: narrowed a turn that was in its own way"]);
+}

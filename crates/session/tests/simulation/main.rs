@@ -1,0 +1,86 @@
+//! Sessions on whole clusters in the simulator. What single statements answer is compared with
+//! PostgreSQL elsewhere; these tests are about time, concurrency and failure.
+
+#![recursion_limit = "256"] // A session's future nests those of all the layers below.
+
+mod activity;
+mod check;
+mod connection;
+mod contests;
+mod identities;
+mod interruptions;
+mod large_work;
+mod ledger;
+mod limits;
+mod loads;
+mod locks;
+mod long_replies;
+mod mutations;
+mod plans;
+mod privileges;
+mod remote_sessions;
+mod replays;
+mod reports;
+mod rights;
+mod schema;
+mod sequence_places;
+mod sequences;
+mod sessions;
+mod shown_values;
+mod signals;
+mod spools;
+mod stored_types;
+mod surplus;
+mod transactions;
+mod waits;
+
+use conclave_routing::Router;
+use conclave_session::{Engine, Settings};
+use conclave_simulator::World;
+use conclave_transaction::testing::{self, Cluster};
+
+use crate::connection::Connection;
+
+/// Makes bulk loads, holds and streaming happen with little data.
+fn small_settings() -> Settings {
+    Settings {
+        load_threshold_bytes: 16 << 10,
+        small_table_rows: 50,
+        stream_chunk_bytes: 1 << 10,
+        held_answer_bytes: 4 << 10,
+        operator_memory_bytes: 2 << 20,
+        ..Settings::default()
+    }
+}
+
+async fn start(world: &World, nodes: u16) -> Cluster<Engine> {
+    start_with(world, nodes, conclave_transaction::Settings::small()).await
+}
+
+async fn start_with(
+    world: &World,
+    nodes: u16,
+    settings: conclave_transaction::Settings,
+) -> Cluster<Engine> {
+    let open = async |runtime, database| {
+        conclave_session::start(runtime, Router::small(&database), small_settings())
+    };
+    let cluster = testing::start(world, nodes, settings, open).await;
+    cluster.whole().await;
+    cluster
+}
+
+async fn connect(cluster: &Cluster<Engine>, node: u16) -> Connection {
+    Connection::new(cluster.next_life(node).await.layers, "conclave", true)
+}
+
+/// Two connections, to different instances.
+async fn pair(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+    let cluster = start(world, 2).await;
+    let (first, second) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    (cluster, first, second)
+}
+
+async fn assert_sound(cluster: &Cluster<Engine>, node: u16) {
+    assert_eq!(cluster.next_life(node).await.layers.check().await, Ok(Vec::new()));
+}

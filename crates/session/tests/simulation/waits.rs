@@ -1,0 +1,299 @@
+//! Every wait for a lock ends, and in its turn.
+
+use std::time::Duration;
+
+use conclave_session::{Disconnected, Request};
+use conclave_simulator::{World, simulate};
+use futures::future::{join, join_all, join3};
+
+use crate::connection::{Connection, Outcome};
+use crate::{connect, pair, start};
+
+const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
+    CREATE TABLE rows (id int PRIMARY KEY); INSERT INTO rows VALUES (1)";
+
+async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
+    world.sleep(Duration::from_millis(millis)).await;
+    client.query(text).await
+}
+
+#[test]
+fn a_deadlock_of_any_locks_ends_one_transaction_within_two_seconds() {
+    const ADVISORY: [&str; 2] = ["SELECT pg_advisory_xact_lock(1)"; 2];
+    const SHARED: [&str; 2] =
+        ["SELECT pg_advisory_xact_lock_shared(2)", "SELECT pg_advisory_xact_lock(2)"];
+    const TABLE: [&str; 2] = ["LOCK t", "INSERT INTO t VALUES (1)"];
+    const OTHER: [&str; 2] = ["LOCK u"; 2];
+    const ROW: [&str; 2] = ["SELECT FROM rows WHERE id = 1 FOR UPDATE"; 2];
+    let cycles = [
+        (ADVISORY, SHARED),
+        (SHARED, SHARED),
+        (TABLE, ADVISORY),
+        (TABLE, OTHER),
+        (ROW, ADVISORY),
+        (TABLE, ROW),
+    ];
+    for ([first, wants_first], [second, wants_second]) in cycles {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(TABLES).await;
+            a.run(&format!("SET lock_timeout = 2000; BEGIN; {first}")).await;
+            b.run(&format!("SET lock_timeout = 2000; BEGIN; {second}")).await;
+            let outcomes = join(a.query(wants_second), b.query(wants_first)).await;
+            let errors =
+                Vec::from_iter(<[_; 2]>::from(outcomes).into_iter().filter_map(Result::err));
+            assert_eq!(errors, ["40P01"], "{first}, {second}");
+        });
+    }
+}
+
+#[test]
+fn a_long_wait_without_a_cycle_is_no_deadlock() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run(&String::from_iter((0..7).map(|it| format!("CREATE TABLE t{it} (n int);")))).await;
+        a.run("BEGIN; LOCK t0").await;
+        let wait = async |it: u16| {
+            let mut client = connect(&cluster, 1 + it % 2).await;
+            client.run(&format!("BEGIN; LOCK t{it}")).await;
+            client.run("INSERT INTO t0 VALUES (1); ROLLBACK").await;
+        };
+        join(join_all((1..7).map(wait)), later(&world, 35_000, &mut a, "COMMIT")).await.1.unwrap();
+    });
+}
+
+#[test]
+fn waiters_are_served_in_order() {
+    for lock in ["SELECT pg_advisory_xact_lock(1)", "LOCK t"] {
+        simulate(0..1, move |world| async move {
+            let cluster = start(&world, 2).await;
+            let mut a = connect(&cluster, 1).await;
+            a.run(&format!("{TABLES}; CREATE TABLE served (turn int, client int)")).await;
+            a.run(&format!("BEGIN; {lock}")).await;
+            let wait = async |it: u16| {
+                let mut client = connect(&cluster, 1 + it % 2).await;
+                let text = format!(
+                    "BEGIN; {lock}; INSERT INTO served SELECT count(*), {it} FROM served; COMMIT"
+                );
+                later(&world, 330 * u64::from(it), &mut client, &text).await.unwrap();
+            };
+            join(join_all((0..6).map(wait)), later(&world, 3000, &mut a, "COMMIT"))
+                .await
+                .1
+                .unwrap();
+            assert_eq!(a.run("SELECT client FROM served ORDER BY turn").await, "0 1 2 3 4 5");
+        });
+    }
+}
+
+#[test]
+fn a_shared_lock_waits_behind_an_exclusive_one_unless_that_would_be_a_deadlock() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        let mut c = connect(&cluster, 2).await;
+        a.run("BEGIN; SELECT pg_advisory_xact_lock_shared(1)").await;
+        c.run("BEGIN; SELECT pg_advisory_xact_lock(2)").await;
+        let latecomer = async {
+            let tried = later(&world, 100, &mut c, "SELECT pg_try_advisory_xact_lock_shared(1)");
+            assert_eq!(tried.await.unwrap(), ["f"]);
+            c.run("SELECT pg_advisory_xact_lock_shared(1); COMMIT").await;
+        };
+        let holder = a.run("SELECT pg_advisory_xact_lock(2); COMMIT");
+        join3(b.run("SELECT pg_advisory_xact_lock(1)"), latecomer, holder).await;
+    });
+}
+
+#[test]
+fn a_wait_ends_when_its_client_has_gone() {
+    for lock in ["SELECT pg_advisory_xact_lock(1)", "LOCK t"] {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(TABLES).await;
+            a.run(&format!("BEGIN; {lock}")).await;
+            b.run("SET lock_timeout = 2000").await;
+            b.inbox.has_gone = true;
+            let mut requests = vec![Request::Query(format!("BEGIN; {lock}").into())];
+            let outcome = b.session.run(b.engine.as_ref(), &mut requests, &mut b.inbox).await;
+            assert!(matches!(outcome, Err(Disconnected)));
+        });
+    }
+}
+
+#[test]
+fn a_savepoint_that_is_rolled_back_or_fails_gives_up_its_locks() {
+    const ADVISORY: &str = "SELECT pg_advisory_xact_lock(1)";
+    for (lock, wait) in [(ADVISORY, ADVISORY), ("LOCK t", "INSERT INTO t VALUES (1)")] {
+        for end in ["ROLLBACK TO s", "SELECT 1 / 0"] {
+            simulate(0..1, move |world| async move {
+                let (_cluster, mut a, mut b) = pair(&world).await;
+                a.run(TABLES).await;
+                a.run(&format!("BEGIN; LOCK u; SAVEPOINT s; {lock}")).await;
+                _ = a.query(end).await;
+                b.run("SET lock_timeout = 1000").await;
+                b.run(wait).await;
+                a.run("ROLLBACK TO s; INSERT INTO u VALUES (1)").await;
+                assert_eq!(b.refusal("INSERT INTO u VALUES (2)").await, "55P03");
+                b.run("DELETE FROM t WHERE id = 2").await;
+                let seen = a.run("SELECT count(*) FROM t; COMMIT").await;
+                assert_eq!(b.run("SELECT count(*) FROM t").await, seen);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_replay_is_not_held_to_the_timeouts_of_its_statements() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(TABLES).await;
+        a.run("BEGIN; SET LOCAL statement_timeout = 300; SET LOCAL lock_timeout = 300").await;
+        a.run("INSERT INTO t VALUES (1)").await;
+        a.run("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0").await;
+        b.run("BEGIN; LOCK t").await;
+        join(a.run("COMMIT"), later(&world, 1000, &mut b, "COMMIT")).await.1.unwrap();
+    });
+}
+
+#[test]
+fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(TABLES).await;
+        a.run("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s").await;
+        b.run("BEGIN; LOCK t").await;
+        let canceller = a.session.canceller().clone();
+        let cancel = async {
+            world.sleep(Duration::from_millis(500)).await;
+            canceller.cancel();
+            later(&world, 500, &mut b, "COMMIT").await.unwrap();
+        };
+        assert_eq!(join(a.refusal("INSERT INTO u VALUES (1)"), cancel).await.0, "57014");
+        a.run("ROLLBACK TO s; COMMIT").await;
+        assert_eq!(a.run("SELECT (SELECT count(*) FROM t), count(*) FROM u").await, "1|0");
+    });
+}
+
+#[test]
+fn a_transaction_that_has_made_a_table_gives_up_a_lock_that_it_rolls_back() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(TABLES).await;
+        a.run("BEGIN; CREATE TABLE new (); SAVEPOINT s; LOCK t; ROLLBACK TO s").await;
+        b.run("SET lock_timeout = 1000; INSERT INTO t VALUES (1)").await;
+        a.supply((1..=5000).map(|it| it.to_string()), true);
+        a.run("COPY u FROM STDIN").await;
+        a.run("SAVEPOINT s; LOCK t, u; ROLLBACK TO s").await;
+        b.run("INSERT INTO t VALUES (2)").await;
+        a.run("COMMIT").await;
+        assert_eq!(
+            b.run("SELECT count(*) FROM t; SELECT count(*) FROM u; SELECT FROM new").await,
+            "2 5000"
+        );
+    });
+}
+
+#[test]
+fn the_commit_of_a_lock_fails_no_read_only_transaction() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        let mut c = connect(&cluster, 2).await;
+        a.run(TABLES).await;
+        let locker = async {
+            loop {
+                a.run("BEGIN; LOCK t; INSERT INTO t SELECT count(*) + (SELECT count(*) FROM u) FROM t; COMMIT")
+                    .await;
+            }
+        };
+        let reader = async {
+            for _ in 0..300 {
+                b.run("BEGIN READ ONLY; SELECT id FROM rows").await;
+                c.run("UPDATE rows SET id = id + 1").await;
+                b.run("SELECT FROM t LIMIT 0; COMMIT").await;
+            }
+        };
+        tokio::select! { biased; () = locker => {}, () = reader => {} }
+    });
+}
+
+#[test]
+fn a_lock_that_overtakes_the_holder_of_a_row_is_no_deadlock() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        const TAKE: &str = "SELECT FROM rows WHERE id = 1 FOR UPDATE";
+        a.run(TABLES).await;
+        a.run(&format!("BEGIN; {TAKE}")).await;
+        let lock = async {
+            b.run(&format!("BEGIN; LOCK rows; {TAKE}")).await;
+            b.run("COMMIT").await
+        };
+        let change = later(&world, 1000, &mut a, "DELETE FROM rows; COMMIT");
+        join(change, lock).await.0.unwrap();
+    });
+}
+
+#[test]
+fn a_lock_that_is_unlocked_before_a_wait_is_in_no_deadlock() {
+    for other in ["SELECT pg_advisory_xact_lock(2)", "SELECT FROM rows WHERE id = 1 FOR UPDATE"] {
+        simulate(0..6, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(&format!("{TABLES}; SELECT pg_advisory_lock(1)")).await;
+            b.run(&format!("BEGIN; {other}")).await;
+            let unlock = format!("BEGIN; SELECT pg_advisory_unlock(1); {other}");
+            let lock = b.run("SELECT pg_advisory_lock(1); COMMIT");
+            join(lock, later(&world, 2000, &mut a, &unlock)).await.1.unwrap();
+        });
+    }
+}
+
+/// In PostgreSQL none of them would have a deadlock.
+#[test]
+fn clients_that_keep_to_one_order_of_rows_and_locks_meet_no_deadlock() {
+    const TAKE: [&str; 2] = ["UPDATE counts SET n = n + 1 WHERE", "SELECT FROM counts WHERE"];
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut a = connect(&cluster, 1).await;
+        a.run("CREATE TABLE counts AS SELECT generate_series(1, 2) AS id, 0 AS n").await;
+        a.run("ALTER TABLE counts ADD PRIMARY KEY (id)").await;
+        let row = |id| match *world.choose(&TAKE) {
+            take if take == TAKE[0] => format!("{take} id = {id}"),
+            take => format!("{take} id = {id} FOR UPDATE"),
+        };
+        let work = async |node| {
+            let mut client = connect(&cluster, node).await;
+            for _ in 0..25 {
+                let lock = |key| format!("SELECT pg_advisory_xact_lock({key})");
+                let brief = "SELECT pg_advisory_lock(3), pg_advisory_unlock(3)".to_owned();
+                let steps = [brief, row(1), lock(1), row(2), lock(2)];
+                let mut text = "BEGIN".to_owned();
+                for step in steps.iter().filter(|_| world.chance(0.7)) {
+                    text += if world.chance(0.5) { ";" } else { "\n" };
+                    text += step;
+                }
+                for message in text.lines().chain(["COMMIT"]) {
+                    let state = client.query(message).await.err().unwrap_or_default();
+                    assert_ne!(state, "40P01", "{text}");
+                }
+            }
+        };
+        join_all([1, 2, 1, 2].map(work)).await;
+    });
+}
+
+/// As when the vote disks cannot be reached for a moment.
+#[test]
+fn the_locks_of_an_instance_that_stops_serving_and_is_not_evicted_are_released() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut other = connect(&cluster, 2).await;
+        for lock in ["SELECT pg_advisory_lock(1)", "BEGIN; SELECT pg_advisory_xact_lock(1)"] {
+            let mut holder = connect(&cluster, 1).await;
+            holder.run(lock).await;
+            holder.session.release_engine();
+            assert!(holder.query("SELECT 1").await.is_err());
+            drop(holder);
+            world.sleep(Duration::from_secs(1)).await;
+            assert_eq!(other.run("SELECT pg_try_advisory_xact_lock(1)").await, "t", "{lock}");
+        }
+    });
+}
