@@ -141,7 +141,7 @@ impl Restore<'_> {
     async fn write_run(&self, run: Run, pieces: Vec<Piece>) -> Result<()> {
         let (name, size) = (run.id.file_name(), size_of_file(self.group, run.blocks));
         // What was backed up may have reached into its headroom.
-        let group = self.group.for_purpose(Purpose::Compacting);
+        let group = self.group.for_purpose(Purpose::Rescuing);
         let file = match group.create(&name, size, run.id.file_options()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => self.group.open_file(&name).await?,
             file => file?,

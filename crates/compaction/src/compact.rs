@@ -122,7 +122,7 @@ impl Compactor {
             return self.publish_edit(tree, compaction, &edit).await;
         }
         let turn = self.take_headroom_turn().await;
-        let purpose = if turn.is_some() { Purpose::Compacting } else { Purpose::Tidying };
+        let purpose = if turn.is_some() { Purpose::Compacting } else { Purpose::Merging };
         let outputs = self.merge(tree, compaction, (debt, purpose)).await?;
         self.runtime().probe("compaction: merged");
         if self.runtime().planted(Bug::DeleteRunsBeforePublishing) {

@@ -19,6 +19,10 @@ pub struct Arguments {
     /// Mend what can be mended from a sound copy.
     #[arg(long)]
     repair: bool,
+    /// Serve pages again whose marks are damaged on too many vote disks. If a disk has also dropped a write of
+    /// such a page, that write is lost.
+    #[arg(long, requires = "repair")]
+    trust_damaged_marks: bool,
     /// The instance that does the work. The default is any.
     #[arg(long, value_name = "ID")]
     instance: Option<u16>,
@@ -27,6 +31,9 @@ pub struct Arguments {
 pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments) -> Result<()> {
     let mut session =
         Session::attach(runtime, &directory.load()?, arguments.instance.map(NodeId)).await?;
+    if arguments.trust_damaged_marks {
+        eprintln!("Trusted the damaged marks of {} pages.", session.trust_damaged_marks().await?);
+    }
     let report = session.check(arguments.repair).await.map_err(|error| match error {
         Error::Unknown(why) if !arguments.repair => Error::Failed(why),
         error => error,

@@ -236,6 +236,7 @@ impl Operator<'_> {
             address: disk.address.to_string(),
             failure_group: disk.failure_group,
             capacity_bytes,
+            holds_data: true,
         };
         request.add = Some(new(recorded.unwrap_or(disk.size.0)));
         let bytes = self.begin(&Reshape { dry_run: true, ..request.clone() }).await?;

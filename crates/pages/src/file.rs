@@ -1,13 +1,17 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
+use futures::future::join_all;
+use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, DATA_FILE, PageId, Version};
+use crate::page::{self, Block, DATA_FILE, PageId, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
 
@@ -16,6 +20,9 @@ const OPTIONS: Options = Options::database_of(BlockFormat::Versioned { tag: page
 
 /// The most pages in one write. A disk lets redo go ahead only between writes.
 const WRITE_PAGES_MAX: usize = 32;
+
+/// Far more than one power cut can tear.
+const DAMAGED_PAGES_MAX: usize = 1 << 16;
 
 /// Makes an empty data file in a new disk group.
 pub async fn format(group: &DiskGroup) -> Result<(), Error> {
@@ -47,6 +54,8 @@ pub(crate) struct DataFile {
     group: DiskGroup,
     file: File,
     witness: Witness,
+    /// Pages of which a copy was seen damaged, and that this instance has not written since.
+    damaged: Mutex<BTreeSet<PageId>>,
     growing: tokio::sync::Mutex<()>,
 }
 
@@ -63,6 +72,7 @@ impl DataFile {
             group: group.clone(),
             file: file?,
             witness: witness?,
+            damaged: Mutex::default(),
             growing: Default::default(),
         })
     }
@@ -92,7 +102,26 @@ impl DataFile {
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {
-        self.read(page, 1, Priority::Read).await
+        let stored = self.read(page, 1, Priority::Read).await?;
+        let (is_damaged, mut damaged) = (stored.page(page).is_damaged(), self.damaged.lock());
+        if is_damaged && damaged.insert(page) && damaged.len() > DAMAGED_PAGES_MAX {
+            damaged.pop_first();
+        }
+        Ok(stored)
+    }
+
+    /// Gives every copy of `page` the bytes of the best one, which cannot tear that. A new version could.
+    async fn spread_best_copy(&self, page: PageId, priority: Priority) -> Result<(), Error> {
+        let copies = match self.file.read_copies(offset_of(page), BLOCK_SIZE, priority).await {
+            Err(conclave_storage::Error::Unreadable) => return Ok(()),
+            copies => copies?.current.into_iter(),
+        };
+        let sound = copies.filter(|copy| matches!(Block::parse(page, copy), Block::Sound(..)));
+        let Some(best) = sound.max_by_key(|copy| page::label_of(copy).1) else { return Ok(()) };
+        self.context
+            .runtime
+            .probe("pages: a damaged copy was mended before the good one was overwritten");
+        Ok(self.file.write(offset_of(page), best, priority).await?)
     }
 
     /// Marks the blocks of `pages`, which are in order, and then puts them on every mirror.
@@ -110,6 +139,10 @@ impl DataFile {
         if !pages.is_empty() {
             self.witness.record(&marks_of(&blocks)).await?;
         }
+        let damaged = Vec::from_iter(pages.iter().filter(|page| self.damaged.lock().remove(page)));
+        let mended =
+            join_all(damaged.into_iter().map(|page| self.spread_best_copy(*page, priority)));
+        mended.await.into_iter().collect::<Result<(), _>>()?;
         self.file.write_many(writes, priority).await?;
         for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
             self.context.observe(|| Event::Stored { page, version });
@@ -119,7 +152,7 @@ impl DataFile {
 
     /// Lets the logs go of a page's redo as far as `version`. No copy of it that is older is served then.
     pub async fn forsake(&self, page: PageId, version: Version) -> Result<(), Error> {
-        self.witness.record(&vec![(page, Mark::lost(version))]).await?;
+        self.witness.record(&vec![(page, Mark::at_least(version))]).await?;
         self.context.observe(|| Event::Stored { page, version: Version(u64::MAX) });
         Ok(())
     }
@@ -159,7 +192,7 @@ impl DataFile {
             }
             let size = size.next_multiple_of(self.group.extent_size());
             let extend = async {
-                self.witness.cover(self.file.size()..size, purpose).await?;
+                self.witness.cover(size, purpose).await?;
                 self.group.for_purpose(purpose).extend(DATA_FILE, size).await
             };
             match extend.await {

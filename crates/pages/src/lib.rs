@@ -109,4 +109,4 @@ pub use recovery::dead_log::Notes;
 pub use settings::Settings;
 pub use statistics::Statistics;
 pub use stranded::STRANDED_PREFIX;
-pub use witness::WITNESS_FILE;
+pub use witness::{SHEET_PAGES, WITNESS_FILE, WITNESS_OPTIONS, sheet_of_marks};

@@ -7,9 +7,6 @@ use smallvec::SmallVec;
 use crate::page::{self, Block, Body, PageId, Version};
 use crate::witness::{Mark, Testimony};
 
-/// The floor of a page that cannot be judged until another disk is online.
-pub(crate) const UNKNOWN_FLOOR: Version = Version(u64::MAX);
-
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// Neighbouring pages. Their copies and their marks are read side by side, so a write that is under way
@@ -23,15 +20,14 @@ pub(crate) struct Stored {
 impl Stored {
     pub fn page(&self, page: PageId) -> StoredPage<'_> {
         let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
-        // Whether a disk has missed a write, the mark tells, if there is one.
-        let plain = |copy| if copy == MISSED && !mark.is_lost() { &ZEROS[..] } else { copy };
+        // Whether a disk has missed a write, the mark tells.
+        let plain = |copy| if copy == MISSED { &ZEROS[..] } else { copy };
         let index = (page.0 - self.first.0) as usize;
-        let receipted = Version(self.copies.receipted_version(index, page.0));
         let mut copies: SmallVec<[_; 3]> = self.copies.of_block(index).map(plain).collect();
         // Equal copies need only one checksum.
         copies.dedup();
         let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        StoredPage { page, copies, blocks, is_complete, mark, receipted }
+        StoredPage { page, copies, blocks, is_complete, mark }
     }
 }
 
@@ -44,28 +40,12 @@ pub(crate) struct StoredPage<'a> {
     /// Whether no copy is away.
     pub is_complete: bool,
     pub mark: Mark,
-    /// The last version that a disk's server remembers having taken. A mark precedes its write, so this is
-    /// above it only if the witness has been damaged.
-    receipted: Version,
 }
 
 impl<'a> StoredPage<'a> {
-    /// No older version may be served. With the mark lost, none may on the word of one disk.
+    /// No older version may be served.
     pub fn floor(&self) -> Version {
-        match self.mark.is_lost() && !self.is_complete {
-            true => UNKNOWN_FLOOR,
-            false => self.last_version(),
-        }
-    }
-
-    /// The last version that is known to have been sent to the disks.
-    pub fn last_version(&self) -> Version {
-        self.mark.version.max(self.receipted)
-    }
-
-    /// What the witness must be told before that server forgets it.
-    pub fn missing_mark(&self) -> Option<Mark> {
-        (self.receipted > self.mark.version).then(|| Mark::lost(self.receipted))
+        self.mark.version
     }
 
     /// The newest copy that is sound, or is set aside and known for the marked write. It may be outdated.

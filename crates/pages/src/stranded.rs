@@ -61,7 +61,7 @@ pub(crate) struct StrandedRedo {
 impl StrandedRedo {
     pub fn start(context: &Context, group: &DiskGroup) -> Arc<Self> {
         // Without this space no log could be cut, so nothing has a better claim to it.
-        let group = group.for_purpose(Purpose::Compacting);
+        let group = group.for_purpose(Purpose::Rescuing);
         let (to_keep, to_find) = Default::default();
         let redo = Arc::new(Self { context: context.clone(), group, to_keep, to_find });
         context.runtime.spawn(redo.clone().keep_in_batches());
@@ -134,7 +134,7 @@ impl StrandedRedo {
         match self.group.open_file(name).await {
             Err(Error::NotFound(_)) => {
                 let format = BlockFormat::WriteOnce { seed: self.seed_of(name) };
-                let options = Options { format, ..self.group.log_options() };
+                let options = Options::on_vote_disks(format);
                 Ok((self.group.create(name, count * BLOCK, options).await?, 0))
             }
             file => {

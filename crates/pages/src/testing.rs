@@ -28,7 +28,6 @@ impl Setup {
     pub fn small(cache_pages: u64) -> Self {
         let storage = conclave_storage::Settings {
             extent_size: 256 * KIB,
-            metadata_size_max: 4096 * KIB,
             checkpoint_after_bytes: 64 * KIB,
             ..Default::default()
         };

@@ -93,7 +93,7 @@ impl Remnants {
         bytes: u64,
     ) -> Result<Option<NewRun>> {
         let writer = run.store.writer(self.prefixer.clone(), bytes.min(run.meta().bytes()));
-        let mut writer = writer.paced(self.pace.clone()).for_purpose(Purpose::Tidying);
+        let mut writer = writer.paced(self.pace.clone()).for_purpose(Purpose::Merging);
         while !range.is_empty() && scan.rest().overlaps(range) && writer.bytes() < bytes {
             scan.read().await?;
             let mut count = 0;

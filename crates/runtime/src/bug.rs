@@ -41,6 +41,18 @@ bugs! {
     MoveIgnoresRaces,
     /// A move stops writing the old copies while some member may still read them.
     MoveEndsEarly,
+    /// Metadata, marks and checksums are believed on the word of one failure group.
+    OneVoteDiskIsBelieved,
+    /// A resync copies marks and checksums that only one failure group has sound.
+    ResyncFromOneVoteDisk,
+    /// Marks and checksums count as written although one vote disk lacks them.
+    RegisterSkipsAVoteDisk,
+    /// A damaged place in the metadata log is taken for one that was never written.
+    DamagedMetadataDenies,
+    /// A vote disk that has yet to catch up is believed about where the metadata log ends.
+    StaleMetadataDenies,
+    /// New extents go to a pair that lacks a disk, although others are whole.
+    AllocateOnHalfAPair,
 
     // Runs.
     /// A run counts as written while its last blocks are still on their way.

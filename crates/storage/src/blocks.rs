@@ -42,6 +42,12 @@ pub enum BlockFormat {
     SparseLog { writer: u16 },
     /// A place only ever has one content, which ends in [`write_once_checksum`].
     WriteOnce { seed: u32 },
+    /// Its owner reads and writes each vote disk by itself. Storage never copies a block of it: that could turn
+    /// one disk's word that a place is unwritten into two.
+    Ring,
+    /// Storage labels each sector, and believes the newest of those that two failure groups have sound.
+    /// See [`crate::File::read_editions`].
+    Register { tag: u32 },
 }
 
 /// How good a copy of a block is. A greater one is never overwritten with a lesser.
@@ -79,6 +85,9 @@ impl BlockFormat {
         let is_ours = match self {
             Self::Opaque if block == UNREADABLE => return Quality::Junk,
             Self::Opaque => return Quality::Sound(0, 0),
+            Self::Ring | Self::Register { .. } => {
+                unreachable!("no single copy of them is believed")
+            }
             Self::WriteOnce { seed } => {
                 let (payload, sum) = block.split_at(BLOCK_SIZE - CHECKSUM_BYTES);
                 if sum == write_once_checksum(seed, place, payload) {

@@ -47,7 +47,7 @@ impl fmt::Display for Problem {
 pub(crate) async fn run(node: &Arc<Node>, repair: bool) -> Result<CheckReport, Error> {
     let outset = node.disks.outset().await?;
     let mut problems: Vec<Problem> = node.ask_control(ControlRequest::Check { repair }).await?;
-    let files: Vec<Arc<FileMap>> = node.ask_control(ControlRequest::List).await?;
+    let files = node.list(false).await?;
     for map in files.iter().filter(|map| map.options.kind == Kind::Plain) {
         let file = File::from_id(node, map.id).await?;
         let file = &file;

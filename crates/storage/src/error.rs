@@ -1,6 +1,7 @@
 //! What can go wrong.
 
 use conclave_cluster::Evicted;
+use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use crate::Mistake;
@@ -11,13 +12,8 @@ pub enum Error {
     /// The request may or may not have taken effect.
     #[error("this instance has been evicted from the cluster")]
     Evicted,
-    #[error(
-        "the disk group is out of space: {needed} more bytes with {copies} copies do not fit in \
-         the {free} free bytes of all disks together"
-    )]
-    NoSpace { needed: u64, copies: u8, free: u64 },
-    #[error("the disk group cannot describe any more files or extents: delete some files")]
-    MetadataFull,
+    #[error("the disk group is out of space: {}", place.shortage(*needed, *free))]
+    NoSpace { needed: u64, place: Room, free: u64 },
     #[error("no file is named {0:?}")]
     NotFound(String),
     #[error("a file named {0:?} exists already")]
@@ -51,6 +47,30 @@ pub enum Error {
     Mistake(#[from] Mistake),
     #[error("the cluster refused: {0}")]
     Refused(String),
+}
+
+/// Where space was looked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    Pairs {
+        copies: u8,
+    },
+    /// Those of which both disks are online.
+    WholePairs,
+    VoteDisk(DiskId),
+}
+
+impl Room {
+    fn shortage(self, needed: u64, free: u64) -> String {
+        let (copies, place) = match self {
+            Self::Pairs { copies } => {
+                (format!(" with {copies} copies"), "all disks together".to_owned())
+            }
+            Self::WholePairs => (String::new(), "the pairs that have both disks online".to_owned()),
+            Self::VoteDisk(disk) => (String::new(), format!("vote disk {disk}")),
+        };
+        format!("{needed} more bytes{copies} do not fit in the {free} free bytes of {place}")
+    }
 }
 
 impl From<Evicted> for Error {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::{Change, Disk, DiskState, Membership, Notes, ProposeError};
+use conclave_cluster::{Change, Disk, DiskState, Membership, Notes, ProposeError, View};
 use conclave_runtime::Runtime;
-use conclave_types::DiskId;
-use conclave_types::Epoch;
+use conclave_types::{DiskId, Epoch};
+use futures::future::BoxFuture;
 
 use crate::control::Log;
-use crate::metadata::layout::{Geometry, Root};
+use crate::metadata::layout::{Geometry, Halves, Root};
+use crate::metadata::space::Space;
 use crate::mirror::Estate;
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
@@ -28,16 +29,20 @@ pub async fn format(
     if !view.storage_root.is_empty() {
         return Err(Error::CannotFormat("it has been formatted already".to_owned()));
     }
+    let root = Root::new(settings.extent_size, runtime.random() as u32)?;
     let mut geometry = Geometry::of(&view, settings.extent_size);
     geometry.pairs = geometry.choose_pairs();
-    let (root, metadata) = Root::plan(&geometry, &settings, runtime.random() as u32)?;
+    if geometry.pairs.is_empty() {
+        return Err(Error::TooFewFailureGroups(2));
+    }
+    let metadata = Halves::plan(&Space::default(), &geometry, &view.vote_disks().collect(), 0)?;
     propose(membership, Change::SetMirrorSets(geometry.pairs.iter().map(Vec::from).collect()))
         .await?;
 
     let new = root.encode(&metadata).into();
-    let node = Node::start(runtime, membership, settings, root, metadata)?;
+    let node = Node::start(runtime, membership, settings, root)?;
     service::start(&node);
-    Log::format(&node).await?;
+    Log::format(&node, metadata).await?;
     // The root comes last: whoever finds it also finds a checkpoint.
     propose(membership, Change::SetStorageRoot { expected: Bytes::new(), new }).await?;
     Ok(DiskGroup { node, purpose: Purpose::Growth })
@@ -69,9 +74,9 @@ impl DiskGroup {
         membership: &Membership,
         settings: Settings,
     ) -> Result<Self, Error> {
-        let (root, metadata) = Root::decode(&membership.view().storage_root)?;
+        let (root, _) = Root::decode(&membership.view().storage_root)?;
         let group = Self {
-            node: Node::start(runtime, membership, settings, root, metadata)?,
+            node: Node::start(runtime, membership, settings, root)?,
             purpose: Purpose::Growth,
         };
         service::start(&group.node);
@@ -141,6 +146,27 @@ impl DiskGroup {
         self.node.membership.view().epoch
     }
 
+    /// The view that this member's I/O goes by. It may lag the cluster service's by a moment.
+    pub fn view(&self) -> Result<Arc<View>, Error> {
+        self.node.disks.view()
+    }
+
+    /// Waits until I/O goes by a later view than that of `epoch`.
+    pub async fn view_after(&self, epoch: Epoch) -> Result<Arc<View>, Error> {
+        self.node.disks.view_when(|view| view.epoch > epoch).await
+    }
+
+    /// Asks the cluster to take offline a vote disk that has fallen too far behind a log.
+    pub fn report_lagging(&self, disk: DiskId) {
+        self.node.disks.report_lagging(disk);
+    }
+
+    /// A seat arrives without its copies of the rings, so a few moves in a row could blank a log. Each therefore
+    /// waits for `hook` on every member, which returns once its logs are whole on every seat that is online.
+    pub fn before_a_seat_moves(&self, hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static) {
+        *self.node.before_a_seat_moves.lock() = Some(Box::new(hook));
+    }
+
     /// See [`Membership::notes`].
     pub async fn notes(&self) -> Result<Notes, Error> {
         Ok(self.node.membership.notes().await?)
@@ -189,17 +215,21 @@ impl DiskGroup {
 
     /// Every file that was asked for, in the order of their names.
     pub async fn list(&self) -> Result<Vec<Arc<FileMap>>, Error> {
-        self.node.ask_control(ControlRequest::List).await
+        self.node.list(false).await
     }
 
     /// The same, with the files that hold the checksums of plain ones.
     pub async fn list_all(&self) -> Result<Vec<Arc<FileMap>>, Error> {
-        self.node.ask_control(ControlRequest::ListAll).await
+        self.node.list(true).await
     }
 
     /// The names that begin with `prefix`, in order. Among thousands of files, it costs far less than [`Self::list`].
     pub async fn names(&self, prefix: &str) -> Result<Vec<String>, Error> {
-        self.node.ask_control(ControlRequest::Names(prefix.to_owned())).await
+        let request = |last: Option<&String>| ControlRequest::Names {
+            prefix: prefix.to_owned(),
+            after: last.cloned().unwrap_or_default(),
+        };
+        self.node.ask_in_pieces(request).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

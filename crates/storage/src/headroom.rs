@@ -9,10 +9,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::layout::Geometry;
-use crate::metadata::map::{FileMap, Kind};
+use crate::metadata::map::{FileMap, Kind, Location, Placement};
+use crate::{Error, Room};
 
 /// Begins the name of each file that is freed by being written anew.
 pub const RUN_FILE_PREFIX: &str = "db/runs/";
@@ -22,25 +22,34 @@ pub const RUN_FILE_PREFIX: &str = "db/runs/";
 pub enum Purpose {
     /// Runs that nobody is waiting for.
     Tidying,
+    /// The same, but they take the place of others.
+    Merging,
     #[default]
     Growth,
     /// Pages for tombstones, and runs of the rows that lie beneath a large delete.
     Deleting,
     /// A run of tombstones.
     FlushingDeletes,
-    /// Runs that take the place of others.
+    /// Runs that take the place of others, in order to free space.
     Compacting,
+    /// Data that would otherwise be lost.
+    Rescuing,
 }
 
 impl Purpose {
+    /// Whether what it writes replaces runs, which are then deleted.
+    pub(crate) fn rewrites_runs(self) -> bool {
+        matches!(self, Self::Merging | Self::Compacting)
+    }
+
     /// How much it must leave free.
     fn leaves(self, headroom: u64, slack: u64) -> u64 {
         match self {
-            Self::Tidying => headroom + slack,
+            Self::Tidying | Self::Merging => headroom + slack,
             Self::Growth => headroom,
             Self::Deleting => headroom / 4 * 3,
             Self::FlushingDeletes => headroom / 2,
-            Self::Compacting => 0,
+            Self::Compacting | Self::Rescuing => 0,
         }
     }
 }
@@ -48,13 +57,22 @@ impl Purpose {
 /// In bytes of all disks together: an eighth of what the logs leave of a small group, a sixty-fourth of a
 /// large one, and nothing of one without runs.
 pub(crate) fn headroom_bytes(catalog: &Catalog, geometry: &Geometry) -> u64 {
+    let holds_data =
+        |copy: &&Location| geometry.disks.get(&copy.disk).is_some_and(|it| it.holds_data);
+    let copies_of = |file: &FileMap| match file.options.placement {
+        Placement::Pairs => u64::from(file.options.copies),
+        Placement::VoteDisks => {
+            file.extents().next().map_or(0, |it| it.iter().filter(holds_data).count() as u64)
+        }
+    };
     let bytes_of = |is_counted: fn(&FileMap) -> bool| -> u64 {
         let files = catalog.contents().files.values().filter(|file| is_counted(file));
-        let copies = files.map(|file| file.extents.len() * u64::from(file.options.copies));
+        let copies = files.map(|file| file.extents.len() * copies_of(file));
         copies.sum::<u64>() * geometry.extent_size
     };
     let run_bytes = bytes_of(|file| file.name.starts_with(RUN_FILE_PREFIX));
-    let log_bytes = bytes_of(|file| file.options.kind == Kind::Database && file.options.copies > 2);
+    let log_bytes =
+        bytes_of(|file| file.options.kind == Kind::Database && file.options.copies != 2);
     let capacity = geometry.capacity_bytes().saturating_sub(log_bytes);
     (capacity / 8).min((4 << 30) + capacity / 64).min(8 * run_bytes)
 }
@@ -84,7 +102,11 @@ pub(crate) fn leave_headroom(
     catalog.space().plan(geometry, pairs, 2).map(drop).map_err(|error| match error {
         Error::NoSpace { free, .. } => {
             let needed = count * geometry.extent_size;
-            Error::NoSpace { needed, copies, free: free.saturating_sub(kept) }
+            Error::NoSpace {
+                needed,
+                place: Room::Pairs { copies },
+                free: free.saturating_sub(kept),
+            }
         }
         other => other,
     })

@@ -1,7 +1,7 @@
 //! The storage manager: growable, mirrored files on the cluster's shared disks.
 //!
-//! A file is a list of extents, each with copies on two or three disks. The control node alone
-//! changes those lists, one record at a time in a mirrored log (`control`). Every member caches
+//! A file is a list of extents, each with copies on a mirror pair, or else on every vote disk. The control node alone
+//! changes those lists, one record at a time in a log on the vote disks (`control`). Every member caches
 //! them and does its own I/O (`file`, `mirror`), so reading and writing a [`Kind::Database`] file
 //! involves no other node.
 //!
@@ -22,13 +22,14 @@
 //!    those places, and those where the mirrors saw a member write that has died (`mirror::bequests`).
 //!    It compares everything if the disk is older than the stamp, or if a member has gone
 //!    without handing that memory on, and may have written without the disk. A copy that a write may
-//!    have raced with is done again. The metadata is not copied, but written anew from memory.
+//!    have raced with is done again. The metadata is not copied, but written anew from memory. A vote disk
+//!    catches up on its files first, and is online for them from then on.
 //! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads take the first
 //!    online copy that matches its checksum, and that is written last. Writers log their intent with the control node,
 //!    which lets overlapping ones take turns, and makes a dead writer's copies equal in its turn.
 //! 6. **Two takeovers never disagree.** A new control node acts only once the old one is fenced.
 //!    It takes each frame of the log from any copy that has it whole, and writes what it took to
-//!    all copies before it answers anyone.
+//!    all copies, as a checkpoint of its own, before it answers anyone.
 //! 7. **A move loses no write, and nothing is read from a copy that is not whole.** New copies are
 //!    written by every member before they are filled, and read only once they are full. Old ones are
 //!    written until nobody reads them, and freed as in 2. A disk is removed only once it holds
@@ -40,23 +41,17 @@
 //!    Only a sound block replaces a damaged one, which may be read aright another time. Beside it, zeros that
 //!    may have missed a write become [`MISSED`].
 //!    A move waits for a leaving disk that has failed, unless it was offline at the operator's order and ever since.
-//! 9. **Damage is never the end of the metadata log.** The place after its last frame always holds a
-//!    filler, and a half is struck out before anything follows the checkpoint that replaces it.
-//!    Nor is a lost write. Every write that a copy misses is noted on all disks, and without such a note
-//!    a takeover needs two copies, or receipts. By the note it can also use one that has yet to catch up.
-//! 10. **The server of every online copy of a log has the receipts for its writes,** back to the last cold
-//!     start with restarted disks. It took those writes itself, or was given the receipts at the end of a
-//!     resync or a move. So a device that has dropped a write is found out with no other disk, and also
-//!     when that has returned blank. A receipt that was given, or taken for a copy that was not yet read, is at
-//!     *second hand*: its write may have reached no copy that is left, with no device at fault. The metadata
-//!     has no such receipts, as only that of a finished write is handed on.
-//! 11. **A block that vouches for others is set aside only if its disk may really lack a write of it.** Nothing
-//!     could vouch for it in turn. So the catalog lists each such write that skips a disk, before the write ends
-//!     and before that disk's resync begins (`metadata::absences`). It also lists what a resync overwrites, which
-//!     may undo a write that races with it.
-//! 12. **The copies of a versioned block come with the version that their servers last took,** if they remember
-//!     it. That shows a dropped write with no other disk. So it is with the blocks of a log. A resync or a move
-//!     tells the server what it has written there, and hands on the versions that no copy shows.
+//! 9. **There is no lone copy of what vouches for the rest.** The metadata and the registers, such as the checksums of
+//!    plain files, have a copy on each vote disk. A write of them ends only once all that are not offline have it, and
+//!    those are a majority in at least two failure groups (`mirror::seats`).
+//! 10. **Two failure groups must be heard.** So one that returns sound but earlier contents hides nothing. A register
+//!     reads as the newest of at least two sound copies, also to a resync or a move, or else is in doubt. The metadata log
+//!     ends only where two deny the next frame; damage denies nothing. Only a sector is trusted not to tear.
+//! 11. **A block of a register is set aside only if its disk may really lack a write of it.** So the catalog lists each
+//!     such write that skips a disk, before the write ends and before that disk's resync begins (`metadata::absences`).
+//!     It also lists what a resync overwrites, which may undo a write that races with it.
+//! 12. **Only its owner writes a ring.** No resync, move or check copies a block of one. A vote that moves arrives with
+//!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::seats`).
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
@@ -71,12 +66,16 @@ mod check;
 mod control;
 mod error;
 mod file;
+#[cfg(test)]
+mod golden;
 mod group;
 mod headroom;
+mod import;
 mod metadata;
 mod mirror;
 mod node;
 mod protocol;
+mod register;
 mod reshape;
 mod service;
 mod settings;
@@ -88,12 +87,14 @@ pub use blocks::{
 };
 pub use check::{CheckReport, Extent, Problem};
 pub use conclave_disk::Priority;
-pub use error::Error;
+pub use error::{Error, Room};
 pub use file::{Copies, File};
 pub use group::{DiskGroup, format};
 pub use headroom::{Purpose, RUN_FILE_PREFIX};
-pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options};
+pub use import::{DiskWrite, Import};
+pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options, Placement};
 pub use mirror::Outset;
 pub use protocol::{DiskUsage, ResyncProgress, Status};
+pub use register::{Edition, Heard, PART_BYTES, PARTS, Part};
 pub use reshape::{Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 pub use settings::Settings;

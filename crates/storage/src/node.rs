@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use conclave_cluster::{Membership, View};
+use conclave_cluster::{Membership, Need, View};
 use conclave_mesh::Channel;
 use conclave_runtime::Runtime;
 use conclave_types::{Member, codec};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -15,10 +16,15 @@ use tokio::sync::Semaphore;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
 use crate::metadata::layout::Root;
-use crate::metadata::map::ExtentMap;
+use crate::metadata::sums;
 use crate::mirror::{Disks, Grain, Stamps};
-use crate::protocol::{ControlRequest, MemberRequest, Request};
-use crate::{Error, Settings};
+use crate::protocol::{ControlRequest, MemberRequest, Piece, Request};
+use crate::{Error, FileMap, Settings};
+
+/// How long a member is given to make the logs whole, before the move of a seat is put off.
+const SEAT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
+
+type SeatHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
 
 /// One member's storage manager.
 pub(crate) struct Node {
@@ -31,6 +37,7 @@ pub(crate) struct Node {
     pub stamps: Stamps,
     pub maps: MapCache,
     pub plain_writes: Semaphore,
+    pub before_a_seat_moves: Mutex<Option<SeatHook>>,
     requests: Mutex<Requests>,
 }
 
@@ -72,6 +79,8 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.disks.close();
         self.0.stamps.close();
+        // It may hold this node.
+        self.0.before_a_seat_moves.lock().take();
     }
 }
 
@@ -82,7 +91,6 @@ impl Node {
         membership: &Membership,
         settings: Settings,
         root: Root,
-        metadata: ExtentMap,
     ) -> Result<Arc<Self>, Error> {
         let view = membership.view();
         let node = Arc::new(Self {
@@ -96,8 +104,9 @@ impl Node {
                 Grain::new(root.extent_size),
             ),
             stamps: Stamps::default(),
-            maps: MapCache::new(root.metadata_file(metadata)),
+            maps: MapCache::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
+            before_a_seat_moves: Mutex::default(),
             requests: Mutex::default(),
             settings,
             root,
@@ -126,6 +135,16 @@ impl Node {
         Ok(())
     }
 
+    /// Not while the old seat may be the one that can tell where a dead member's log ends.
+    pub async fn may_a_seat_move(&self) -> bool {
+        let awaits_a_log =
+            || self.membership.disk_waits().iter().any(|it| it.need != Need::SoundData);
+        let hook = OptionFuture::from(self.before_a_seat_moves.lock().as_ref().map(|hook| hook()));
+        !awaits_a_log()
+            && self.runtime.timeout(SEAT_HOOK_PATIENCE, hook).await.is_ok()
+            && !awaits_a_log()
+    }
+
     pub fn open_request(&self) -> OpenRequest<'_> {
         let mut requests = self.requests.lock();
         requests.issued += 1;
@@ -147,6 +166,32 @@ impl Node {
                 return Ok(answer);
             }
             self.runtime.probe("storage: a request was sent again after a takeover");
+        }
+    }
+
+    /// All files in the order of their names. One that is made or deleted meanwhile may be missing.
+    pub async fn list(&self, with_sums: bool) -> Result<Vec<Arc<FileMap>>, Error> {
+        let request = |last: Option<&Arc<FileMap>>| ControlRequest::List {
+            after: last.map(|file| file.name.clone()).unwrap_or_default(),
+        };
+        let mut files = self.ask_in_pieces(request).await?;
+        files.retain(|file| with_sums || !sums::is_hidden(file));
+        Ok(files)
+    }
+
+    /// Gathers a list that may not fit in a message. `request` is given its last item so far.
+    pub async fn ask_in_pieces<T: DeserializeOwned>(
+        &self,
+        request: impl Fn(Option<&T>) -> ControlRequest,
+    ) -> Result<Vec<T>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let request = request(all.last());
+            let Piece { items, is_last } = self.ask_control(request).await?;
+            all.extend::<Vec<T>>(items);
+            if is_last {
+                return Ok(all);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_types::{DiskId, Epoch, number_type};
+use conclave_types::{DiskId, Epoch, codec, number_type};
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::absences::Absence;
@@ -27,12 +27,10 @@ pub(crate) enum ControlRequest {
     FindName(String),
     /// [`FileState`].
     FindId(FileId),
-    /// `Vec<Arc<FileMap>>`.
-    List,
-    /// The same, with the files that hold the checksums of plain ones.
-    ListAll,
-    /// Those that begin so.
-    Names(String),
+    /// A [`Piece`] of the maps, in the order of their names.
+    List { after: String },
+    /// A [`Piece`] of the names that begin with `prefix`.
+    Names { prefix: String, after: String },
     /// [`Status`].
     Status,
     /// `Vec<Problem>`: what is wrong with the metadata.
@@ -74,12 +72,33 @@ pub(crate) enum MemberRequest {
     Unwatch { disk: DiskId, watch: WatchId },
     /// `()`. What the receiver is to answer for once the sender has gone.
     Bequeath { disk: DiskId, bequest: Bequest },
+    /// `bool`: whether, as far as this member knows, every log can do without one more seat.
+    SeatMayMove,
 }
 
 number_type! {
     /// Drawn at random, so that a late request of an evicted control node cannot be mistaken for
     /// its successor's.
     WatchId(u64)
+}
+
+/// As much of a list as one message should carry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Piece<T> {
+    pub items: Vec<T>,
+    pub is_last: bool,
+}
+
+impl<T: Serialize> Piece<T> {
+    /// It ends with the item that takes it beyond `bytes_max`.
+    pub fn of(list: impl Iterator<Item = T>, bytes_max: usize) -> Self {
+        let (mut list, mut items, mut bytes) = (list.peekable(), Vec::new(), 0);
+        while let Some(item) = list.next_if(|_| bytes <= bytes_max) {
+            bytes += codec::encode(&item).len();
+            items.push(item);
+        }
+        Self { items, is_last: list.peek().is_none() }
+    }
 }
 
 /// A file as it was when the catalog had applied `as_of` records.

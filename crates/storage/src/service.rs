@@ -70,6 +70,7 @@ async fn answer_as_member(node: &Node, from: Member, request: MemberRequest) -> 
         MemberRequest::Bequeath { disk, bequest } => {
             node.disks.bequests.receive(from, disk, bequest)
         }
+        MemberRequest::SeatMayMove => return reply(Ok(node.may_a_seat_move().await)),
         MemberRequest::Grown(state) => node.maps.update(&state),
         MemberRequest::Remapped(state) => node.maps.remap(&state).await,
         MemberRequest::Changes { disk, since } => {
@@ -107,9 +108,8 @@ async fn answer_as_control(
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
         ControlRequest::Reshape(request) => reply(control.reshape(request).await),
-        ControlRequest::Names(prefix) => reply(Ok(control.names(&prefix))),
-        ControlRequest::List => reply(Ok(control.list_visible())),
-        ControlRequest::ListAll => reply(Ok(control.list())),
+        ControlRequest::Names { prefix, after } => reply(Ok(control.names(&prefix, &after))),
+        ControlRequest::List { after } => reply(Ok(control.list_after(&after))),
         ControlRequest::Status => reply(control.status()),
         ControlRequest::Check { repair } => reply(control.check(repair).await),
     };

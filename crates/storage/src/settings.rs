@@ -9,9 +9,7 @@ const MIB: u64 = 1 << 20;
 pub struct Settings {
     /// The unit of allocation: a power of two, and at least one block. Fixed at format time.
     pub extent_size: u64,
-    /// The most space to set aside for metadata; small disk groups get less. Fixed at format time.
-    pub metadata_size_max: u64,
-    /// How much log may follow a checkpoint. A takeover reads this much.
+    /// How much log may follow a checkpoint that is smaller than that. A takeover reads this much.
     pub checkpoint_after_bytes: u64,
     /// How often a member that writes raises the stamp. A disk that restarts is compared with its
     /// mirrors wherever it was written in about this long.
@@ -40,7 +38,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             extent_size: 4 * MIB,
-            metadata_size_max: 240 * MIB,
             checkpoint_after_bytes: MIB,
             stamp_interval: Duration::from_secs(2),
             resync_bytes_per_second: 128 * MIB,

@@ -110,6 +110,11 @@ impl Session {
         self.call(Request::Check { repair }, Duration::MAX).await
     }
 
+    /// See [`conclave_pages::Pages::trust_damaged_marks`].
+    pub async fn trust_damaged_marks(&mut self) -> Result<u64, Error> {
+        self.call(Request::TrustDamagedMarks, Duration::MAX).await
+    }
+
     /// Asks for a piece of a backup.
     pub async fn back_up(
         &mut self,

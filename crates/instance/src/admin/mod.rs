@@ -86,6 +86,7 @@ pub(crate) struct Report {
 #[derive(Serialize, Deserialize)]
 enum Request {
     Check { repair: bool },
+    TrustDamagedMarks,
     List,
     Create { name: String, size: u64, copies: u8 },
     Extend { name: String, size: u64 },

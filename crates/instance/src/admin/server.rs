@@ -158,6 +158,10 @@ impl Attachment {
     async fn answer(&mut self, request: Request) -> Answer {
         let group = &self.stack.group;
         match request {
+            Request::TrustDamagedMarks => {
+                let trusted = self.stack.pages.trust_damaged_marks().await;
+                done(trusted.map_err(|error| Error::Unknown(error.to_string()))?)
+            }
             Request::Check { repair } => done(check::run(&self.stack, repair).await?),
             Request::ProvideRing { node, bytes } => {
                 done(self.stack.pages.provide_ring(node, bytes).await?)

@@ -70,7 +70,13 @@ async fn operate(run: Run) {
     run.cluster.add_disk_server(&disk);
 
     let (address, capacity_bytes) = (disk.address.to_string(), disk.size.0);
-    let add = Some(NewDisk { id, address, failure_group: disk.failure_group, capacity_bytes });
+    let add = Some(NewDisk {
+        id,
+        address,
+        failure_group: disk.failure_group,
+        capacity_bytes,
+        holds_data: true,
+    });
     let bytes_per_second = Some(*run.world.choose(&[1, 4, 64]) << 20);
     let request = Reshape { bytes_per_second, ..Reshape::default() };
     carry_out(&run, Reshape { add, remove: replaced, ..request.clone() }).await;

@@ -215,7 +215,13 @@ async fn reshape(cluster: &SimulatedCluster, add: Option<u16>, remove: Option<u1
         disk.address.host = format!("disk{id}");
         cluster.add_disk_server(&disk);
         let (address, failure_group) = (disk.address.to_string(), disk.failure_group);
-        NewDisk { id: disk.id, address, failure_group, capacity_bytes: disk.size.0 }
+        NewDisk {
+            id: disk.id,
+            address,
+            failure_group,
+            capacity_bytes: disk.size.0,
+            holds_data: true,
+        }
     });
     cluster.world.sleep(SECOND).await;
     let mut session = attach(cluster).await;

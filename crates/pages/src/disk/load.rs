@@ -182,7 +182,7 @@ impl Loader {
             })
         };
         // The redo may need no copy. Without a mark, nothing shows that it is the page's last.
-        let is_marked = stored.mark.version > Version(0) && !stored.mark.is_lost();
+        let is_marked = stored.mark.names_a_write();
         let blank =
             (is_marked || self.is_all_in_logs(page, redo, stored)).then_some((Version(0), &BLANK));
         let mut starts =
@@ -295,17 +295,9 @@ impl Loader {
                 return Err(conclave_storage::Error::Evicted);
             }
         }
-        if let Some(mark) = stored.missing_mark().filter(|_| !is_mark_away) {
-            self.context.runtime.probe("pages: only a receipt told of a page's last write");
-            let marks = vec![(page, mark)];
-            self.file
-                .witness()
-                .record(&marks)
-                .await
-                .map_err(|_| conclave_storage::Error::Evicted)?;
-        }
-        // While a copy is away, the page may be whole there.
-        Ok(Err(if stored.is_complete { Error::Corrupt(page) } else { Error::Unavailable }))
+        // While a copy of the page or of its mark is away, that may be whole.
+        let is_final = if stored.mark.is_in_doubt() { !is_mark_away } else { stored.is_complete };
+        Ok(Err(if is_final { Error::Corrupt(page) } else { Error::Unavailable }))
     }
 
     /// A read error may pass, and space may be made. A lost page waits for either, and keeps its redo in the logs.

@@ -66,6 +66,7 @@ pub enum Flaw {
     MirrorsDiffer,
     NoSoundCopy,
     Outdated,
+    NoMark,
 }
 
 impl std::fmt::Display for Problem {
@@ -75,6 +76,9 @@ impl std::fmt::Display for Problem {
             Flaw::MirrorsDiffer => "has copies that differ",
             Flaw::NoSoundCopy => "has no sound copy",
             Flaw::Outdated => "has lost its last write on every copy",
+            Flaw::NoMark => {
+                "has a mark that too few vote disks have sound (see --trust-damaged-marks)"
+            }
         };
         let outcome = if self.is_repaired { " (repaired)" } else { "" };
         write!(formatter, "page {} {flaw}{outcome}", self.page)
@@ -95,7 +99,8 @@ impl Suspect {
         let StoredPage { copies, blocks, .. } = stored;
         let flaw = match stored.best() {
             None => Flaw::NoSoundCopy,
-            Some((version, _)) if version < stored.last_version() => Flaw::Outdated,
+            Some(_) if stored.mark.is_in_doubt() => Flaw::NoMark,
+            Some((version, _)) if version < stored.floor() => Flaw::Outdated,
             Some(_) if stored.is_damaged() => Flaw::DamagedCopy,
             Some(_) if !stored.is_unanimous() => Flaw::MirrorsDiffer,
             Some(_) => return None,
@@ -118,12 +123,11 @@ struct Survey {
     blank: Vec<PageId>,
 }
 
-/// A mark to record, if the page's own is behind or lost, or lies on a flawed sheet.
+/// A mark to record, if an operator has trusted one that is behind its page. Or else one that says nothing, and
+/// only has a flawed sheet written again.
 fn mending_mark(stored: &StoredPage, is_sheet_flawed: bool) -> Option<Mark> {
-    let seen = (stored.is_complete && stored.is_unanimous()).then(|| Mark::of(stored.copies[0]));
-    let better =
-        seen.filter(|it| it.supersedes(stored.mark) && it.version >= stored.last_version());
-    better.or(stored.missing_mark()).or(is_sheet_flawed.then_some(stored.mark))
+    let seen = stored.is_unanimous().then(|| Mark::of(stored.copies[0]));
+    seen.filter(|it| it.version > stored.floor()).or(is_sheet_flawed.then(Mark::default))
 }
 
 /// The first page and the length of each read.
@@ -192,6 +196,29 @@ impl Pages {
         Ok(report)
     }
 
+    /// For an operator who accepts that their pages may be out of date: believes what is left of the marks that
+    /// are in doubt, unless a disk that is away may settle them. Returns how many there were.
+    pub async fn trust_damaged_marks(&self) -> Result<u64, Error> {
+        let (witness, mut trusted) = (self.0.file.witness(), 0);
+        for (PageId(first), count) in runs_of(0..self.0.file.page_count().await?) {
+            let testimony = witness.read(first..first + count, Priority::Background).await?;
+            let pages = (first..first + count).map(PageId);
+            let pages = pages
+                .filter(|it| testimony.mark(*it).is_in_doubt() && !witness.awaits(*it, &testimony));
+            let marks = Marks::from_iter(pages.map(|page| (page, Mark::TRUST)));
+            if !marks.is_empty() {
+                tracing::warn!(
+                    first,
+                    count = marks.len(),
+                    "damaged marks are trusted, on an operator's word"
+                );
+                witness.record(&marks).await?;
+            }
+            trusted += marks.len() as u64;
+        }
+        Ok(trusted)
+    }
+
     /// Deletes the redo that was kept for pages without a sound copy, if they have one again.
     pub async fn tidy_stranded_redo(&self) -> Result<(), Error> {
         Ok(self.0.stranded.tidy(&self.0.file).await?)
@@ -220,7 +247,7 @@ impl Pages {
         let (mut survey, mut marks) = (Survey::default(), Marks::new());
         for page in (first.0..first.0 + count).map(PageId) {
             let stored = all.page(page);
-            let is_blank = stored.best().is_some_and(|it| it.0.max(stored.last_version()).0 == 0);
+            let is_blank = stored.best().is_some_and(|it| it.0.max(stored.floor()).0 == 0);
             survey.blank.extend(is_blank.then_some(page));
             survey.suspects.extend(Suspect::among(page, &stored));
             if !all.testimony.is_awaited(page) {

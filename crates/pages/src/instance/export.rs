@@ -104,7 +104,8 @@ impl Import {
 
     /// What the witness of such a file takes of all disks together.
     pub fn witness_bytes(group: &DiskGroup, size: u64) -> u64 {
-        witness::size_for(group, size) * u64::from(group.log_options().copies)
+        witness::size_for(group, size)
+            * group.view().map_or(0, |view| view.vote_disks().count() as u64)
     }
 
     pub async fn open(group: &DiskGroup) -> Result<Self, conclave_storage::Error> {

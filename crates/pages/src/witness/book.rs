@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use conclave_storage::{DiskGroup, Error, File, Priority};
-use conclave_types::BLOCK_SIZE;
+use conclave_storage::{DiskGroup, Edition, Error, File, Priority};
+use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::sheet::{self, Mark, SHEET_PAGES, Sheet, Standing};
-use crate::page::{DATA_FILE, PageId};
+use super::sheet::{self, Mark, Sheet};
+use crate::page::PageId;
 
 /// Sheets that are kept from one write to the next: 8 MiB, for 2.6 GiB of pages.
 const KEPT_SHEETS_MAX: usize = 2048;
@@ -33,7 +33,7 @@ impl Book {
     }
 
     /// It writes a sheet even if no mark changes: a dead control node may have left it on some copies only.
-    /// While it `expects_disks` back, it leaves out the sheets that are [`Standing::Awaited`], and returns them.
+    /// While it `expects_disks` back, it leaves out the sheets that are awaited, and returns them.
     pub async fn record(
         &mut self,
         marks: &[(PageId, Mark)],
@@ -43,21 +43,31 @@ impl Book {
         for &(page, mark) in marks {
             by_sheet.entry(sheet::number_of(page)).or_default().push((page, mark));
         }
-        let mut awaited = BTreeSet::new();
+        let (mut awaited, mut editions) = (BTreeSet::new(), Vec::new());
+        let file = self.file.clone();
+        let write = async |editions: Vec<(u64, Edition)>| {
+            let blocks =
+                Vec::from_iter(editions.iter().map(|(number, edition)| (*number, edition)));
+            file.write_editions(&blocks, Priority::Read).await
+        };
+        // Each step is read while the one before is written.
         for step in Vec::from_iter(by_sheet).chunks(STEP_SHEETS) {
-            self.fetch(step.iter().map(|(number, _)| *number).collect(), expects_disks).await?;
-            let (epoch, mut writes) = (self.group.epoch(), Vec::new());
+            let numbers = step.iter().map(|(number, _)| *number).collect();
+            let (written, fetched) =
+                join(write(std::mem::take(&mut editions)), self.fetch(numbers, expects_disks))
+                    .await;
+            written.and(fetched)?;
             for (number, marks) in step {
                 let Some(sheet) = self.kept.get_mut(number) else {
                     awaited.insert(*number);
                     continue;
                 };
                 marks.iter().for_each(|&(page, mark)| sheet.enter(page, mark));
-                writes.push((sheet::offset_of(*number), sheet.encode_next(epoch)));
+                sheet.edition.advance(self.group.epoch());
+                editions.push((*number, sheet.edition.clone()));
             }
-            self.file.write_many(writes, Priority::Read).await?;
         }
-        Ok(awaited)
+        write(editions).await.map(|()| awaited)
     }
 
     async fn fetch(
@@ -69,28 +79,15 @@ impl Book {
             self.kept.retain(|number, _| numbers.contains(number));
         }
         numbers.retain(|number| !self.kept.contains_key(number));
-        let read = |number| sheet::read(&self.file, number..number + 1, Priority::Read);
-        let sheets = stream::iter(numbers).map(read).buffered(STEP_SHEETS).try_concat().await?;
-        let are_sound = sheets.iter().all(|sheet| sheet.standing == Standing::Sound);
-        let in_use = if are_sound { u64::MAX } else { self.sheets_in_use().await? };
-        for sheet in sheets {
-            match sheet.standing {
-                Standing::Lost | Standing::Awaited if sheet.number >= in_use => {
-                    self.kept.insert(sheet.number, Sheet::blank(sheet.number));
-                }
-                Standing::Awaited if expects_disks => {}
-                _ => drop(self.kept.insert(sheet.number, sheet)),
-            }
-        }
+        let file = &self.file;
+        let read = |number| async move {
+            let mut heard = file.read_editions(number..number + 1, Priority::Read).await?;
+            Ok::<_, Error>(Sheet::new(number, heard.remove(0)))
+        };
+        let sheets: Vec<_> =
+            stream::iter(numbers).map(read).buffered(STEP_SHEETS).try_collect().await?;
+        let usable = sheets.into_iter().filter(|sheet| !(sheet.is_awaited && expects_disks));
+        self.kept.extend(usable.map(|sheet| (sheet.number, sheet)));
         Ok(())
-    }
-
-    /// The later ones have no page yet, and the data file never shrinks.
-    async fn sheets_in_use(&self) -> Result<u64, Error> {
-        match self.group.open_file(DATA_FILE).await {
-            Ok(file) => Ok((file.size() / BLOCK_SIZE as u64).div_ceil(SHEET_PAGES)),
-            Err(Error::NotFound(_)) => Ok(0),
-            Err(error) => Err(error),
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! The witness: a second file, on as many failure groups as a log, with a *mark* of each page's last write.
+//! The witness: a second file, on the vote disks, with a *mark* of each page's last write.
 //!
 //! A page that a disk has put back, or has never written, passes every checksum. A mirror shows that
 //! up only while it is online, and only until a resync has made the two alike. The witness always does.
@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use conclave_cluster::{Membership, Need};
 use conclave_mesh::Channel;
-use conclave_storage::{DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{DiskGroup, File, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
 use tokio::sync::oneshot;
 
 pub(crate) use self::book::Book;
 pub(crate) use self::sheet::Mark;
-use self::sheet::{SHEET_PAGES, Sheet, Standing};
+use self::sheet::Sheet;
+pub use self::sheet::{OPTIONS as WITNESS_OPTIONS, SHEET_PAGES, sheet_of_marks};
 use crate::context::Context;
 use crate::error::Error;
 use crate::page::PageId;
@@ -46,16 +47,7 @@ pub(crate) async fn create(
     group: &DiskGroup,
     data_bytes: u64,
 ) -> Result<(), conclave_storage::Error> {
-    let options = Options { format: sheet::FORMAT, vouches: true, ..group.log_options() };
-    let file = group.create(WITNESS_FILE, size_for(group, data_bytes), options).await?;
-    Book::new(group, file).record_all(&first_marks(0..data_bytes)).await
-}
-
-/// A mark that says nothing, for each sheet that a data file needs as it grows by `bytes`.
-fn first_marks(bytes: Range<u64>) -> Marks {
-    let [first, end] =
-        [bytes.start, bytes.end].map(|it| (it / BLOCK_SIZE as u64).div_ceil(SHEET_PAGES));
-    (first..end).map(|number| (PageId(number * SHEET_PAGES), Mark::default())).collect()
+    group.create(WITNESS_FILE, size_for(group, data_bytes), sheet::OPTIONS).await.map(drop)
 }
 
 /// What the witness says of some neighbouring pages.
@@ -75,9 +67,9 @@ impl Testimony {
         self.sheet_of(page).is_flawed
     }
 
-    /// Whether the last sound copy of that sheet may be on a disk that is away.
+    /// Whether that sheet is in doubt, and a disk that is away may settle it.
     pub fn is_awaited(&self, page: PageId) -> bool {
-        self.sheet_of(page).standing == Standing::Awaited
+        self.sheet_of(page).is_awaited
     }
 }
 
@@ -120,7 +112,12 @@ impl Witness {
         priority: Priority,
     ) -> Result<Testimony, conclave_storage::Error> {
         let numbers = pages.start / SHEET_PAGES..pages.end.div_ceil(SHEET_PAGES);
-        sheet::read(&self.file, numbers, priority).await.map(Testimony)
+        // A check must see every copy, and nobody is waiting for it.
+        let heard = match priority {
+            Priority::Background => self.file.read_editions(numbers.clone(), priority).await?,
+            _ => self.file.read_editions_soonest(numbers.clone(), priority).await?,
+        };
+        Ok(Testimony(numbers.zip(heard).map(|(number, heard)| Sheet::new(number, heard)).collect()))
     }
 
     /// Whether a mark for `page` would have to wait for a disk, by `testimony`.
@@ -143,22 +140,18 @@ impl Witness {
         }
     }
 
-    /// Comes before the data file grows by `bytes`, so that no write of a page needs space.
+    /// Comes before the data file grows to `data_bytes`, so that no write of a page needs space.
     pub async fn cover(
         &self,
-        bytes: Range<u64>,
+        data_bytes: u64,
         purpose: Purpose,
     ) -> Result<(), conclave_storage::Error> {
-        let size = size_for(&self.group, bytes.end);
+        let size = size_for(&self.group, data_bytes);
         if size > self.file.size() {
             match self.group.for_purpose(purpose).extend(WITNESS_FILE, size).await {
                 Ok(()) | Err(conclave_storage::Error::WouldShrink { .. }) => {}
                 Err(error) => return Err(error),
             }
-        }
-        let marks = first_marks(bytes);
-        if !marks.is_empty() {
-            self.record(&marks).await.map_err(|_| conclave_storage::Error::Evicted)?;
         }
         Ok(())
     }
@@ -218,13 +211,11 @@ async fn record_batch(
     let is_awaited = |marks: &Marks, awaited: &BTreeSet<u64>| {
         marks.iter().any(|(page, _)| awaited.contains(&sheet::number_of(*page)))
     };
-    let (left, done): (Vec<_>, Vec<_>) = match book.record(&marks, expects_disks).await {
-        Ok(awaited) => batch.into_iter().partition(|(marks, _)| is_awaited(marks, &awaited)),
-        Err(conclave_storage::Error::Unreadable) => (batch, Vec::new()),
-        Err(error) => return Err(error.into()),
-    };
+    let awaited = book.record(&marks, expects_disks).await?;
+    let (left, done): (Vec<_>, Vec<_>) =
+        batch.into_iter().partition(|(marks, _)| is_awaited(marks, &awaited));
     if !left.is_empty() {
-        tracing::error!("a sheet of the witness is sound on no disk that is online; trying again");
+        tracing::error!("a sheet of the witness is sound on too few vote disks; trying again");
     }
     done.into_iter().for_each(|(_, sender)| _ = sender.send(()));
     Ok(left)

@@ -1,35 +1,25 @@
-//! One block of the witness.
+//! One block of the witness, which is a register (see [`conclave_storage::Edition`]).
 //!
-//! | bytes  | field                                             |
-//! |--------|---------------------------------------------------|
-//! | 0..4   | CRC-32C of the rest of the block                  |
-//! | 4..8   | `wit1`, for format 1                              |
-//! | 8..16  | the sheet's number                                |
-//! | 16..24 | its edition, which rises with each write          |
-//! | 24..   | for each page, a version and its block's checksum |
-//!
-//! Numbers are little-endian. A sheet is written before any of its pages exists, so zeros are damage.
+//! Each of its parts has the marks of 41 pages: a version and the checksum of the page's block, little-endian.
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use conclave_storage::{BlockFormat, Copies, Error, File, Priority, is_set_aside};
-use conclave_types::{BLOCK_SIZE, Epoch};
+use bytes::{Buf, BufMut};
+use conclave_storage::{Edition, Heard, Options, PART_BYTES, PARTS};
 use serde::{Deserialize, Serialize};
 
 use crate::page::{self, Body, PageId, Version};
 
-const TAG: [u8; 4] = *b"wit1";
-pub(super) const FORMAT: BlockFormat = BlockFormat::Versioned { tag: u32::from_le_bytes(TAG) };
+/// How the witness is stored.
+pub const OPTIONS: Options = Options::register(u32::from_le_bytes(*b"wit2"));
 
-const LABEL_BYTES: usize = 24;
 const MARK_BYTES: usize = 12;
-pub(super) const SHEET_PAGES: u64 = ((BLOCK_SIZE - LABEL_BYTES) / MARK_BYTES) as u64;
+const PART_PAGES: usize = PART_BYTES / MARK_BYTES;
+/// How many pages have their marks in one block of the witness.
+pub const SHEET_PAGES: u64 = (PARTS * PART_PAGES) as u64;
 
-/// An edition begins with its epoch, and so is above whatever a disk that left before has.
-const EDITIONS_PER_EPOCH: u64 = 1 << 32;
-
-static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+/// Is set in the version of a mark that too few vote disks had sound. No copy of the page reaches that.
+const DOUBT: u64 = 1 << 63;
 
 /// A write of a page that has been made, or is about to be. The default is that of a blank page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,18 +29,34 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
-    /// Says only that the page has reached `version`, as when its sheet had no sound copy.
-    pub fn lost(version: Version) -> Self {
+    /// Is never stored. Recording it ends the doubt about a page's mark, on an operator's word.
+    pub const TRUST: Self = Self::at_least(Version(0));
+
+    /// Says only that the page has reached `version`, and names no write.
+    pub const fn at_least(version: Version) -> Self {
         Self { version, checksum: u32::MAX }
     }
 
-    /// It stays so until the page is written or scrubbed.
-    pub fn is_lost(self) -> bool {
-        self == Self::lost(self.version)
+    pub fn names_a_write(self) -> bool {
+        self.version > Version(0) && self != Self::at_least(self.version)
     }
 
-    pub fn supersedes(self, old: Self) -> bool {
-        self.version > old.version || self.version == old.version && old.is_lost()
+    /// Its page may have been written since, so it is not served until it is written again from a cache.
+    pub fn is_in_doubt(self) -> bool {
+        self.version.0 & DOUBT != 0
+    }
+
+    fn doubted(self) -> Self {
+        Self { version: Version(self.version.0 | DOUBT), ..self }
+    }
+
+    /// What this mark becomes when `new` is recorded. Marks come in any order, and more than once.
+    fn after(self, new: Self) -> Self {
+        let old = Self { version: Version(self.version.0 & !DOUBT), ..self };
+        let says_more = new.names_a_write() && old == Self::at_least(new.version);
+        let latest = if new.version > old.version || says_more { new } else { old };
+        let is_settled = new == Self::TRUST || new.names_a_write() && new == latest;
+        if self.is_in_doubt() && !is_settled { latest.doubted() } else { latest }
     }
 
     /// Whether this is the mark of a write with these contents.
@@ -70,111 +76,81 @@ impl Mark {
     }
 }
 
-/// What the online copies of a sheet amount to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
-    Sound,
-    /// None is sound, and another is away.
-    Awaited,
-    Lost,
-}
-
 pub(super) struct Sheet {
     pub number: u64,
-    pub standing: Standing,
+    /// Some of its marks are in doubt, and a vote disk that is away may have them.
+    pub is_awaited: bool,
     /// Whether the copies that it was read from differ, or are damaged.
     pub is_flawed: bool,
-    block: Vec<u8>,
+    pub edition: Edition,
 }
 
 pub(super) fn number_of(page: PageId) -> u64 {
     page.0 / SHEET_PAGES
 }
 
-pub(super) fn offset_of(number: u64) -> u64 {
-    number * BLOCK_SIZE as u64
+/// Which part of its sheet has a page's mark, and where.
+fn place_of(page: PageId) -> (usize, Range<usize>) {
+    let index = (page.0 % SHEET_PAGES) as usize;
+    let start = index % PART_PAGES * MARK_BYTES;
+    (index / PART_PAGES, start..start + MARK_BYTES)
 }
 
-pub(super) async fn read(
-    file: &File,
-    numbers: Range<u64>,
-    priority: Priority,
-) -> Result<Vec<Sheet>, Error> {
-    let length = offset_of(numbers.end - numbers.start) as usize;
-    let copies = file.read_copies(offset_of(numbers.start), length, priority).await?;
-    Ok(numbers.enumerate().map(|(index, number)| Sheet::best(number, &copies, index)).collect())
-}
-
-fn number_at(block: &[u8], at: usize) -> u64 {
-    u64::from_le_bytes(*block[at..].first_chunk().expect("a whole block"))
-}
-
-fn is_sound(block: &[u8]) -> bool {
-    block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
+/// The first edition of a sheet with these stored marks, for an upgrade.
+pub fn sheet_of_marks(marks: &[[u8; MARK_BYTES]]) -> Edition {
+    assert!(marks.len() as u64 <= SHEET_PAGES, "they are of one sheet");
+    let mut edition = Edition { version: 1, ..Edition::default() };
+    for ((part, bytes), mark) in (0..).map(PageId).map(place_of).zip(marks) {
+        edition.parts[part][bytes].copy_from_slice(mark);
+    }
+    edition
 }
 
 impl Sheet {
-    pub fn blank(number: u64) -> Self {
-        Self { number, standing: Standing::Sound, is_flawed: false, block: ZEROS.to_vec() }
-    }
-
-    /// The latest sound edition.
-    fn best(number: u64, copies: &Copies, index: usize) -> Self {
-        let blocks = || copies.of_block(index);
-        let latest = |is_wanted: fn(&[u8]) -> bool| {
-            let ours = blocks().filter(|it| it[4..8] == TAG && number_at(it, 8) == number);
-            ours.filter(|it| is_wanted(it)).max_by_key(|it| number_at(it, 16))
-        };
-        if let Some(best) = latest(is_sound) {
-            let is_flawed = blocks().any(|it| it != best);
-            return Self { number, standing: Standing::Sound, is_flawed, block: best.to_vec() };
-        }
-        let standing = if copies.complete { Standing::Lost } else { Standing::Awaited };
-        Self::lost(number, standing, latest(is_set_aside).unwrap_or(&ZEROS))
-    }
-
-    /// Marks only rise, so those of an `earlier` edition still say something.
-    fn lost(number: u64, standing: Standing, earlier: &[u8]) -> Self {
-        let mut sheet = Self { number, standing, is_flawed: true, block: earlier.to_vec() };
-        for page in (0..SHEET_PAGES).map(PageId) {
-            sheet.set(page, Mark::lost(sheet.mark(page).version));
+    pub fn new(number: u64, heard: Heard) -> Self {
+        let is_awaited = !heard.is_certain && heard.has_copy_away;
+        let mut sheet =
+            Self { number, is_awaited, is_flawed: heard.is_flawed, edition: heard.newest };
+        let in_doubt = (0..PARTS).filter(|part| !heard.is_part_certain[*part]);
+        for index in in_doubt.flat_map(|part| part * PART_PAGES..(part + 1) * PART_PAGES) {
+            let page = PageId(index as u64);
+            sheet.set(page, sheet.mark(page).doubted());
         }
         sheet
     }
 
-    fn place_of(page: PageId) -> usize {
-        LABEL_BYTES + (page.0 % SHEET_PAGES) as usize * MARK_BYTES
-    }
-
     pub fn mark(&self, page: PageId) -> Mark {
-        let at = Self::place_of(page);
-        let checksum = self.block[at + 8..].first_chunk().expect("a whole mark");
-        Mark {
-            version: Version(number_at(&self.block, at)),
-            checksum: u32::from_le_bytes(*checksum),
-        }
+        let (part, bytes) = place_of(page);
+        let mut mark = &self.edition.parts[part][bytes];
+        Mark { version: Version(mark.get_u64_le()), checksum: mark.get_u32_le() }
     }
 
     fn set(&mut self, page: PageId, Mark { version, checksum }: Mark) {
-        let mark = &mut self.block[Self::place_of(page)..][..MARK_BYTES];
-        mark[..8].copy_from_slice(&version.0.to_le_bytes());
-        mark[8..].copy_from_slice(&checksum.to_le_bytes());
+        let (part, bytes) = place_of(page);
+        let mut mark = &mut self.edition.parts[part][bytes];
+        mark.put_u64_le(version.0);
+        mark.put_u32_le(checksum);
     }
 
-    /// Marks come in any order, and more than once, so only a later one counts.
     pub fn enter(&mut self, page: PageId, mark: Mark) {
-        if mark.supersedes(self.mark(page)) {
-            self.set(page, mark);
-        }
+        self.set(page, self.mark(page).after(mark));
     }
+}
 
-    pub fn encode_next(&mut self, epoch: Epoch) -> Bytes {
-        let last = number_at(&self.block, 16);
-        let edition = last.max(epoch.0 * EDITIONS_PER_EPOCH) + 1;
-        self.block[4..8].copy_from_slice(&TAG);
-        self.block[8..16].copy_from_slice(&self.number.to_le_bytes());
-        self.block[16..24].copy_from_slice(&edition.to_le_bytes());
-        page::set_checksum(&mut self.block);
-        Bytes::copy_from_slice(&self.block)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stored_bytes_of_a_mark_stay_as_they_are() {
+        let mut marks = [[0; MARK_BYTES]; 43];
+        marks[42] = [2, 1, 0, 0, 0, 0, 0, 0, 6, 5, 4, 3];
+        let edition = sheet_of_marks(&marks);
+        assert_eq!(edition.parts[1][12..24], marks[42]);
+        let sheet = Sheet { number: 1, is_awaited: false, is_flawed: false, edition };
+        assert_eq!(
+            sheet.mark(PageId(370)),
+            Mark { version: Version(0x102), checksum: 0x0304_0506 }
+        );
     }
 }

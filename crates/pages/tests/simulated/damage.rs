@@ -26,8 +26,6 @@ pub struct Mirror {
 
 /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
 pub async fn prepare(world: &World) -> (Rig, Vec<Mirror>) {
-    // They would stand in for the mirror and the witness that these tests are about.
-    world.plant(conclave_runtime::Bug::NoLabels);
     let rig = quiet(world, Setup::small(100)).await;
     change(&rig, 1, PAGE).await.unwrap();
     checkpoint(&rig).await;

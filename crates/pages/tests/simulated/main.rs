@@ -1,5 +1,6 @@
 //! The page cache on whole simulated clusters.
 
+mod budget;
 mod churn;
 #[path = "../common/mod.rs"]
 mod common;

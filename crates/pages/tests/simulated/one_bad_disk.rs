@@ -45,10 +45,16 @@ impl Damage {
 }
 
 /// Begins to replace one of the `disks`.
-async fn begin_move(rig: &Rig, disks: &[DiskId]) {
+pub async fn begin_move(rig: &Rig, disks: &[DiskId]) {
     rig.cluster.start_disk(11);
     let (id, capacity_bytes) = (DiskId(11), rig.cluster.shape.disk_capacity);
-    let add = Some(NewDisk { id, address: disk_address(11), failure_group: 11, capacity_bytes });
+    let add = Some(NewDisk {
+        id,
+        address: disk_address(11),
+        failure_group: 11,
+        capacity_bytes,
+        holds_data: true,
+    });
     let remove = Some(disks[rig.world.random_in(1..1 + disks.len() as u64) as usize - 1]);
     let request = Reshape { add, remove, ..Reshape::default() };
     rig.on(1, |pages, _| async move { pages.group().reshape(request).await.unwrap() }).await;
@@ -136,11 +142,9 @@ fn no_damage_to_one_disk_loses_anything_in_a_move() {
 /// Every write of a block heals it. So whichever disks then leave and return, each block has a good copy.
 async fn scenario_of_outages(world: World) {
     use Damage::{BadSectors, FlippedBits, Garbage, Zeros};
-    // It is the witness that is tested here.
-    world.plant(conclave_runtime::Bug::NoLabels);
     let damage = [Garbage, Zeros, BadSectors, FlippedBits][world.seed() as usize % 4];
     let shape = match world.seed() % 3 {
-        0 => Shape::new(3, 2),
+        0 => Shape::new(3, 3),
         1 => Shape::new(3, 4),
         _ => Shape { vote_disks: 5, ..Shape::new(3, 6) },
     };
@@ -156,7 +160,7 @@ async fn scenario_of_outages(world: World) {
     let hit = if is_hit { |_: &[u8]| true } else { is_page };
     damage.strike_some(&world, &drive, Snapshot::default(), hit);
     for _ in 0..8 {
-        damage.strike_some(&world, &drive, Snapshot::default(), |it| it[4..8] == *b"wit1");
+        damage.strike_some(&world, &drive, Snapshot::default(), |it| it[4..8] == *b"wit2");
     }
     for _ in 0..2 {
         let mut victims = cluster.disks();
@@ -187,7 +191,7 @@ fn rot_in_pages_and_their_sheets_loses_nothing_whichever_other_disks_leave() {
     simulate(0..6, scenario_of_outages);
 }
 
-fn is_page(block: &[u8]) -> bool {
+pub fn is_page(block: &[u8]) -> bool {
     block[4..8] == 1u32.to_le_bytes() && block[..4] == crc32c::crc32c(&block[4..]).to_le_bytes()
 }
 
@@ -207,8 +211,6 @@ fn only_on(rig: &Rig, bad: u16) -> BTreeSet<PageId> {
 /// The damage falls on the only online copy, and also on writes that its mirror has never had. Those may
 /// be lost, and must then be errors. The workload and the checkers see to it that nothing is stale.
 async fn scenario_without_mirror(world: World, damage: Damage) {
-    // It is the witness that is tested here.
-    world.plant(conclave_runtime::Bug::NoLabels);
     let workload = Workload::new(300, 1, 5, 0);
     let rig = Rig::start(&world, Shape::new(3, 4), Setup::small(16), workload).await;
     let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));
@@ -233,7 +235,7 @@ async fn scenario_without_mirror(world: World, damage: Damage) {
         damage.strike(&world, &cluster.drive(bad.0), earlier);
     } else {
         // With a third disk away, a log may be written to the bad one alone, and be lost with it.
-        let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit1";
+        let is_page_or_sheet = |it: &[u8]| is_page(it) || it[4..8] == *b"wit2";
         damage.strike_some(&world, &cluster.drive(bad.0), earlier, is_page_or_sheet);
         machines.extend(cluster.disks().into_iter().filter(|it| *it != cluster.disk(away.0)));
     }
@@ -275,11 +277,10 @@ fn zeros_or_garbage_on_the_only_online_copy_give_no_old_page() {
 }
 
 /// Pages and sheets cannot be read for a while, even last copies, and machines restart all through that.
-async fn scenario_of_healing(world: World, disks: u16) {
+async fn scenario_of_healing(world: World, shape: Shape) {
     let workload = Workload::new(300, 1, 5, 0);
-    let rig = Rig::start(&world, Shape::new(3, disks), Setup::varied(&world, 16), workload).await;
-    // Of two disks, the first has the only vote.
-    let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..disks.into()) as u16));
+    let rig = Rig::start(&world, shape, Setup::varied(&world, 16), workload).await;
+    let (cluster, bad) = (&rig.cluster, DiskId(world.random_in(1..5) as u16));
     let view = cluster.whole().await;
     let pair = view.mirror_sets.iter().find(|pair| pair.contains(&bad)).unwrap();
     let mirror = *pair.iter().find(|disk| **disk != bad).unwrap();
@@ -291,7 +292,7 @@ async fn scenario_of_healing(world: World, disks: u16) {
     let (drive, mut spoilt) = (cluster.drive(bad.0), Vec::new());
     for offset in drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES) {
         let good = drive.peek(offset, BLOCK_SIZE);
-        if (is_page(&good) || good[4..8] == *b"wit1") && world.chance(0.3) {
+        if (is_page(&good) || good[4..8] == *b"wit2") && world.chance(0.3) {
             drive.spoil_sector(offset);
             spoilt.push((offset, drive.peek(offset, BLOCK_SIZE), good));
         }
@@ -314,19 +315,21 @@ async fn scenario_of_healing(world: World, disks: u16) {
 
 #[test]
 fn no_page_is_lost_on_sectors_that_heal() {
-    simulate(0..4, |world| scenario_of_healing(world, 4));
+    simulate(0..4, |world| scenario_of_healing(world, Shape::new(3, 4)));
 }
 
 #[test]
 fn nor_is_any_with_two_failure_groups() {
-    simulate(0..4, |world| scenario_of_healing(world, 2));
+    simulate(0..4, |world| {
+        scenario_of_healing(world, Shape { failure_groups: 2, ..Shape::new(3, 4) })
+    });
 }
 
 /// Each cut finds writes that have reached some copies only, and the recovery from the one before.
 #[test]
 fn power_cuts_in_a_row_never_pass_for_damage() {
     simulate(0..4, |world| async move {
-        let (shape, mut setup) = (Shape::new(2, *world.choose(&[2, 4])), Setup::varied(&world, 16));
+        let (shape, mut setup) = (Shape::new(2, *world.choose(&[3, 4])), Setup::varied(&world, 16));
         setup.storage.checkpoint_after_bytes = 8 << 10;
         let rig = Rig::start(&world, shape, setup, Workload::new(2000, 1, 1, 0)).await;
         rig.run_clients();

@@ -6,7 +6,6 @@ use conclave_cluster::{DiskWait, Need};
 use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
-use conclave_runtime::Bug;
 use conclave_simulator::{Lane, Process, World, simulate};
 use conclave_storage::{Location, NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
@@ -22,21 +21,15 @@ struct Scene {
     /// It has copies of both `PAGE` and its sheet, at these offsets.
     bad: u16,
     offsets: [u64; 2],
-    /// The other holders of the sheet, first the page's mirror.
+    /// As many other holders of the sheet as may be away, first the page's mirror.
     others: Vec<u16>,
 }
 
 impl Scene {
-    /// The servers' labels would hide a witness that fails.
+    /// Leaves `PAGE` at version 2, on disk, in no cache and in no log. Every disk votes, and the last two are a pair.
     async fn prepare(world: &World, disks: u16) -> Self {
-        world.plant(Bug::NoLabels);
-        Self::with_labels(world, disks).await
-    }
-
-    /// Leaves `PAGE` at version 2, on disk, in no cache and in no log.
-    async fn with_labels(world: &World, disks: u16) -> Self {
         world.configure(|settings| settings.buggify = false);
-        let shape = Shape { vote_disks: if disks > 5 { 5 } else { 1 }, ..Shape::new(3, disks) };
+        let shape = Shape { vote_disks: disks, vote_only_disks: disks - 2, ..Shape::new(3, disks) };
         let rig = Rig::start(world, shape, Setup::small(100), Workload::new(48, 4, 16, 0)).await;
         let files = rig.on(1, |pages, _| async move { pages.group().list().await.unwrap() }).await;
         let extent_size = rig.life(1).layers.group().extent_size();
@@ -53,6 +46,7 @@ impl Scene {
         others.sort_by_key(|disk| (pages.iter().all(|copy| copy.disk.0 != *disk), *disk));
         others.dedup();
         others.retain(|disk| *disk != page.disk.0);
+        others.truncate(usize::from(disks / 2));
         for page in [PAGE, PAGE.next(), PAGE] {
             change(&rig, 1, page).await.unwrap();
             checkpoint(&rig).await;
@@ -61,15 +55,21 @@ impl Scene {
         let offsets = [offset(page) + at % extent_size, offset(sheet)];
         let tags =
             offsets.map(|at| rig.cluster.drive(page.disk.0).peek(at, BLOCK_SIZE).slice(4..8));
-        assert_eq!(tags, [&[1, 0, 0, 0], b"wit1"].map(|it| &it[..]));
+        assert_eq!(tags, [&[1, 0, 0, 0], b"wit2"].map(|it| &it[..]));
         Self { rig, bad: page.disk.0, offsets, others }
     }
 
-    /// Garbage or zeros, by the seed.
+    /// Garbage or zeros, by the seed. Apart from the others, one disk is left with a sound sheet.
     fn rot(&self) {
         let (drive, seed) = (self.rig.cluster.drive(self.bad), self.rig.world.seed());
         for (offset, bit) in self.offsets.into_iter().zip([1, 2]) {
             drive.poke(offset, &[if seed & bit == 0 { 0xa5 } else { 0 }; BLOCK_SIZE]);
+        }
+        if self.others.len() > 1 {
+            let drive = self.rig.cluster.drive(2);
+            let mut blocks = drive.used_blocks().into_iter();
+            let sheet = blocks.find(|at| drive.peek(at + 4, 4) == b"wit2"[..]).unwrap();
+            drive.poke(sheet, &[0xa5; BLOCK_SIZE]);
         }
     }
 
@@ -109,7 +109,7 @@ impl Scene {
 
 #[test]
 fn a_page_is_not_lost_although_its_sheet_has_rotted_on_the_same_disk() {
-    for disks in [6, 2] {
+    for disks in [5, 3] {
         simulate(0..4, |world| async move {
             let scene = Scene::prepare(&world, disks).await;
             scene.rot();
@@ -125,7 +125,7 @@ fn a_page_is_not_lost_although_its_sheet_has_rotted_on_the_same_disk() {
 #[test]
 fn a_rotten_sheet_is_not_made_anew_while_its_sound_copies_are_away() {
     simulate(0..8, |world| async move {
-        let scene = Scene::prepare(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         change(&scene.rig, 1, PAGE.next()).await.unwrap();
         scene.rot();
         scene.stop_the_others().await;
@@ -147,7 +147,7 @@ fn a_rotten_sheet_is_not_made_anew_while_its_sound_copies_are_away() {
 
 #[test]
 fn zeros_on_the_only_copy_of_a_sheet_do_not_make_its_pages_blank() {
-    for disks in [6, 2] {
+    for disks in [5, 3] {
         simulate(2..4, |world| async move {
             let scene = Scene::prepare(&world, disks).await;
             scene.rot();
@@ -163,7 +163,7 @@ fn zeros_on_the_only_copy_of_a_sheet_do_not_make_its_pages_blank() {
 #[test]
 fn a_recovery_gives_up_no_mark_that_is_away() {
     simulate(0..2, |world| async move {
-        let scene = Scene::prepare(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         change(&scene.rig, 3, PAGE).await.unwrap();
         scene.rot();
         scene.stop_the_others().await;
@@ -180,7 +180,7 @@ fn a_recovery_gives_up_no_mark_that_is_away() {
 #[test]
 fn the_last_disk_to_leave_is_believed_although_the_first_has_missed_a_write() {
     simulate(0..4, |world| async move {
-        let scene = Scene::prepare(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         stop(&scene.rig, scene.others[0]).await;
         change(&scene.rig, 1, PAGE.next()).await.unwrap();
         checkpoint(&scene.rig).await;
@@ -194,7 +194,7 @@ fn the_last_disk_to_leave_is_believed_although_the_first_has_missed_a_write() {
 #[test]
 fn a_sheet_that_is_waited_for_holds_up_no_other() {
     simulate(0..1, |world| async move {
-        let scene = Scene::prepare(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         change(&scene.rig, 1, PAGE).await.unwrap();
         scene.rot();
         scene.stop_the_others().await;
@@ -212,7 +212,7 @@ fn a_sheet_that_is_waited_for_holds_up_no_other() {
 /// The disks that return agree with each other, and are out of date.
 #[test]
 fn no_copy_of_a_sheet_is_believed_after_a_write_that_only_the_rotten_disk_took() {
-    for disks in [6, 2] {
+    for disks in [5, 3] {
         simulate(0..4, |world| async move {
             let scene = Scene::prepare(&world, disks).await;
             scene.stop_the_others().await;
@@ -229,7 +229,7 @@ fn no_copy_of_a_sheet_is_believed_after_a_write_that_only_the_rotten_disk_took()
 #[test]
 fn no_sheet_is_believed_on_a_disk_that_has_gone_back() {
     simulate(0..2, |world| async move {
-        let scene = Scene::prepare(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let drive = scene.rig.cluster.drive(scene.others[0]);
         let old = drive.snapshot();
         change(&scene.rig, 1, PAGE).await.unwrap();
@@ -246,7 +246,7 @@ fn no_sheet_is_believed_on_a_disk_that_has_gone_back() {
 #[test]
 fn a_move_does_not_make_two_witnesses_of_one() {
     simulate(0..2, |world| async move {
-        let scene = Scene::prepare(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         let (rig, [mirror, third]) = (&scene.rig, scene.others[..].try_into().unwrap());
         stop(rig, mirror).await;
         change(rig, 1, PAGE).await.unwrap();
@@ -267,9 +267,9 @@ fn a_move_does_not_make_two_witnesses_of_one() {
 
 /// See `witness::of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write`.
 #[test]
-fn nor_can_it_with_three_while_both_other_holders_are_away() {
+fn nor_can_it_with_five_while_two_other_holders_are_away() {
     simulate(0..1, |world| async move {
-        let scene = Scene::with_labels(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         let drive = scene.rig.cluster.drive(scene.bad);
         let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         change(&scene.rig, 1, PAGE).await.unwrap();
@@ -286,7 +286,7 @@ fn nor_can_it_with_three_while_both_other_holders_are_away() {
 #[test]
 fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
     simulate(0..1, |world| async move {
-        let scene = Scene::prepare(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let (rig, dead) = (&scene.rig, DiskId(scene.others[0]));
         change(rig, 1, PAGE).await.unwrap();
         scene.rot();
@@ -295,7 +295,13 @@ fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
         let [spare, add] = [11, 12].map(|id| {
             rig.cluster.start_disk(id);
             let address = disk_address(id);
-            Some(NewDisk { id: DiskId(id), address, failure_group: id, capacity_bytes })
+            Some(NewDisk {
+                id: DiskId(id),
+                address,
+                failure_group: id,
+                capacity_bytes,
+                holds_data: true,
+            })
         });
         rig.on(1, |pages, _| async move {
             assert!(pages.runtime().timeout(3 * SECOND, pages.checkpoint()).await.is_err());
@@ -314,7 +320,7 @@ fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
 #[test]
 fn the_wait_for_a_sheet_names_its_disk_and_ends_when_that_is_given_up() {
     simulate(0..1, |world| async move {
-        let scene = Scene::prepare(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let (rig, dead) = (&scene.rig, DiskId(scene.others[0]));
         change(rig, 1, PAGE.next()).await.unwrap();
         scene.rot();
@@ -339,7 +345,7 @@ fn the_wait_for_a_sheet_names_its_disk_and_ends_when_that_is_given_up() {
 #[test]
 fn a_dropped_write_is_known_after_a_resync_and_the_restart_of_either_server() {
     simulate(0..6, |world| async move {
-        let scene = Scene::with_labels(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         scene.drop_a_lone_write().await;
         let drive = scene.rig.cluster.drive(scene.bad);
         match world.seed() / 2 {
@@ -356,7 +362,7 @@ fn a_dropped_write_is_known_after_a_resync_and_the_restart_of_either_server() {
 #[test]
 fn a_dropped_write_that_a_read_or_the_scrub_has_found_is_known_for_good() {
     simulate(0..2, |world| async move {
-        let scene = Scene::with_labels(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let rig = &scene.rig;
         scene.drop_a_lone_write().await;
         scene.resync_in_full().await;
@@ -376,7 +382,7 @@ fn a_dropped_write_that_a_read_or_the_scrub_has_found_is_known_for_good() {
 #[test]
 fn a_dropped_write_is_known_after_both_its_disks_have_been_replaced() {
     simulate(0..1, |world| async move {
-        let scene = Scene::with_labels(&world, 6).await;
+        let scene = Scene::prepare(&world, 5).await;
         let rig = &scene.rig;
         scene.drop_a_lone_write().await;
         scene.resync_in_full().await;
@@ -385,7 +391,13 @@ fn a_dropped_write_is_known_after_both_its_disks_have_been_replaced() {
             let view = || rig.life(1).membership.view();
             let (failure_group, address) = (view().disks[&old].failure_group, disk_address(id));
             let capacity_bytes = rig.cluster.shape.disk_capacity;
-            let add = Some(NewDisk { id: DiskId(id), address, failure_group, capacity_bytes });
+            let add = Some(NewDisk {
+                id: DiskId(id),
+                address,
+                failure_group,
+                capacity_bytes,
+                holds_data: true,
+            });
             let order = Reshape { add, remove: Some(old), ..Reshape::default() };
             rig.on(1, |pages, _| async move { pages.group().reshape(order).await.unwrap() }).await;
             world.until(PATIENCE, || !view().disks.contains_key(&old)).await;
@@ -398,9 +410,9 @@ fn a_dropped_write_is_known_after_both_its_disks_have_been_replaced() {
 #[test]
 fn a_mirror_that_has_gone_back_a_moment_brings_back_no_page_that_has_rotted_elsewhere() {
     simulate(0..2, |world| async move {
-        let scene = Scene::with_labels(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let drive = scene.rig.cluster.drive(scene.others[0]);
-        let is_hit = |(_, it): &(u64, Bytes)| it[4..8] == *b"wit1" || it[4..9] == [1, 0, 0, 0, 32];
+        let is_hit = |(_, it): &(u64, Bytes)| it[4..8] == *b"wit2" || it[4..9] == [1, 0, 0, 0, 32];
         let blocks = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         let old = Vec::from_iter(blocks.filter(is_hit));
         change(&scene.rig, 1, PAGE).await.unwrap();
@@ -416,7 +428,7 @@ fn a_mirror_that_has_gone_back_a_moment_brings_back_no_page_that_has_rotted_else
 #[test]
 fn a_dropped_write_is_known_if_a_resync_has_made_it() {
     simulate(0..1, |world| async move {
-        let scene = Scene::with_labels(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         let (cluster, drive) = (&scene.rig.cluster, scene.rig.cluster.drive(scene.bad));
         let old = scene.offsets.map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         let disk = cluster.disk(scene.bad);
@@ -431,12 +443,10 @@ fn a_dropped_write_is_known_if_a_resync_has_made_it() {
     });
 }
 
-/// Its receipt was all that told of the write.
 #[test]
-#[should_panic(expected = "an old page was served")]
-fn known_issue_a_lone_write_that_is_dropped_is_missed_after_its_server_restarts() {
+fn a_lone_write_that_is_dropped_is_known_after_its_server_restarts() {
     simulate(0..1, |world| async move {
-        let scene = Scene::with_labels(&world, 2).await;
+        let scene = Scene::prepare(&world, 3).await;
         scene.drop_a_lone_write().await;
         scene.rig.cluster.disk(scene.bad).restart();
         scene.resync_in_full().await;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
-use conclave_pages::{Error, Flaw, PageId, export};
+use conclave_pages::{Error, Flaw, PageId, WITNESS_FILE, export};
 use conclave_simulator::{Drive, LinkQuality, Process, simulate};
-use conclave_storage::{invert_checksum, is_set_aside};
+use conclave_storage::{Priority, invert_checksum};
 use conclave_types::BLOCK_SIZE;
 
 use crate::common::Workload;
@@ -16,8 +16,7 @@ use crate::scenarios::{change, quiet};
 
 /// Where the sheet with the mark of `PAGE` is.
 fn sheet_on(drive: &Drive) -> Option<u64> {
-    let is_sheet =
-        |offset: &u64| drive.peek(*offset, BLOCK_SIZE)[4..16] == *b"wit1\0\0\0\0\0\0\0\0";
+    let is_sheet = |offset: &u64| drive.peek(*offset, BLOCK_SIZE)[4..8] == *b"wit2";
     drive.used_blocks().into_iter().find(is_sheet)
 }
 
@@ -88,10 +87,14 @@ fn recovery_builds_no_page_that_is_older_than_its_mark() {
         change(&rig, 3, PAGE).await.unwrap();
         let old = bad.block();
         // Nothing else can leave the logs so for long.
-        for (drive, offset) in sheets(&rig) {
-            let sheet = drive.peek(offset, BLOCK_SIZE).to_vec();
-            drive.poke(offset, &resealed(sheet, |it| it[24 + 12 * PAGE.0 as usize] = 4));
-        }
+        rig.on(1, |pages, _| async move {
+            let file = pages.group().open_file(WITNESS_FILE).await.unwrap();
+            let mut sheet =
+                file.read_editions(0..1, Priority::Read).await.unwrap().remove(0).newest;
+            sheet.parts[0][12 * PAGE.0 as usize] = 4;
+            file.write_editions(&[(0, &sheet)], Priority::Read).await.unwrap();
+        })
+        .await;
         stop(&rig, good.disk).await;
         rig.cluster.node(3).kill();
         assert_eq!(change(&rig, 1, PAGE).await, Err(Error::Unavailable));
@@ -114,25 +117,41 @@ fn a_page_that_has_gone_back_on_every_copy_is_mended_from_a_cache() {
 }
 
 #[test]
-fn a_lost_mark_takes_every_copy_of_its_page_until_the_scrub_makes_it_anew() {
+fn a_lost_mark_is_never_worked_out_from_the_copies_of_its_page() {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;
-        let [good, bad] = roles(&rig, &mirrors);
+        // Neither the control node nor its memory of the sheet is involved.
+        change(&rig, 3, PAGE.next()).await.unwrap();
         let sheets = sheets(&rig);
         assert_eq!(sheets.len(), 3);
-        sheets.iter().for_each(|(drive, offset)| drive.poke(*offset, &[0xa5; BLOCK_SIZE]));
-        rig.verify_on(1).await;
-        // Writing a neighbour does not make up the other marks.
-        change(&rig, 1, PAGE.next()).await.unwrap();
-        checkpoint(&rig).await;
-        restart_all(&rig).await;
-        stop(&rig, good.disk).await;
-        assert_refused(&rig, Error::Unavailable).await;
-        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
-
-        rig.on(2, |pages, _| async move { pages.scrub(0..64).await.unwrap() }).await;
-        [good, bad].iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
+        sheets.iter().for_each(|(drive, offset)| drive.poke(*offset, &[0xa5; 512]));
+        mirrors.iter().for_each(|mirror| mirror.drive.poke(mirror.offset, &mirror.old));
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        // Writing a neighbour from a cache marks that one, and no other.
+        checkpoint(&rig).await;
+        assert!(flaws(&check(&rig, true).await).contains(&(PAGE, Flaw::NoMark)));
+        restart_all(&rig).await;
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        for page in [PAGE.next(), PageId(41)] {
+            assert_eq!(change(&rig, 1, page).await, Ok(()));
+        }
+    });
+}
+
+/// What is left of the marks still refuses a page that has gone back.
+#[test]
+fn an_operator_can_have_the_last_copy_of_a_sheet_trusted() {
+    simulate(0..2, |world| async move {
+        let ((rig, mirrors), has_gone_back) = (prepare(&world).await, world.seed() % 2 == 1);
+        sheets(&rig)[1..].iter().for_each(|(drive, offset)| drive.poke(*offset, &[0; BLOCK_SIZE]));
+        mirrors.iter().filter(|_| has_gone_back).for_each(|it| it.drive.poke(it.offset, &it.old));
+        assert_refused(&rig, Error::Corrupt(PAGE)).await;
+        assert!(
+            rig.on(2, |pages, _| async move { pages.trust_damaged_marks().await.unwrap() }).await
+                > 0
+        );
+        assert_eq!(check(&rig, true).await.is_sound(), !has_gone_back);
+        assert_eq!(change(&rig, 1, PAGE).await.is_ok(), !has_gone_back);
     });
 }
 
@@ -233,36 +252,59 @@ fn a_disk_that_goes_back_brings_back_no_page_without_its_last_changes() {
     });
 }
 
-/// No disk is damaged: the control node has died when only one of them had the sheet.
+/// The sheets of new pages were made while a disk was away.
 #[test]
-fn a_crash_in_the_first_write_of_a_sheet_loses_no_marks() {
-    simulate(0..9, |world| async move {
-        let rig = quiet(&world, Setup::small(100)).await;
-        let count = rig.on(1, |pages, _| async move { pages.page_count().await.unwrap() }).await;
-        let sheet_of = |disk| sheet_on(&rig.cluster.drive(disk)).map(|offset| (disk, offset));
-        let places = Vec::from_iter((1..=4).filter_map(sheet_of));
-        let ((reached, first), number) = (places[world.seed() as usize % 3], count.div_ceil(339));
-        stop(&rig, reached).await;
-        // It is the sheet that the next growth needs.
-        let (drive, offset) = (rig.cluster.drive(reached), first + number * BLOCK_SIZE as u64);
-        let mut sheet = [&drive.peek(first, 24)[..], &[0; BLOCK_SIZE - 24]].concat();
-        sheet = resealed(sheet, |it| it[8..16].copy_from_slice(&number.to_le_bytes()));
-        let (is_doubted, is_away) = (world.seed() < 3, world.seed() >= 6);
-        drive.poke(offset, &if is_doubted { invert_checksum(&sheet) } else { sheet });
-        if !is_away {
-            resync_in_full(&rig, reached).await;
-            assert_eq!(is_set_aside(&drive.peek(offset, BLOCK_SIZE)), is_doubted);
-        }
-        rig.on(1, move |pages, _| async move { pages.ensure_capacity(number * 339 + 5).await })
-            .await
-            .unwrap();
-        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
-        for disk in (1..=4).filter(|disk| *disk != reached) {
+fn new_pages_are_blank_whichever_vote_disk_is_then_missing() {
+    simulate(0..3, |world| async move {
+        let (rig, late) = (quiet(&world, Setup::small(100)).await, world.seed() as u16 % 3 + 1);
+        let count = 400 * rig.life(1).layers.group().extent_size() / BLOCK_SIZE as u64;
+        stop(&rig, late).await;
+        rig.on(1, move |pages, _| async move { pages.ensure_capacity(count).await }).await.unwrap();
+        resync_in_full(&rig, late).await;
+        for disk in (1..=4).filter(|disk| *disk != late) {
             stop(&rig, disk).await;
-            let blank = PageId(number * 339 + u64::from(disk));
-            assert_eq!(change(&rig, 1, blank).await, Ok(()));
+            assert_eq!(change(&rig, 1, PageId(count - u64::from(disk))).await, Ok(()));
             world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
         }
+    });
+}
+
+/// One copy is torn already. Whenever the next cut comes, a sound one must be at rest.
+#[test]
+fn power_cuts_that_tear_a_page_never_tear_both_its_copies() {
+    simulate(0..8, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [torn, other] = roles(&rig, &mirrors);
+        torn.drive.poke(torn.offset + 512, &[0xa5; 512]);
+        let is_sound = |it: &Mirror| resealed(it.block(), |_| ()) == it.block();
+        // Timers have a grain of a millisecond. Each step of a write must take longer than one look.
+        let delay = Duration::from_millis(3)..Duration::from_micros(3001);
+        for disk in rig.cluster.disks() {
+            world.set_link_quality(
+                &rig.cluster.node(3),
+                &disk,
+                LinkQuality { delay: delay.clone(), loss: 0.0 },
+            );
+        }
+        let watch = async {
+            let mut before = [torn, other].map(|it| (it.block(), is_sound(it)));
+            loop {
+                world.sleep(Duration::from_micros(20)).await;
+                let now = [torn, other].map(|it| (it.block(), is_sound(it)));
+                assert!(
+                    (0..2).any(|it| before[it].1 && before[it] == now[it]),
+                    "no copy was at rest"
+                );
+                before = now;
+            }
+        };
+        let work = async {
+            for _ in 0..2 {
+                change(&rig, 3, PAGE).await.unwrap();
+                checkpoint(&rig).await;
+            }
+        };
+        tokio::select! { biased; () = watch => {} () = work => {} }
     });
 }
 
@@ -335,17 +377,18 @@ fn a_mark_whose_write_never_came_loses_nothing() {
     });
 }
 
-/// With two failure groups the witness has two copies, and here they lie on the disks of the page.
+/// The disk drops the mark with the page.
 #[test]
 fn of_two_failure_groups_one_disk_cannot_hide_that_it_lost_a_write() {
     simulate(0..1, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let workload = Workload::new(48, 4, 16, 0);
-        let rig = Rig::start(&world, Shape::new(3, 2), Setup::small(100), workload).await;
+        let shape = Shape { failure_groups: 2, vote_only_disks: 1, ..Shape::new(3, 3) };
+        let rig = Rig::start(&world, shape, Setup::small(100), workload).await;
         change(&rig, 1, PAGE).await.unwrap();
         checkpoint(&rig).await;
         stop(&rig, 2).await;
-        let drive = rig.cluster.drive(1);
+        let drive = rig.cluster.drive(3);
         let is_page = |at: &u64| drive.peek(*at, BLOCK_SIZE)[4..12] == [1, 0, 0, 0, 32, 0, 0, 0];
         let places = drive.used_blocks().into_iter().filter(is_page).chain(sheet_on(&drive));
         let old = Vec::from_iter(places.map(|at| (at, drive.peek(at, BLOCK_SIZE))));

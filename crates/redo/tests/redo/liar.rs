@@ -160,11 +160,7 @@ impl Clients {
 }
 
 fn storage_settings() -> conclave_storage::Settings {
-    conclave_storage::Settings {
-        extent_size: 128 << 10,
-        metadata_size_max: 256 << 10,
-        ..Default::default()
-    }
+    conclave_storage::Settings { extent_size: 128 << 10, ..Default::default() }
 }
 
 async fn start(world: &World, clients: Clients) -> Cluster {
@@ -303,7 +299,7 @@ impl Play {
             (DiskId(shape.disks + 1), shape.config().disks[&old].failure_group);
         self.cluster.start_disk(id.0);
         let (address, capacity_bytes) = (disk_address(id.0), shape.disk_capacity);
-        let add = Some(NewDisk { id, address, failure_group, capacity_bytes });
+        let add = Some(NewDisk { id, address, failure_group, capacity_bytes, holds_data: true });
         let bytes_per_second = Some(*world.choose(&[64 << 10, 1 << 20]));
         let order = Reshape { add, remove: Some(old), bytes_per_second, ..Reshape::default() };
         group.reshape(order).await.unwrap();

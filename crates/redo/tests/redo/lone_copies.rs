@@ -403,7 +403,7 @@ fn so_is_a_block_that_a_move_has_given() {
         scene.cluster.start_disk(id.0);
         let failure_group = life.membership.view().disks[&old].failure_group;
         let (address, capacity_bytes) = (disk_address(id.0), scene.cluster.shape.disk_capacity);
-        let add = Some(NewDisk { id, address, failure_group, capacity_bytes });
+        let add = Some(NewDisk { id, address, failure_group, capacity_bytes, holds_data: true });
         let order = Reshape { add, remove: Some(old), ..Reshape::default() };
         life.layers.group.reshape(order).await.unwrap();
         world.until(60 * SECOND, || !life.membership.view().disks.contains_key(&old)).await;

@@ -1,18 +1,16 @@
 //! Creating, extending, truncating and deleting files.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use conclave_cluster::DiskState;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
-use conclave_types::{BLOCK_SIZE, Epoch, codec};
+use conclave_types::{BLOCK_SIZE, Epoch};
 use futures::future::{BoxFuture, OptionFuture};
 
 use super::{Control, persist};
-use crate::headroom::leave_headroom;
-use crate::metadata::catalog::{Catalog, NewExtents, Record, RequestId};
-use crate::metadata::map::{FileId, Kind, Options, Run};
+use crate::metadata::catalog::{Catalog, Record, RequestId};
+use crate::metadata::map::{FileId, Kind, Location, Options, Placement};
 use crate::metadata::sums;
 use crate::mirror::{Payload, Put};
 use crate::protocol::{FileChange, FileState, MemberRequest};
@@ -25,7 +23,7 @@ impl FileChange {
         let (Self::Create { purpose, .. } | Self::Extend { purpose, .. }) = self else {
             return false;
         };
-        purpose == Purpose::Tidying
+        matches!(purpose, Purpose::Tidying | Purpose::Merging)
     }
 }
 
@@ -94,8 +92,8 @@ impl Control {
                 if size < file.size {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
-                let began_in = self.zero_tails_for_resyncs(&file).await?;
-                let mut extents = self.allocate(file.size..size, file.options, 0, purpose).await?;
+                let began_in = self.zero_tail_for_resyncs(&file).await?;
+                let mut extents = self.allocate(&file, size, purpose).await?;
                 // A disk that has returned in between has missed the first zeros.
                 extents.zeroing.began_in = began_in;
                 self.commit(Record::Extend { request, file: file.id, size, extents }).await?;
@@ -107,6 +105,12 @@ impl Control {
             }
             (FileChange::Truncate { size }, Some(file)) => {
                 check_size(name, file.options, size)?;
+                assert!(
+                    file.options.placement == Placement::Pairs
+                        || sums::is_hidden(&file)
+                        || file.is_ring(),
+                    "a vote disk could bring back what is cut off"
+                );
                 if size > file.size {
                     return Err(Error::WouldGrow { name: name.to_owned(), size: file.size });
                 }
@@ -127,36 +131,34 @@ impl Control {
     ) -> Result<FileId, Error> {
         check_name(name, options.kind)?;
         check_size(name, options, size)?;
-        if !(2..=3).contains(&options.copies) {
+        if options.placement == Placement::Pairs && !(2..=3).contains(&options.copies) {
             return Err(Error::BadCopies(options.copies));
         }
-        let extents = self.allocate(0..size, options, name.len(), purpose).await?;
+        let file = FileMap::empty(self.catalog.read(Catalog::next_file), name, options);
+        let extents = self.allocate(&file, size, purpose).await?;
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
     }
 
     /// A resync takes all that a file has gained since the disk's return for zeroed there (`metadata::tenure`).
-    /// But the disk may have missed the truncation that cleared the tails of a plain file and of its checksums.
+    /// But the disk may have missed the truncation that cleared the tail of a plain file.
     /// Returns the epoch since which a disk must have been back to have all that. The caller must hold `changing`, so that `file` stays as it is.
-    async fn zero_tails_for_resyncs(&self, file: &Arc<FileMap>) -> Result<Epoch, Error> {
+    async fn zero_tail_for_resyncs(&self, file: &Arc<FileMap>) -> Result<Epoch, Error> {
         let (view, extent_size) = (self.node.disks.view()?, self.node.root.extent_size);
         let is_resyncing = view.disks.values().any(|disk| disk.state == DiskState::Resyncing);
-        let sums = self.catalog.read(|catalog| catalog.sums_of(file.id).cloned());
-        let Some(sums) = sums.filter(|_| is_resyncing) else { return Ok(view.epoch) };
-        let mut puts = Vec::new();
-        for map in [file, &sums] {
-            let end = map.size.next_multiple_of(BLOCK_SIZE as u64);
-            let (index, start) = (end / extent_size, end % extent_size);
-            if start > 0 {
-                puts.extend(map.extents.mirrors(index).iter().map(|copy| Put {
-                    disk: copy.disk,
-                    offset: self.node.disks.offset(*copy, start),
-                    payload: Payload::Zeros(extent_size - start),
-                }));
-            }
+        if !is_resyncing || file.options.kind != Kind::Plain {
+            return Ok(view.epoch);
         }
-        if !puts.is_empty() {
+        let end = file.size.next_multiple_of(BLOCK_SIZE as u64);
+        let (index, start) = (end / extent_size, end % extent_size);
+        if start > 0 {
+            let zeros = |copy: &Location| Put {
+                disk: copy.disk,
+                offset: self.node.disks.offset(*copy, start),
+                payload: Payload::Zeros(extent_size - start),
+            };
+            let puts = Vec::from_iter(file.extents.mirrors(index).iter().map(zeros));
             self.node.disks.write(&puts, Priority::Read).await?;
         }
         // This growth will speak for the whole last extent, so it must not clear a disk that missed an earlier one.
@@ -165,56 +167,6 @@ impl Control {
         let stays_foreign = !file.size.is_multiple_of(extent_size)
             && resyncing.any(|(&id, disk)| file.tenure.may_be_foreign(last, (id, disk)));
         Ok(if stays_foreign { Epoch::default() } else { view.epoch })
-    }
-
-    /// Finds and zeroes the extents for a file's new `bytes`. They stay free until a record says otherwise, so
-    /// a crash leaves nothing to undo. The catalog must have room for them, and for `name_length` more.
-    async fn allocate(
-        &self,
-        bytes: Range<u64>,
-        Options { copies, kind, .. }: Options,
-        name_length: usize,
-        purpose: Purpose,
-    ) -> Result<NewExtents, Error> {
-        let geometry = self.geometry_to_fill()?;
-        let gained = |old: u64, new: u64| {
-            new.div_ceil(geometry.extent_size) - old.div_ceil(geometry.extent_size)
-        };
-        let data_count = gained(bytes.start, bytes.end);
-        let sums_count = match kind {
-            Kind::Plain => gained(sums::size_for(bytes.start), sums::size_for(bytes.end)),
-            Kind::Database => 0,
-        };
-        let sums_copies = copies.max(self.node.disks.view()?.log_copies);
-        let mut extents = self.catalog.read(|catalog| {
-            let data = catalog.space().plan(&geometry, data_count, copies)?;
-            let mut extents = NewExtents { data, sums_copies, ..NewExtents::default() };
-            if sums_count > 0 {
-                let mut left = catalog.space().clone();
-                left.take(&extents.data.runs_from(0)).expect("they were free");
-                extents.sums = left.plan(&geometry, sums_count, sums_copies)?;
-            }
-            leave_headroom(catalog, &geometry, (data_count + sums_count, copies), purpose)?;
-            let needed = codec::encode(&(catalog.contents(), &extents)).len() + name_length;
-            if needed <= self.contents_limit { Ok(extents) } else { Err(Error::MetadataFull) }
-        })?;
-        let zeros = |Run { disk, extents }| Put {
-            disk,
-            offset: u64::from(extents.start) * geometry.extent_size,
-            payload: Payload::Zeros(extents.len() as u64 * geometry.extent_size),
-        };
-        let runs = [&extents.data, &extents.sums].into_iter().flat_map(|it| it.runs_from(0));
-        let puts: Vec<Put> = runs.map(zeros).collect();
-        extents.zeroing.began_in = self.node.disks.view()?.epoch;
-        if !puts.is_empty() {
-            self.node.disks.write(&puts, Priority::Read).await?;
-            self.node.runtime.probe("storage: step zeroed");
-        }
-        // A disk rolled back to before the zeros would show another file's data, or what was cut off.
-        if !puts.is_empty() || kind == Kind::Plain && !bytes.is_empty() {
-            extents.zeroing.stamp = self.node.stamps.raise().await?;
-        }
-        Ok(extents)
     }
 
     async fn shrink(self: &Arc<Self>, file: FileId, record: Record) -> Result<FileId, Error> {
@@ -253,7 +205,7 @@ impl Control {
             !map.size.is_multiple_of(node.root.extent_size)
                 || map.options.kind == Kind::Plain && map.size > 0
         };
-        if state.map.as_ref().is_some_and(has_tail) {
+        if state.map.as_ref().is_some_and(|map| has_tail(map) && !sums::is_hidden(map)) {
             let file = File::from_state(node, state).await?;
             persist(node, || file.clear_tail()).await?;
             node.stamps.raise().await?;

@@ -4,14 +4,15 @@
 //! record, such as ending a quarantine or a dead writer's turn, is read from the catalog too, so a
 //! new control node carries on with no other state.
 
+mod allocate;
 mod changes;
 mod intents;
 mod log;
 mod moves;
 mod rebalance;
 mod resync;
+mod seats;
 mod watch;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,17 +22,18 @@ use conclave_runtime::{Instant, Watched};
 use conclave_types::{DiskId, codec};
 use tokio::sync::{Mutex, mpsc, oneshot};
 
+use self::log::End;
 pub(crate) use self::log::Log;
 use crate::headroom::{headroom_bytes, is_tight};
 use crate::metadata::absences::Absence;
 use crate::metadata::catalog::{Catalog, Intent, Record};
 use crate::metadata::layout::{Geometry, Root};
-use crate::metadata::map::FileId;
-use crate::metadata::sums;
+use crate::metadata::map::{FileId, Mirrors};
+use crate::metadata::space::disks_of;
 use crate::mirror::{Blocks, Estate};
 use crate::node::Node;
-use crate::protocol::FileState;
-use crate::{DiskUsage, Error, FileMap, Obstacle, Problem, ResyncProgress, Status};
+use crate::protocol::{FileState, Piece};
+use crate::{DiskUsage, Error, FileMap, Obstacle, Placement, Problem, ResyncProgress, Status};
 
 /// The most records in one frame of the log.
 const BATCH_RECORDS: usize = 64;
@@ -42,7 +44,6 @@ pub(crate) struct Control {
     /// Whoever holds this finds the catalog equal to the log.
     log: Mutex<Log>,
     queue: mpsc::Sender<(Record, oneshot::Sender<()>)>,
-    contents_limit: usize,
     /// Held by a change to a file from its first look at the catalog until it is in the catalog.
     changing: Mutex<()>,
     /// Members' changes wait here for `changing`, so that a move or a resync is behind one at most.
@@ -68,9 +69,10 @@ impl Control {
     /// This member must be the control node of its view, which means that the last one is fenced.
     pub async fn take_over(node: &Arc<Node>) -> Result<Arc<Self>, Error> {
         // The last control node may have moved the metadata since this member joined.
-        let (_, metadata) = Root::decode(&node.disks.view()?.storage_root)?;
-        node.maps.place_metadata(node.root.metadata_file(metadata)).await;
-        let (log, catalog) = persist(node, || Log::recover(node)).await.inspect_err(|error| {
+        let view = node.disks.view()?;
+        let (_, halves) = Root::decode(&view.storage_root)?;
+        let recover = || Log::recover(node, &halves, view.members_since);
+        let (log, catalog) = persist(node, recover).await.inspect_err(|error| {
             tracing::error!(%error, "cannot take over the disk group");
         })?;
         tracing::info!(files = catalog.contents().files.len(), "took over the disk group");
@@ -82,7 +84,6 @@ impl Control {
         let control = Arc::new(Self {
             node: node.clone(),
             catalog: Watched::new(catalog),
-            contents_limit: log.contents_limit(),
             log: Mutex::new(log),
             queue,
             changing: Mutex::new(()),
@@ -101,7 +102,6 @@ impl Control {
             control.commit(Record::Leave(None)).await?;
         }
         control.spawn(control.clone().end_dead_turns());
-        control.spawn(control.clone().note_departures());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
         for file in shrinking {
@@ -114,7 +114,8 @@ impl Control {
 
     /// One that is too large for the catalog is dropped, which costs a full comparison.
     pub async fn leave_estate(&self, estate: Estate) -> Result<(), Error> {
-        match codec::encode(&estate).len() <= self.contents_limit / 4 {
+        let limit = self.log.lock().await.contents_limit();
+        match codec::encode(&estate).len() as u64 <= limit / 2 {
             true => self.commit(Record::Leave(Some(estate))).await,
             false => Ok(()),
         }
@@ -129,9 +130,10 @@ impl Control {
         for over in self.catalog.read(|it| it.contents().absences.over(&view)) {
             self.commit(Record::EndAbsence(over)).await?;
         }
-        self.node.runtime.probe("storage: a disk missed a block that vouches for others");
+        self.node.runtime.probe("storage: a disk missed a block of a register");
         let size = self.catalog.read(|it| it.contents().absences.size()) + blocks.size();
-        let blocks = if size <= self.contents_limit / 8 { blocks } else { Blocks::ALL };
+        let limit = self.log.lock().await.contents_limit() / 4;
+        let blocks = if size as u64 <= limit { blocks } else { Blocks::ALL };
         self.commit(Record::Miss(absence, blocks)).await
     }
 
@@ -205,12 +207,16 @@ impl Control {
         files
     }
 
-    pub fn list_visible(&self) -> Vec<Arc<FileMap>> {
-        self.list().into_iter().filter(|file| !sums::is_hidden(file)).collect()
+    pub fn list_after(&self, last: &str) -> Piece<Arc<FileMap>> {
+        self.catalog.read(|it| Piece::of(it.files_after(last).cloned(), self.piece_bytes()))
     }
 
-    pub fn names(&self, prefix: &str) -> Vec<String> {
-        self.catalog.read(|catalog| catalog.names(prefix).cloned().collect())
+    pub fn names(&self, prefix: &str, last: &str) -> Piece<String> {
+        self.catalog.read(|it| Piece::of(it.names(prefix, last).cloned(), self.piece_bytes()))
+    }
+
+    fn piece_bytes(&self) -> usize {
+        (self.node.root.extent_size as usize).min(conclave_mesh::MESSAGE_BYTES_MAX / 4)
     }
 
     pub fn status(&self) -> Result<Status, Error> {
@@ -223,7 +229,8 @@ impl Control {
                 disk: *disk,
                 capacity_bytes: u64::from(shape.extents) * extent_size,
                 used_bytes: u64::from(catalog.space().taken_on(*disk)) * extent_size,
-                headroom_bytes: (f64::from(shape.extents) * extent_size as f64 * kept) as u64,
+                headroom_bytes: u64::from(shape.holds_data)
+                    * (f64::from(shape.extents) * extent_size as f64 * kept) as u64,
                 resync: resyncs.get(disk).copied(),
             });
             let quarantined = catalog.contents().quarantine.values().flatten();
@@ -238,13 +245,15 @@ impl Control {
     /// that none is missing from the free space. A new checkpoint mends a damaged log.
     pub async fn check(&self, repair: bool) -> Result<Vec<Problem>, Error> {
         let mut log = self.log.lock().await;
-        let damage = match Log::read(&self.node).await {
+        let (node, halves) = (&*self.node, &log.halves);
+        let read =
+            || async move { log::read(node, halves, &*node.disks.catch_up().await?, None).await };
+        let damage = match persist(node, read).await {
             Ok(found) if self.catalog.read(|catalog| *catalog != found.catalog) => {
                 Some("the metadata on disk differs from the control node's".to_owned())
             }
-            Ok(found) => {
-                found.copies_differ.then(|| "a copy of the metadata is damaged".to_owned())
-            }
+            Ok(found) => (found.is_flawed || found.end != End::Certain)
+                .then(|| "a copy of the metadata is damaged".to_owned()),
             Err(Error::Evicted) => return Err(Error::Evicted),
             Err(error) => Some(error.to_string()),
         };
@@ -255,9 +264,14 @@ impl Control {
 
         // A rebalancing changes the pairs only while no file depends on the change.
         let changing = self.changing.lock().await;
-        let (geometry, files) = (self.geometry()?, self.list());
+        let (view, geometry, files) = (self.node.disks.view()?, self.geometry()?, self.list());
         drop(changing);
-        let misplaced = files.into_iter().filter(|file| !geometry.is_safe(&file.extents));
+        let has_every_seat =
+            |lane: &Mirrors| view.vote_disks().all(|it| disks_of(lane).contains(&it));
+        let misplaced = files.into_iter().filter(|file| match file.options.placement {
+            Placement::Pairs => !geometry.is_safe(&file.extents),
+            Placement::VoteDisks => !file.extents.lanes().all(|(_, lane)| has_every_seat(lane)),
+        });
         let misplaced = misplaced.map(|file| Problem {
             description: format!("one failure could take every copy of part of {:?}", file.name),
             repaired: false,

@@ -18,17 +18,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Change, FORMATTER, ProposeError, View};
+use conclave_cluster::View;
 use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::{DiskId, Incarnation, Member};
+use conclave_types::DiskId;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::MutexGuard;
 
 use super::Control;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
-use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move};
 use crate::mirror::{ChunkMask, Chunks, Span};
 use crate::node::Node;
@@ -36,11 +35,7 @@ use crate::protocol::MemberRequest;
 use crate::{Error, File};
 
 /// The turn that a switch takes among a plain file's writers. It is no member's, so it never dies.
-pub(super) const SWITCH_TURN: RequestId = RequestId {
-    member: Member { node: FORMATTER, incarnation: Incarnation(0) },
-    number: 0,
-    answered_below: 0,
-};
+pub(super) const SWITCH_TURN: RequestId = RequestId::NOBODYS;
 
 /// The rate is kept over times this short, so that the disks see no long bursts.
 const BURSTS_PER_SECOND: u64 = 32;
@@ -127,45 +122,6 @@ impl Control {
         // A member admitted after this view can only be given the new map.
         let (view, news) = (self.node.disks.view()?, MemberRequest::Remapped(self.find_id(file)));
         self.node.ask_all::<()>(&view, news).await.map(drop)
-    }
-
-    /// Moves part of the metadata file. Only this node writes that, so it simply stops doing so for a
-    /// moment, and the switch is a new root in the epoch record. Until then the new copies lie in
-    /// space that is free, and that `_changing` keeps so.
-    pub(super) async fn move_metadata(
-        &self,
-        view: &View,
-        planned: Move,
-        _changing: MutexGuard<'_, ()>,
-    ) -> Result<bool, Error> {
-        let node = &self.node;
-        let mut log = self.log.lock().await;
-        // Older records may speak of files that lay where the metadata is about to.
-        self.checkpoint(&mut log).await?;
-        let mover = Mover { control: self, view, file: File::metadata(node), planned: &planned };
-        for target in planned.gained() {
-            for Piece { row, chunks, .. } in mover.pieces(target).await? {
-                if !mover.copy(target, row, chunks, Priority::Read).await? {
-                    return Ok(false);
-                }
-            }
-        }
-        node.stamps.raise().await?;
-        node.runtime.probe("storage: step metadata copied");
-        if !mover.hand_on_receipts().await? || !mover.is_undisturbed().await? {
-            return Ok(false);
-        }
-        let mut extents = node.maps.metadata_map().extents.clone();
-        extents.relocate(planned.rows, &planned.to);
-        let (expected, new) = (view.storage_root.clone(), node.root.encode(&extents).into());
-        match node.membership.propose(Change::SetStorageRoot { expected, new }).await {
-            Ok(_) => node.runtime.probe("storage: step metadata moved"),
-            Err(ProposeError::Evicted(_)) => return Err(Error::Evicted),
-            Err(ProposeError::Refused(_)) => return Err(Error::MetadataFull),
-        }
-        node.maps.place_metadata(node.root.metadata_file(extents)).await;
-        self.catalog.update(|catalog| catalog.move_metadata(&planned));
-        Ok(true)
     }
 }
 
@@ -331,7 +287,7 @@ impl Mover<'_> {
 
     /// Not if a truncation has taken the extents away.
     fn is_move_of(&self, map: &FileMap) -> bool {
-        map.id == METADATA_FILE || map.moving.as_ref() == Some(self.planned)
+        map.moving.as_ref() == Some(self.planned)
     }
 
     /// Whether the members, and the disks that take part, are all as they were when it was planned.

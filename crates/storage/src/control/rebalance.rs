@@ -5,27 +5,25 @@
 //! cluster service protects them before any data depends on one. Votes leave the disks that are to go.
 //! Data moves. Pairs that hold nothing any more are dissolved, and the empty disks removed.
 
-use std::collections::BTreeSet;
-use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
-use conclave_types::{DiskId, codec};
+use conclave_types::DiskId;
 
 use super::Control;
 use crate::metadata::catalog::Record;
-use crate::metadata::layout::{Geometry, METADATA_FILE};
+use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::disks_of;
 use crate::reshape::{Distribution, Goal, Shift, votes_after};
-use crate::{Error, Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
+use crate::{Error, Mistake, NewDisk, Obstacle, Placement, Rebalancing, Reshape};
 
 /// How long an order waits to see a disk either answer or go offline.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Why a step was not taken.
-enum Halt {
+pub(super) enum Halt {
     Obstacle(Obstacle),
     Evicted,
 }
@@ -52,8 +50,7 @@ impl Control {
         let _reshaping = self.reshaping.lock().await;
         let view = node.disks.catch_up().await?;
         let before = self.goal();
-        let copies =
-            self.list().iter().map(|file| file.options.copies).fold(view.log_copies, u8::max);
+        let copies = self.list().iter().map(|file| file.options.copies).fold(2, u8::max);
         let (leaving, geometry) =
             request.outcome(&view, extent_size, before.as_ref(), copies.into())?;
         let pairs = geometry.pairs.clone();
@@ -61,11 +58,10 @@ impl Control {
         if request.dry_run {
             return Ok(to_move * extent_size);
         }
-        if let Some(NewDisk { id: disk, address, failure_group, .. }) = request.add
+        if let Some(NewDisk { id: disk, address, failure_group, holds_data, .. }) = request.add
             && !view.disks.contains_key(&disk)
         {
-            self.propose(Change::AddDisk { disk, address, failure_group, holds_data: true })
-                .await?;
+            self.propose(Change::AddDisk { disk, address, failure_group, holds_data }).await?;
             node.runtime.probe("storage: step disk added");
         }
         let bytes_per_second = (request.bytes_per_second)
@@ -189,7 +185,17 @@ impl Control {
         if let Some(change) = preparation(&view, &geometry)? {
             return Ok(self.propose(change).await?);
         }
+        let mut staying = self.geometry()?;
+        staying.disks.retain(|disk, shape| !goal.leaving.contains(disk) && shape.extents > 0);
+        let online = view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
+        let votes = votes_after(&view, &staying, &online);
+        if self.move_seats(&view, votes.ok_or(Obstacle::Other(Mistake::Votes.to_string()))?).await?
+        {
+            return Ok(());
+        }
         let changing = self.changing.lock().await;
+        // Moving part of a lane makes its map longer.
+        let may_split = self.make_room(0).await.is_ok();
         let distribution = self.distribution(geometry.clone());
         if distribution.strays() == 0
             && let Some(change) = conclusion(&view, &goal, &geometry)
@@ -205,17 +211,15 @@ impl Control {
             return Ok(self.propose(change).await?);
         }
         let next = distribution.next(|disk| view.is_online(disk));
-        if let Some((file, planned)) = next.and_then(|shift| self.plan_move(&geometry, &shift)) {
+        if let Some((file, planned)) =
+            next.and_then(|shift| self.plan_move(&geometry, &shift, may_split))
+        {
             if let Some(disk) = may_hold_a_last_copy(&view, &goal, &planned) {
                 return Err(Obstacle::Away(disk).into());
             }
             drop(reshaping);
             *self.obstacle.lock() = None;
-            let moved = match file.id {
-                METADATA_FILE => self.move_metadata(&view, planned, changing).await?,
-                _ => self.make_move(&view, &file, planned, changing).await?,
-            };
-            if !moved {
+            if !self.make_move(&view, &file, planned, changing).await? {
                 self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
             }
             return Ok(());
@@ -230,7 +234,7 @@ impl Control {
         Ok(self.commit(Record::Aim(None)).await?)
     }
 
-    async fn propose(&self, change: Change) -> Result<(), Error> {
+    pub(super) async fn propose(&self, change: Change) -> Result<(), Error> {
         match self.node.membership.propose(change).await {
             Ok(_) => self.node.runtime.probe("storage: step reshaped"),
             Err(ProposeError::Evicted(_)) => return Err(Error::Evicted),
@@ -239,42 +243,34 @@ impl Control {
         self.node.disks.catch_up().await.map(drop)
     }
 
-    /// Visits every lane that may be moved. Moving the metadata takes an epoch, so it is done only
-    /// if it must be.
-    fn for_each_lane(
-        &self,
-        geometry: &Geometry,
-        mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors),
-    ) {
-        for file in iter::once(self.node.maps.metadata_map()).chain(self.list()) {
-            for (rows, lane) in file.extents.lanes() {
-                if file.id != METADATA_FILE || !geometry.allows(&disks_of(lane)) {
-                    visit(&file, rows, lane);
-                }
-            }
+    /// Visits every lane that may be moved. The files of the vote disks move only with a vote.
+    fn for_each_lane(&self, mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors)) {
+        for file in self.list().iter().filter(|it| it.options.placement == Placement::Pairs) {
+            file.extents.lanes().for_each(|(rows, lane)| visit(file, rows, lane));
         }
     }
 
     fn distribution(&self, geometry: Geometry) -> Distribution {
         let mut lanes = Vec::new();
         let space = self.catalog.read(|catalog| catalog.space().clone());
-        self.for_each_lane(&geometry, |_, rows, lane| lanes.push((disks_of(lane), rows.count)));
+        self.for_each_lane(|_, rows, lane| lanes.push((disks_of(lane), rows.count)));
         Distribution::new(geometry, &space, lanes.into_iter())
     }
 
     /// Finds extents for as much of `shift` as lies in one lane, and fits in one gap of each disk.
-    fn plan_move(&self, geometry: &Geometry, shift: &Shift) -> Option<(Arc<FileMap>, Move)> {
-        // Moving part of a lane makes its map longer.
-        // The list of all files must also fit in one message.
-        let limit = (2 * self.contents_limit).min(conclave_mesh::MESSAGE_BYTES_MAX / 32 * 31);
-        let may_split = self.catalog.read(|it| codec::encode(it.contents()).len()) < limit;
+    fn plan_move(
+        &self,
+        geometry: &Geometry,
+        shift: &Shift,
+        may_split: bool,
+    ) -> Option<(Arc<FileMap>, Move)> {
         let gap = |disk: DiskId, wanted: u32| {
             self.catalog.read(|it| it.space().gap_for(disk, geometry.disks[&disk].extents, wanted))
         };
         let longest_gap = shift.gainers().map(|disk| gap(disk, u32::MAX).len() as u32).min();
         let room = longest_gap.unwrap_or(u32::MAX);
         let mut best: Option<(Arc<FileMap>, Rows, Mirrors)> = None;
-        self.for_each_lane(geometry, |file, rows, lane| {
+        self.for_each_lane(|file, rows, lane| {
             let is_longer = best.as_ref().is_none_or(|(_, best, _)| best.count < rows.count);
             let is_whole = rows.count <= room && !geometry.allows(&shift.from);
             if disks_of(lane) == shift.from && is_longer && (may_split || is_whole) {
@@ -283,7 +279,7 @@ impl Control {
         });
         let (file, mut rows, from) = best?;
         rows.count = rows.count.min(room);
-        if may_split && file.id != METADATA_FILE {
+        if may_split {
             rows.count = rows.count.min(shift.extents);
         }
         let place = |&disk: &DiskId| {
@@ -314,15 +310,8 @@ fn preparation(view: &View, goal: &Geometry) -> Result<Option<Change>, Obstacle>
     if let Some(&disk) = new.iter().copied().flatten().find(|disk| !view.is_online(**disk)) {
         return Err(Obstacle::Away(disk));
     }
-    if !new.is_empty() {
-        let sets = view.mirror_sets.iter().cloned().chain(new.into_iter().map(Vec::from));
-        return Ok(Some(Change::SetMirrorSets(sets.collect())));
-    }
-    let online: BTreeSet<DiskId> =
-        view.disks.keys().copied().filter(|it| view.is_online(*it)).collect();
-    let votes =
-        votes_after(view, goal, &online).ok_or(Obstacle::Other(Mistake::Votes.to_string()))?;
-    Ok((!view.vote_disks().eq(votes.iter().copied())).then_some(Change::SetVoteDisks(votes)))
+    let sets = view.mirror_sets.iter().cloned().chain(new.iter().copied().map(Vec::from));
+    Ok((!new.is_empty()).then(|| Change::SetMirrorSets(sets.collect())))
 }
 
 /// What is left to change in the epoch record once all data is where it may stay, if anything.

@@ -22,7 +22,7 @@ use crate::metadata::absences::Absence;
 use crate::metadata::map::{Location, Mirrors};
 use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span, Verifier};
 use crate::protocol::MemberRequest;
-use crate::{Error, File, FileMap, ResyncProgress};
+use crate::{Error, File, FileMap, Placement, ResyncProgress};
 
 /// The most extents that one watch covers, and that are asked about at once whether they are holes.
 const WINDOW_EXTENTS: usize = 64;
@@ -73,6 +73,15 @@ impl Control {
         }
     }
 
+    /// Fills the copies of a disk that is about to get a vote, and has been online `since`. Returns whether it could.
+    pub(super) async fn fill_new_seat(&self, disk: DiskId, since: Epoch) -> Result<bool, Error> {
+        let changes = Changes { anywhere: true, has_gone_back: true, ..Changes::default() };
+        match (Resync { control: self, disk, since }).catch_up_as_a_seat(&changes).await {
+            Err(Stop::Evicted) => Err(Error::Evicted),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
     async fn keep_in_sync(self: Arc<Self>, disk: DiskId) -> Result<(), Error> {
         let state = |view: &View| view.disks.get(&disk).map(|disk| disk.state);
         loop {
@@ -107,19 +116,23 @@ impl Resync<'_> {
             true => "storage: a disk was compared in full",
             false => "storage: a disk was compared only where it was written",
         });
-        let mut suspects = self.suspects(&changes).await?;
-        self.rewrite_metadata().await?;
-        if let Some(epoch) = changes.mirrored_since {
+        if changes.mirrored_since.is_some() {
             node.runtime.probe("storage: mirrors told where a dead member had written");
-            suspects = self.with_writes_since(epoch, suspects).await?;
         }
+        if !self.view()?.has_online_seat(self.disk) {
+            self.catch_up_as_a_seat(&changes).await?;
+            if self.view()?.disks[&self.disk].vote {
+                self.propose(Change::SeatResynced { disk: self.disk, since: self.since }).await?;
+            }
+        }
+        let suspects = self.suspects(&changes, Placement::Pairs).await?;
         let total_bytes = self.bytes_in(&suspects);
         tracing::info!(disk = %self.disk, full = changes.anywhere, total_bytes, "resyncing");
         self.report(0, total_bytes);
         let suspects = self.without_holes(suspects).await?;
-        self.copy_all(suspects, total_bytes).await?;
-        // What was found equal may be a failed or unflushed write, that only the disk's cache holds.
-        if !node.disks.flush(self.disk).await? || !node.disks.hand_on_receipts(self.disk).await? {
+        self.copy_all(suspects, Some(total_bytes)).await?;
+        self.flush().await?;
+        if !node.disks.hand_on_receipts(self.disk).await? {
             return Err(Stop::Interrupted);
         }
 
@@ -129,12 +142,30 @@ impl Resync<'_> {
         catalog
             .wait_for(|it| it.moving_file().is_none_or(|file| !file.is_switching()).then_some(()))
             .await;
-        match node.membership.propose(Change::Resynced { disk: self.disk, since: self.since }).await
-        {
+        self.propose(Change::Resynced { disk: self.disk, since: self.since }).await
+    }
+
+    async fn propose(&self, change: Change) -> Result<(), Stop> {
+        let node = &self.control.node;
+        match node.membership.propose(change).await {
             Ok(view) => Ok(node.disks.view_when(|now| now.epoch >= view.epoch).await.map(drop)?),
             Err(ProposeError::Evicted(_)) => Err(Stop::Evicted),
             Err(ProposeError::Refused(_)) => Err(Stop::Interrupted),
         }
+    }
+
+    /// Copies the metadata and the other files of the vote disks, if the disk has any. They come first, and are small
+    /// enough to keep to no rate.
+    async fn catch_up_as_a_seat(&self, changes: &Changes) -> Result<(), Stop> {
+        let suspects = self.suspects(changes, Placement::VoteDisks).await?;
+        self.rewrite_metadata().await?;
+        self.copy_all(self.without_holes(suspects).await?, None).await?;
+        self.flush().await
+    }
+
+    /// What was found equal may be a failed or unflushed write, that only the disk's cache holds.
+    async fn flush(&self) -> Result<(), Stop> {
+        self.control.node.disks.flush(self.disk).await?.then_some(()).ok_or(Stop::Interrupted)
     }
 
     /// The adopted view, if the disk is still as it was.
@@ -173,14 +204,23 @@ impl Resync<'_> {
         }
     }
 
-    async fn suspects(&self, changes: &Changes) -> Result<Vec<Suspect>, Stop> {
+    async fn suspects(
+        &self,
+        changes: &Changes,
+        placement: Placement,
+    ) -> Result<Vec<Suspect>, Stop> {
         let Control { node, changing, .. } = self.control;
         // Extents that were zeroed without the disk are in the catalog once this lock is free.
         drop(changing.lock().await);
         let (written, all) = (Arc::new(changes.blocks.clone()), Arc::new(Blocks::ALL));
         let mut suspects = Vec::new();
         let everything = if changes.anywhere { node.disks.grain.whole_extent() } else { 0 };
-        for map in self.control.list() {
+        for map in self
+            .control
+            .list()
+            .into_iter()
+            .filter(|it| it.options.placement == placement && !it.is_ring())
+        {
             let found: Vec<_> = (map.extents.on_disk(self.disk))
                 .map(|(index, extent)| (index, extent, everything | changes.chunks.of(extent)))
                 .filter(|(_, _, chunks)| *chunks != 0 || changes.mirrored_since.is_some())
@@ -193,19 +233,22 @@ impl Resync<'_> {
                     extent,
                     chunks,
                     blocks: if changes.anywhere { all.clone() } else { written.clone() },
-                    is_listed: map.options.vouches && !changes.has_gone_back,
+                    is_listed: map.is_register() && !changes.has_gone_back,
                     races: 0,
                 }));
             }
         }
-        Ok(suspects)
+        match changes.mirrored_since {
+            Some(epoch) => self.with_writes_since(epoch, suspects).await,
+            None => Ok(suspects),
+        }
     }
 
     /// Memory is a better source than any disk. The checkpoint also supersedes a record that a dead
     /// control node may have left on this disk alone, beyond the log's end.
     async fn rewrite_metadata(&self) -> Result<(), Stop> {
         let mut log = self.control.log.lock().await;
-        if self.control.node.maps.metadata_map().extents.on_disk(self.disk).next().is_some() {
+        if log.halves.extents.disks().contains(&self.disk) {
             self.control.checkpoint(&mut log).await?;
         }
         Ok(())
@@ -257,22 +300,25 @@ impl Resync<'_> {
         mirrors.contains(&Location { disk: self.disk, extent: suspect.extent }).then_some(mirrors)
     }
 
+    /// With `total_bytes` it keeps to the rate, and reports how far it has come.
     async fn copy_all(
         &self,
         mut suspects: VecDeque<Suspect>,
-        total_bytes: u64,
+        total_bytes: Option<u64>,
     ) -> Result<(), Stop> {
         let mut left = self.bytes_in(&suspects);
         while !suspects.is_empty() {
-            self.report(total_bytes - left, total_bytes);
             let window = self.next_window(&mut suspects);
             let bytes = self.bytes_in(&window);
-            self.keep_pace(bytes).await;
+            if let Some(total_bytes) = total_bytes {
+                self.report(total_bytes - left, total_bytes);
+                self.keep_pace(bytes).await;
+            }
             let raced = self.copy_window(window).await?;
             left = left - bytes + self.bytes_in(&raced);
             suspects.extend(raced);
         }
-        self.report(total_bytes, total_bytes);
+        total_bytes.inspect(|all| self.report(*all, *all));
         Ok(())
     }
 
@@ -334,27 +380,19 @@ impl Resync<'_> {
         let Some(mirrors) = self.mirrors(suspect, &access.map) else { return Ok(()) };
         let (access, mirrors) = (&access, &mirrors);
         let disk = &self.view()?.disks[&self.disk];
-        let foreign_from = match access.map.tenure.may_be_foreign(suspect.index, (self.disk, disk))
-        {
-            true => 0,
-            false => self.control.catalog.read(|it| it.first_foreign_sums(access.map.id, disk)),
-        };
-        let absence = Absence::of(self.disk, &*self.view()?).expect("it is being resynced");
-        let missed = suspect
-            .is_listed
-            .then(|| self.control.catalog.read(|it| it.contents().absences.missed(absence)));
+        let is_foreign = access.map.tenure.may_be_foreign(suspect.index, (self.disk, disk));
+        let foreign_from = if is_foreign { 0 } else { u64::MAX };
+        let absence = Absence::of(self.disk, &*self.view()?).filter(|_| suspect.is_listed);
+        let missed =
+            absence.map(|it| self.control.catalog.read(|all| all.contents().absences.missed(it)));
         // Should a copy undo a write that races with it, this attempt may not live to put that right.
-        let announce = async move |blocks| match suspect.is_listed {
-            true => self.control.note_miss(absence, blocks).await,
-            false => Ok(()),
+        let announce = async move |blocks| match absence {
+            Some(absence) => self.control.note_miss(absence, blocks).await,
+            None => Ok(()),
         };
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
-            let own_sums = match &verifier.sums {
-                Some(sums) => Some(suspect.file.newer_sums_on(self.disk, sums, priority).await?),
-                None => None,
-            };
-            let verifier = Verifier { foreign_from, own_sums, missed: missed.as_ref(), ..verifier };
+            let verifier = Verifier { foreign_from, missed: missed.as_ref(), ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, announce, priority).await
         };
@@ -404,7 +442,13 @@ mod tests {
             });
             cluster.shape.start_disk(&world, 5);
             let (id, capacity_bytes) = (DiskId(5), cluster.shape.disk_capacity);
-            let new = NewDisk { id, address: disk_address(5), failure_group: 5, capacity_bytes };
+            let new = NewDisk {
+                id,
+                address: disk_address(5),
+                failure_group: 5,
+                capacity_bytes,
+                holds_data: true,
+            };
             let order = Reshape { add: Some(new), remove: Some(old), ..Reshape::default() };
             life.layers.reshape(order).await.unwrap();
             let control = is_copied.wait_for(Clone::clone).await;

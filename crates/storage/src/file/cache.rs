@@ -7,12 +7,13 @@ use conclave_types::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock, RwLockReadGuard};
 
-use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind, Sequence};
 use crate::protocol::FileState;
 
+#[derive(Default)]
 pub(crate) struct MapCache(Mutex<Maps>);
 
+#[derive(Default)]
 struct Maps {
     files: HashMap<FileId, Arc<CachedFile>>,
     /// The latest news that some file has shrunk or moved. An older map of a file that is not cached might
@@ -68,28 +69,6 @@ impl CachedFile {
 }
 
 impl MapCache {
-    pub fn new(metadata: FileMap) -> Self {
-        let metadata = CachedFile::new(METADATA_FILE, Some(Arc::new(metadata)));
-        let files = HashMap::from_iter([(METADATA_FILE, metadata)]);
-        Self(Mutex::new(Maps { files, latest_remap: Sequence(0) }))
-    }
-
-    pub(super) fn metadata_file(&self) -> Arc<CachedFile> {
-        self.0.lock().files[&METADATA_FILE].clone()
-    }
-
-    /// It is current only on the control node.
-    pub fn metadata_map(&self) -> Arc<FileMap> {
-        self.metadata_file().map().expect("the metadata file is never deleted")
-    }
-
-    /// Returns once all I/O to the metadata file goes by `map`.
-    pub async fn place_metadata(&self, map: FileMap) {
-        let file = self.metadata_file();
-        *file.map.lock() = Some(Arc::new(map));
-        file.outlast_io().await;
-    }
-
     /// Caches a file. Returns `None` if the news is too old to trust.
     pub(super) fn insert(&self, news: &FileState) -> Option<Arc<CachedFile>> {
         let mut maps = self.0.lock();

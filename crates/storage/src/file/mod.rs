@@ -2,14 +2,16 @@
 
 mod cache;
 mod plain;
+mod seats;
 mod unstoppable;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_disk::{BlockLabel, Notes, Priority, Receipt, TRANSFER_MAX};
+use conclave_disk::{BlockLabel, Notes, Priority, Receipt};
 use conclave_types::BLOCK_SIZE;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use tokio::sync::RwLockReadGuard;
@@ -17,12 +19,12 @@ use tokio::sync::RwLockReadGuard;
 use self::cache::CachedFile;
 pub(crate) use self::cache::MapCache;
 use self::unstoppable::unstoppable;
-use crate::metadata::layout::METADATA_FILE;
 use crate::metadata::map::{FileId, FileMap, Kind};
 use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
-use crate::{BlockFormat, Error};
+use crate::register::Register;
+use crate::{BlockFormat, Error, Placement};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -111,28 +113,21 @@ pub(crate) struct Access<'a> {
 }
 
 impl Access<'_> {
-    /// Nobody asks for the labels of a file that vouches: those of the blocks that it vouches for say more.
     fn payload(&self, data: Bytes) -> Payload {
         match self.map.options.format {
-            BlockFormat::Versioned { .. } if !self.map.options.vouches => Payload::Labelled(data),
+            BlockFormat::Versioned { .. } => Payload::Labelled(data),
             _ => Payload::Data(data),
         }
     }
 
     /// Where some whole blocks of the file are.
     pub fn spans(&self, blocks: Range<u64>) -> SmallVec<[Span; 1]> {
-        let mut spans = SmallVec::new();
-        let mut offset = blocks.start;
-        while offset < blocks.end {
-            let start = offset % self.extent_size;
-            let length =
-                (blocks.end - offset).min(self.extent_size - start).min(TRANSFER_MAX as u64);
-            let index = offset / self.extent_size;
-            let (mirrors, shadows) = (self.map.extents.mirrors(index), self.map.shadows(index));
-            spans.push(Span { mirrors, shadows, bytes: start..start + length });
-            offset += length;
-        }
-        spans
+        let span = |(index, bytes)| Span {
+            mirrors: self.map.extents.mirrors(index),
+            shadows: self.map.shadows(index),
+            bytes,
+        };
+        Span::cut(blocks, self.extent_size).map(span).collect()
     }
 }
 
@@ -154,14 +149,7 @@ impl File {
 
     /// The file with its latest map. It may have been deleted.
     pub(crate) async fn from_id(node: &Arc<Node>, id: FileId) -> Result<Self, Error> {
-        if id == METADATA_FILE {
-            return Ok(Self::metadata(node));
-        }
         Self::from_state(node, node.ask_control(ControlRequest::FindId(id)).await?).await
-    }
-
-    pub(crate) fn metadata(node: &Arc<Node>) -> Self {
-        Self { node: node.clone(), cached: node.maps.metadata_file() }
     }
 
     pub fn name(&self) -> &str {
@@ -170,6 +158,11 @@ impl File {
 
     pub(crate) fn id(&self) -> FileId {
         self.cached.id
+    }
+
+    /// For checksums to start from, so that nothing that another file has left in its extents passes for its own.
+    pub fn identity(&self) -> u32 {
+        self.cached.id.seed(self.node.root.salt)
     }
 
     pub fn kind(&self) -> Kind {
@@ -252,27 +245,6 @@ impl File {
         Ok(Copies::join(self.node.disks.read_copies(&spans, priority).await?))
     }
 
-    /// Like [`File::read_copies`], and then from the disks that are catching up, unless they have gone back.
-    /// It is for the caller to show that what those hold is current.
-    pub(crate) async fn read_even_returning(
-        &self,
-        offset: u64,
-        length: usize,
-    ) -> Result<Copies, Error> {
-        let (disks, access) = (&self.node.disks, self.access_to(offset, length).await?);
-        let spans = access.spans(offset..offset + length as u64);
-        let mut pieces = disks.read_copies(&spans, Priority::Redo).await?;
-        let view = disks.view()?;
-        for (span, piece) in spans.iter().zip(&mut pieces) {
-            let returning =
-                view.group().filter(|(_, it)| it.behind.is_some_and(|it| !it.rolled_back));
-            for (disk, _) in returning {
-                piece.current.extend(disks.read_returning(disk, span, Priority::Redo).await?);
-            }
-        }
-        Ok(Copies::join(pieces))
-    }
-
     /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by
     /// the writer's death. Once polled, it runs to its end even if this future is dropped.
     pub async fn write(&self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
@@ -308,7 +280,8 @@ impl File {
     }
 
     /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
-    /// one. It costs each disk one flush instead of one for each write.
+    /// one. It costs each disk one flush instead of one for each write. A [`BlockFormat::Versioned`] block
+    /// goes to one copy before the others, so that a power cut does not tear them all.
     ///
     /// If the writer dies first, copies may agree on data that is not durable. So whoever tidies up
     /// must write these blocks again, whatever [`Copies::agree`] says.
@@ -329,12 +302,15 @@ impl File {
                 return Ok(());
             };
             let access = file.access_to(*offset, data.len()).await?;
-            let mut puts = Vec::new();
+            let is_overwritten = matches!(access.map.options.format, BlockFormat::Versioned { .. });
+            let mut steps = [Vec::new(), Vec::new()];
             for (offset, data) in writes {
-                file.for_each_put(&access, offset, data, |_, put| puts.push(put));
+                file.for_each_put(&access, offset, data, |place, put| {
+                    steps[usize::from(is_overwritten && place > 0)].push(put);
+                });
             }
-            let skipped = file.node.disks.write_many(puts, priority).await?;
-            file.account_for(&access, skipped).await
+            let write = || file.node.disks.write_many(&steps, priority);
+            file.on_enough_disks(&access, write).await
         };
         unstoppable(&self.node.runtime, write).await
     }
@@ -356,12 +332,9 @@ impl File {
             };
             puts.extend(self.node.disks.puts(&span, payload));
         }
-        if self.cached.id == METADATA_FILE {
-            return self.node.disks.write_metadata(&puts, priority).await;
-        }
         let was_alone = self.is_last_copy_of_a_log(&access, &blocks)?;
-        let skipped = self.node.disks.write_noting_skips(&puts, priority).await?;
-        self.account_for(&access, skipped).await?;
+        self.on_enough_disks(&access, || self.node.disks.write_noting_skips(&puts, priority))
+            .await?;
         if was_alone || self.is_last_copy_of_a_log(&access, &blocks)? {
             drop(access);
             self.node.runtime.probe("storage: a write to the last copy of a log was stamped");
@@ -370,15 +343,28 @@ impl File {
         Ok(())
     }
 
-    /// Every write of a file that vouches ends here (invariant 11).
-    async fn account_for(&self, access: &Access<'_>, skipped: Skipped) -> Result<(), Error> {
-        if access.map.options.vouches {
-            let note = |(absence, blocks)| {
-                self.node.ask_control::<()>(ControlRequest::Miss(absence, blocks))
-            };
-            Box::pin(try_join_all(skipped.blocks().into_iter().map(note))).await?;
+    /// Every write to all copies passes here (invariants 9 and 11).
+    async fn on_enough_disks<F>(
+        &self,
+        access: &Access<'_>,
+        write: impl Fn() -> F + Send + Sync,
+    ) -> Result<(), Error>
+    where
+        F: Future<Output = Result<Skipped, Error>> + Send,
+    {
+        if access.map.options.placement == Placement::Pairs {
+            return write().await.map(drop);
         }
-        Ok(())
+        let note =
+            |(absence, blocks)| self.node.ask_control::<()>(ControlRequest::Miss(absence, blocks));
+        let write_and_list = || async {
+            let skipped = write().await?;
+            if access.map.is_register() {
+                try_join_all(skipped.blocks().into_iter().map(note)).await?;
+            }
+            Ok(())
+        };
+        self.node.disks.on_a_quorum(write_and_list).boxed().await
     }
 
     /// Then no other disk could show that this one has gone back to before a write.
@@ -424,10 +410,10 @@ impl File {
             file: name,
             format: options.format,
             sums,
-            own_sums: None,
             first: start / BLOCK,
             foreign_from: u64::MAX,
             missed: None,
+            register: Register::of(&access.map, self.node.root.salt),
         })
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::Priority;
-use conclave_types::{BLOCK_SIZE, DiskId};
+use conclave_types::BLOCK_SIZE;
 use futures::future::try_join;
 
 use super::{Access, BLOCK, File, blocks_of, unstoppable};
@@ -101,29 +101,8 @@ impl File {
         if groups.is_empty() {
             return Ok(Sums(Vec::new()));
         }
-        let (offset, length) = (groups.start * BLOCK, (groups.end - groups.start) * BLOCK);
-        let copies = self.sums_file().await?.read_copies(offset, length as usize, priority).await?;
-        Ok(Sums(
-            groups.zip(0..).map(|(number, index)| Group::parse(number, &copies, index)).collect(),
-        ))
-    }
-
-    /// What a returning `disk` has of the groups of `sums`; see [`Group::if_newer`].
-    pub(crate) async fn newer_sums_on(
-        &self,
-        disk: DiskId,
-        sums: &Sums,
-        priority: Priority,
-    ) -> Result<Sums, Error> {
-        let mut groups = Vec::new();
-        for group in &sums.0 {
-            let (file, offset) = (self.sums_file().await?, group.number * BLOCK);
-            let access = file.access_to(offset, BLOCK_SIZE).await?;
-            let span = &access.spans(offset..offset + BLOCK)[0];
-            groups
-                .push(group.if_newer(self.node.disks.read_returning(disk, span, priority).await?));
-        }
-        Ok(Sums(groups))
+        let heard = self.sums_file().await?.read_editions(groups.clone(), priority).await?;
+        Ok(Sums(groups.zip(&heard).map(|(number, heard)| Group::parse(number, heard)).collect()))
     }
 
     /// Reads every online copy of some whole `blocks` within the file.
@@ -346,31 +325,22 @@ impl Turn<'_> {
         self.write_sums(&mut sums).await
     }
 
-    /// The checksums of `blocks`. Those that are lost are worked out anew from the data, if that
-    /// overwrites nothing that a disk which is away may know better.
+    /// The checksums of `blocks`. Writing them gives up those that are in doubt, so it fails while a disk that
+    /// is away may yet settle that.
     async fn sums_to_change(&self, blocks: &Range<u64>) -> Result<Sums, Error> {
-        let mut sums = self.file.read_sums(&self.access, blocks, self.priority).await?;
-        for group in sums.0.iter_mut().filter(|group| group.is_in_doubt) {
-            group.entries.fill(Entry::default());
-            let found = self.survey(self.access.within(group.bytes())).await?.blocks;
-            for (entry, block) in group.entries.iter_mut().zip(found) {
-                *entry = match block.right {
-                    Some(right) => Entry::of(&right),
-                    None if block.has_copy_away || group.has_copy_away => {
-                        return Err(self.file.rotten(block.place));
-                    }
-                    None => Entry::LOST,
-                };
+        let sums = self.file.read_sums(&self.access, blocks, self.priority).await?;
+        match sums.0.iter().find(|group| group.is_in_doubt && group.has_copy_away) {
+            Some(group) => {
+                Err(self.file.rotten((group.number * GROUP_BLOCKS).max(blocks.start / BLOCK)))
             }
+            None => Ok(sums),
         }
-        Ok(sums)
     }
 
     async fn write_sums(&self, sums: &mut Sums) -> Result<(), Error> {
-        let Some(offset) = sums.0.first().map(|group| group.number * BLOCK) else { return Ok(()) };
-        let blocks = Vec::from_iter(sums.0.iter_mut().map(|it| it.encode_next(self.began_at)));
-        let file = self.file.sums_file().await?;
-        file.write_blocks(offset, blocks.concat().into(), |_| None, self.priority).await
+        let editions = Vec::from_iter(sums.0.iter_mut().map(|it| it.next_edition(self.began_at)));
+        let blocks = Vec::from_iter(sums.0.iter().map(|group| group.number).zip(&editions));
+        self.file.sums_file().await?.write_editions(&blocks, self.priority).await
     }
 
     /// Writes one copy after another. The copy that is read comes last, so whatever a reader has seen

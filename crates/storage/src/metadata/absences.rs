@@ -1,8 +1,8 @@
-//! Which blocks of the files that [vouch](super::map::Options::vouches) a disk has missed while it was away.
+//! Which blocks of registers a disk has missed while it was away.
 //!
-//! Members remember their writes only while they live. For most blocks that is enough: one that a resync
-//! sets aside in its doubt is used again if a mark or a checksum vouches for it. Nothing vouches for those,
-//! so a write of them that skips a disk is listed here before it ends.
+//! Members remember their writes only while they live, and a resync sets aside what it cannot show to be current.
+//! In three failure groups, rot in one and the mere absence of another would then leave a single sound copy,
+//! which is believed by nobody. So a write of a register that skips a disk is listed here before it ends.
 
 use std::collections::BTreeMap;
 

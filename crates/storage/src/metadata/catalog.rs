@@ -1,15 +1,14 @@
 //! The list of files, and the records that change it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use conclave_cluster::{Disk, Stamp};
-use conclave_types::{Incarnation, Member, NodeId};
+use conclave_cluster::{FORMATTER, Stamp};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::absences::{Absence, Absences};
-use super::layout::METADATA_FILE;
 use super::map::{ExtentMap, FileId, FileMap, Kind, Move, Options, Run, Sequence};
 use super::space::Space;
 use super::sums::{self, groups_of};
@@ -25,6 +24,15 @@ pub(crate) struct RequestId {
     pub number: u64,
     /// The member has had its answer to every request below this number.
     pub answered_below: u64,
+}
+
+impl RequestId {
+    /// No member has this one.
+    pub const NOBODYS: Self = Self {
+        member: Member { node: FORMATTER, incarnation: Incarnation(0) },
+        number: 0,
+        answered_below: 0,
+    };
 }
 
 /// A member's notice that it writes some blocks of a plain file. It is also that member's place
@@ -50,7 +58,6 @@ pub(crate) struct NewExtents {
     pub data: ExtentMap,
     /// For the checksums of a plain file.
     pub sums: ExtentMap,
-    pub sums_copies: u8,
     pub zeroing: Zeroing,
 }
 
@@ -103,19 +110,15 @@ pub(crate) enum Record {
     ReleaseMove,
     /// Leaves the last member's estate, or removes it once it has been inherited.
     Leave(Option<Estate>),
-    /// A write of these blocks, which vouch for others, has skipped a disk.
+    /// A write of these blocks of a register has skipped a disk.
     Miss(Absence, Blocks),
     /// Forgets what was missed in an absence that is over.
     EndAbsence(Absence),
-}
-
-impl Record {
-    pub fn changes_a_file(&self) -> bool {
-        !matches!(
-            self,
-            Self::Release { .. } | Self::ReleaseMove | Self::BeginWrite(_) | Self::EndWrite(_)
-        )
-    }
+    /// Gives a file of the vote disks more copies, or fewer. Those that it loses are vacated, as by a move.
+    Reseat {
+        file: FileId,
+        extents: ExtentMap,
+    },
 }
 
 /// What a checkpoint holds.
@@ -159,21 +162,38 @@ pub(crate) struct Catalog {
     contents: Contents,
     extent_size: u64,
     names: BTreeMap<String, FileId>,
+    metadata: ExtentMap,
     space: Space,
 }
 
 impl Catalog {
     /// Fails if some extent has two owners.
-    pub fn new(metadata: &FileMap, extent_size: u64, contents: Contents) -> Result<Self, Error> {
+    pub fn new(extent_size: u64, contents: Contents) -> Result<Self, Error> {
         let mut space = Space::default();
-        for (file, runs) in contents.claims().chain([(metadata.id, metadata.extents.runs_from(0))])
-        {
+        for (file, runs) in contents.claims() {
             space.take(&runs).map_err(|Run { disk, extents }| {
                 Error::Damaged(format!("file {file} shares extents {extents:?} of disk {disk}"))
             })?;
         }
         let names = contents.files.values().map(|file| (file.name.clone(), file.id)).collect();
-        Ok(Self { contents, extent_size, names, space })
+        Ok(Self { contents, extent_size, names, metadata: ExtentMap::default(), space })
+    }
+
+    /// Follows the root, which alone says where the metadata lies.
+    pub fn place_metadata(&mut self, extents: &ExtentMap) -> Result<(), Error> {
+        self.space.give_back(&std::mem::replace(&mut self.metadata, extents.clone()).runs_from(0));
+        self.space.take(&extents.runs_from(0)).map_err(|Run { disk, extents }| {
+            Error::Damaged(format!("it shares extents {extents:?} of disk {disk} with a file"))
+        })
+    }
+
+    pub fn metadata(&self) -> &ExtentMap {
+        &self.metadata
+    }
+
+    /// The id that the next file will get.
+    pub fn next_file(&self) -> FileId {
+        self.contents.last_file.next()
     }
 
     pub fn contents(&self) -> &Contents {
@@ -202,20 +222,16 @@ impl Catalog {
         self.file(file.next()).filter(|next| sums::is_hidden(next))
     }
 
-    /// The first block of `sums` that a returning `disk` may have from before a truncation. For a
-    /// file that is no checksums there is none.
-    pub fn first_foreign_sums(&self, sums: FileId, disk: &Disk) -> u64 {
-        let is_sums = self.file(sums).is_some_and(|file| sums::is_hidden(file));
-        let Some(owner) = is_sums.then(|| self.file(FileId(sums.0 - 1))).flatten() else {
-            return u64::MAX;
-        };
-        let grown = owner.tenure.first_grown(disk).map(|index| index * self.extent_size);
-        groups_of(&(0..grown.unwrap_or(u64::MAX).min(owner.size))).end
+    /// The names that begin with `prefix` and follow `last`, in order.
+    pub fn names(&self, prefix: &str, last: &str) -> impl Iterator<Item = &String> {
+        let names = self.names.range(prefix.max(last).to_owned()..).map(|(name, _)| name);
+        names.skip_while(move |name| *name == last).take_while(move |name| name.starts_with(prefix))
     }
 
-    pub fn names(&self, prefix: &str) -> impl Iterator<Item = &String> {
-        let names = self.names.range(prefix.to_owned()..).map(|(name, _)| name);
-        names.take_while(move |name| name.starts_with(prefix))
+    /// The files whose names follow `last`, in that order.
+    pub fn files_after(&self, last: &str) -> impl Iterator<Item = &Arc<FileMap>> {
+        let later = self.names.range::<str, _>((Bound::Excluded(last), Bound::Unbounded));
+        later.map(|(_, id)| &self.contents.files[id])
     }
 
     pub fn moving_file(&self) -> Option<&Arc<FileMap>> {
@@ -249,7 +265,7 @@ impl Catalog {
             Record::Create { request, name, options, size, extents } => {
                 let file = self.create(name, *options);
                 if options.kind == Kind::Plain {
-                    self.create(&sums::name_for(file), sums::options_with(extents.sums_copies));
+                    self.create(&sums::name_for(file), sums::OPTIONS);
                 }
                 self.grow(file, *size, extents);
                 self.note_receipt(*request, file);
@@ -280,6 +296,11 @@ impl Catalog {
             Record::Leave(estate) => self.contents.estate.clone_from(estate),
             Record::Miss(absence, blocks) => self.contents.absences.add(*absence, blocks),
             Record::EndAbsence(absence) => self.contents.absences.forget(*absence),
+            Record::Reseat { file, extents } => {
+                let old = std::mem::replace(&mut self.remap(*file).extents, extents.clone());
+                self.take(*file, &extents.runs_beyond(&old));
+                self.vacate(*file, old.runs_beyond(extents));
+            }
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),
@@ -306,15 +327,13 @@ impl Catalog {
         }
     }
 
-    /// Follows a move of the metadata file, which is in no record.
-    pub fn move_metadata(&mut self, planned: &Move) {
-        self.take(METADATA_FILE, &planned.shadow_runs());
-        self.space.give_back(&Move { has_switched: true, ..planned.clone() }.shadow_runs());
-    }
-
     fn end_move(&mut self, file: FileId) {
         let moving = self.remap(file).moving.take().expect("an end follows a beginning");
-        let earlier = self.contents.vacated.replace((file, moving.shadow_runs()));
+        self.vacate(file, moving.shadow_runs());
+    }
+
+    fn vacate(&mut self, file: FileId, runs: Vec<Run>) {
+        let earlier = self.contents.vacated.replace((file, runs));
         assert!(earlier.is_none(), "storage invariant 1: the extents of a move would leak");
     }
 
@@ -328,17 +347,8 @@ impl Catalog {
         let id = self.contents.last_file.next();
         self.contents.last_file = id;
         assert!(self.names.insert(name.to_owned(), id).is_none(), "two files are named {name:?}");
-        let (generation, extents) = (self.contents.sequence, ExtentMap::default());
-        let file = FileMap {
-            id,
-            generation,
-            name: name.to_owned(),
-            options,
-            size: 0,
-            extents,
-            moving: None,
-            tenure: Default::default(),
-        };
+        let file =
+            FileMap { generation: self.contents.sequence, ..FileMap::empty(id, name, options) };
         self.contents.files.insert(id, Arc::new(file));
         id
     }
@@ -373,6 +383,9 @@ impl Catalog {
             self.end_move(id);
         }
         let file = self.resize(id, size);
+        if sums::is_hidden(file) {
+            file.tenure.note_cut(size / BLOCK_SIZE as u64, file.generation);
+        }
         let cut_off = file.extents.runs_from(count);
         file.extents.truncate(count);
         let earlier = self.contents.quarantine.insert(id, cut_off);

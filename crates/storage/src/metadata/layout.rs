@@ -1,26 +1,22 @@
 //! The shape of a disk group: which disks mirror each other, and where its metadata is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use conclave_cluster::View;
 use conclave_types::{BLOCK_SIZE, DiskId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::map::{ExtentMap, FileId, FileMap, Options, Sequence};
+use super::map::{ExtentMap, Mirrors};
 use super::space::{Space, disks_of};
-use crate::{Error, Settings};
+use crate::Error;
+use crate::mirror::Span;
 
 /// The version of every format of this crate: the root, the frames of the log and what they hold.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 
-/// Leaves room for some hundreds of files even in the smallest disk group.
+/// Leaves room for the log, however little the catalog holds.
 const METADATA_SIZE_MIN: u64 = 256 << 10;
-
-/// Metadata gets one part in this many of all space, within its limits.
-const METADATA_SHARE: u64 = 1024;
-
-/// The file that holds the metadata log. It is in no catalog: the root describes it.
-pub(crate) const METADATA_FILE: FileId = FileId(0);
 
 /// What the storage manager keeps in the epoch record, beside the map of the metadata file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,48 +28,63 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    /// Places the metadata on empty disks, with three copies if they allow it.
-    pub fn plan(
-        geometry: &Geometry,
-        settings: &Settings,
-        salt: u32,
-    ) -> Result<(Self, ExtentMap), Error> {
-        let extent_size = geometry.extent_size;
+    pub fn new(extent_size: u64, salt: u32) -> Result<Self, Error> {
         if !extent_size.is_power_of_two() || extent_size < BLOCK_SIZE as u64 {
             return Err(Error::CannotFormat(format!("{extent_size} is not a valid extent size")));
         }
-        let capacity: u64 = geometry.disks.values().map(|disk| u64::from(disk.extents)).sum();
-        let share = capacity * extent_size / METADATA_SHARE;
-        let size = share.min(settings.metadata_size_max).max(METADATA_SIZE_MIN);
-        let allocate = |copies| Space::default().plan(geometry, size.div_ceil(extent_size), copies);
-        Ok((Self { extent_size, salt }, allocate(3).or_else(|_| allocate(2))?))
+        Ok(Self { extent_size, salt })
     }
 
-    pub fn encode(&self, metadata: &ExtentMap) -> Vec<u8> {
-        codec::encode(&(FORMAT_VERSION, self, metadata))
+    pub fn encode(&self, metadata: &Halves) -> Vec<u8> {
+        codec::encode(&(FORMAT_VERSION, self, &metadata.extents))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<(Self, ExtentMap), Error> {
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Halves), Error> {
         let damaged = |error| Error::Damaged(format!("the epoch record holds no root ({error})"));
-        match codec::decode_prefix(bytes).map_err(damaged)? {
+        let (root, extents): (Self, _) = match codec::decode_prefix(bytes).map_err(damaged)? {
             (FORMAT_VERSION, rest) => codec::decode(rest).map_err(damaged),
             (version, _) => Err(Error::Damaged(format!(
                 "it has format {version}, and this program knows only format {FORMAT_VERSION}"
             ))),
-        }
+        }?;
+        let halves = Halves { extent_size: root.extent_size, extents };
+        Ok((root, halves))
+    }
+}
+
+/// Where the metadata lies. Its extents go to the two halves in turn, so both grow at their ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Halves {
+    pub extent_size: u64,
+    pub extents: ExtentMap,
+}
+
+impl Halves {
+    /// Finds room for at least `size` bytes on each of the `vote_disks`.
+    pub fn plan(
+        space: &Space,
+        geometry: &Geometry,
+        vote_disks: &BTreeSet<DiskId>,
+        size: u64,
+    ) -> Result<Self, Error> {
+        let extent_size = geometry.extent_size;
+        let count = size.max(METADATA_SIZE_MIN).div_ceil(extent_size).next_multiple_of(2);
+        Ok(Self { extent_size, extents: space.plan_on(geometry, vote_disks, count)? })
     }
 
-    pub fn metadata_file(&self, extents: ExtentMap) -> FileMap {
-        FileMap {
-            id: METADATA_FILE,
-            generation: Sequence(0),
-            name: "(metadata)".to_owned(),
-            options: Options { copies: extents.mirrors(0).len() as u8, ..Options::database() },
-            size: extents.len() * self.extent_size,
-            extents,
-            moving: None,
-            tenure: Default::default(),
-        }
+    /// Of each half.
+    pub fn size(&self) -> u64 {
+        self.extents.len() / 2 * self.extent_size
+    }
+
+    /// Where some whole blocks of a half are.
+    pub fn spans(&self, half: u64, bytes: Range<u64>) -> Vec<Span> {
+        let span = |(index, bytes)| Span {
+            mirrors: self.extents.mirrors(2 * index + half),
+            shadows: Mirrors::new(),
+            bytes,
+        };
+        Span::cut(bytes, self.extent_size).map(span).collect()
     }
 }
 
@@ -92,17 +103,32 @@ pub(crate) struct DiskShape {
     /// Equal for disks that may fail together.
     pub failure_group: u16,
     pub extents: u32,
+    /// Otherwise it has only a vote and the files that go with one, and is in no pair.
+    pub holds_data: bool,
+    /// So many of its free extents are kept for those files.
+    pub spared: u32,
+}
+
+impl DiskShape {
+    pub fn new(failure_group: u16, extents: u64, holds_data: bool) -> Self {
+        let extents = u32::try_from(extents).unwrap_or(u32::MAX);
+        Self { failure_group, extents, holds_data, spared: 0 }
+    }
 }
 
 impl Geometry {
+    /// Of the disks that hold data.
     pub fn capacity_bytes(&self) -> u64 {
-        self.disks.values().map(|disk| u64::from(disk.extents) * self.extent_size).sum()
+        self.disks
+            .values()
+            .filter(|disk| disk.holds_data)
+            .map(|disk| u64::from(disk.extents) * self.extent_size)
+            .sum()
     }
 
     pub fn of(view: &View, extent_size: u64) -> Self {
-        let shape = |disk: &conclave_cluster::Disk| DiskShape {
-            failure_group: disk.failure_group,
-            extents: u32::try_from(disk.capacity / extent_size).unwrap_or(u32::MAX),
+        let shape = |disk: &conclave_cluster::Disk| {
+            DiskShape::new(disk.failure_group, disk.capacity / extent_size, disk.holds_data)
         };
         Self {
             extent_size,
@@ -141,6 +167,7 @@ impl Geometry {
     /// the fewer pairs there are, the less likely two failed disks are to be one of them.
     pub fn choose_pairs(&self) -> Vec<[DiskId; 2]> {
         let mut disks: Vec<DiskId> = self.disks.keys().copied().collect();
+        disks.retain(|disk| self.disks[disk].holds_data);
         disks.sort_by_key(|disk| self.disks[disk].failure_group);
         // Disks half the list apart differ in failure group unless one group is the majority.
         let (front, back) = disks.split_at(disks.len().div_ceil(2));
@@ -160,8 +187,9 @@ impl Geometry {
     /// Paired disks of `extents` each, one for each entry of `failure_groups`.
     #[cfg(test)]
     pub fn example(failure_groups: &[u16], extents: u32) -> Self {
-        let shapes =
-            failure_groups.iter().map(|&failure_group| DiskShape { failure_group, extents });
+        let shapes = failure_groups
+            .iter()
+            .map(|&failure_group| DiskShape::new(failure_group, extents.into(), true));
         let disks = (1..).map(DiskId).zip(shapes).collect();
         let unpaired = Self { extent_size: BLOCK_SIZE as u64, disks, pairs: Vec::new() };
         Self { pairs: unpaired.choose_pairs(), ..unpaired }
@@ -202,7 +230,8 @@ mod tests {
     #[test]
     fn a_root_of_another_format_is_refused() {
         let geometry = Geometry::example(&[0, 1, 2], 1000);
-        let (root, metadata) = Root::plan(&geometry, &Settings::default(), 7).unwrap();
+        let (root, disks) = (Root::new(4096, 7).unwrap(), geometry.disks.keys().copied().collect());
+        let metadata = Halves::plan(&Space::default(), &geometry, &disks, 0).unwrap();
         let mut bytes = root.encode(&metadata);
         assert_eq!(Root::decode(&bytes), Ok((root, metadata)));
         bytes[0] += 1;

@@ -3,18 +3,27 @@
 //! A map lists stripes, not extents, so its size follows the number of times the file grew and
 //! not the size of the file: 12 TB allocated at once take a few hundred bytes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use conclave_types::{DiskId, number_type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::space::Space;
 use super::tenure::Tenure;
 use crate::BlockFormat;
 
 number_type! {
     /// Names a file for life. It is never used for another.
     FileId(u64)
+}
+
+impl FileId {
+    /// See [`crate::File::identity`].
+    pub(crate) fn seed(self, salt: u32) -> u32 {
+        crc32c::crc32c_append(salt, &self.0.to_le_bytes())
+    }
 }
 
 number_type! {
@@ -37,7 +46,7 @@ impl Location {
 }
 
 /// The copies of one extent. Reads go to the first that is online.
-pub type Mirrors = SmallVec<[Location; 3]>;
+pub type Mirrors = SmallVec<[Location; 5]>;
 
 /// Neighbouring extents of one disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,22 +66,30 @@ pub enum Kind {
     Database,
 }
 
+/// Which disks have the copies of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// Each extent is on some mirror pair.
+    Pairs,
+    /// Each vote disk has all of it.
+    VoteDisks,
+}
+
 /// How a file is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
-    /// 2 or 3, each in a different failure group.
+    /// On pairs 2 or 3, each in a different failure group. Otherwise 0; see [`FileMap::copies`].
     pub copies: u8,
     pub kind: Kind,
     pub format: BlockFormat,
-    /// Its blocks show whether others are current, and nothing else shows that of them. So a write that
-    /// skips a disk ends only once the catalog says so, and no other block is set aside on that disk.
-    pub vouches: bool,
+    pub placement: Placement,
 }
 
 impl Options {
     /// A plain file with two copies.
     pub const fn plain() -> Self {
-        Self { copies: 2, kind: Kind::Plain, format: BlockFormat::Opaque, vouches: false }
+        Self { kind: Kind::Plain, ..Self::database() }
     }
 
     /// A database file with two copies, whose blocks only its owner can judge.
@@ -82,7 +99,23 @@ impl Options {
 
     /// A database file with two copies.
     pub const fn database_of(format: BlockFormat) -> Self {
-        Self { copies: 2, kind: Kind::Database, format, vouches: false }
+        Self { copies: 2, kind: Kind::Database, format, placement: Placement::Pairs }
+    }
+
+    /// A database file with a copy on each vote disk. Its format must be that of a ring or of a register, or else
+    /// [`BlockFormat::WriteOnce`], in which case its owner looks among all copies for a sound one.
+    pub const fn on_vote_disks(format: BlockFormat) -> Self {
+        Self { copies: 0, kind: Kind::Database, format, placement: Placement::VoteDisks }
+    }
+
+    /// See [`BlockFormat::Ring`].
+    pub const fn ring() -> Self {
+        Self::on_vote_disks(BlockFormat::Ring)
+    }
+
+    /// See [`BlockFormat::Register`].
+    pub const fn register(tag: u32) -> Self {
+        Self::on_vote_disks(BlockFormat::Register { tag })
     }
 }
 
@@ -155,6 +188,25 @@ impl Move {
 }
 
 impl FileMap {
+    /// A file that has no extents yet.
+    pub(crate) fn empty(id: FileId, name: &str, options: Options) -> Self {
+        let (generation, size, extents, moving, tenure) = Default::default();
+        Self { id, generation, name: name.to_owned(), options, size, extents, moving, tenure }
+    }
+
+    /// How many copies each extent has.
+    pub fn copies(&self) -> usize {
+        self.extents().next().map_or(self.options.copies.into(), |copies| copies.len())
+    }
+
+    pub(crate) fn is_register(&self) -> bool {
+        matches!(self.options.format, BlockFormat::Register { .. })
+    }
+
+    pub(crate) fn is_ring(&self) -> bool {
+        self.options.format == BlockFormat::Ring
+    }
+
     /// The copies of extent `index` that a move needs written, beside those that are read.
     pub(crate) fn shadows(&self, index: u64) -> Mirrors {
         let shadows = |moving: &Move| {
@@ -269,6 +321,23 @@ impl ExtentMap {
             }
         }
         runs
+    }
+
+    /// The space that this map takes, and `other` does not.
+    pub fn runs_beyond(&self, other: &Self) -> Vec<Run> {
+        let mut theirs = Space::default();
+        theirs.include(&other.runs_from(0));
+        self.runs_from(0).iter().flat_map(|run| theirs.free_within(run)).collect()
+    }
+
+    /// Those that have a copy of some extent.
+    pub fn disks(&self) -> BTreeSet<DiskId> {
+        self.lanes().flat_map(|(_, lane)| lane).map(|copy| copy.disk).collect()
+    }
+
+    /// Whether every extent has its copies on just these disks.
+    pub fn is_all_on(&self, disks: &BTreeSet<DiskId>) -> bool {
+        self.lanes().all(|(_, lane)| BTreeSet::from_iter(lane.iter().map(|it| it.disk)) == *disks)
     }
 
     /// The extents that have a copy on `disk`: the index of each in the file, and on the disk.

@@ -3,7 +3,7 @@
 //! This is never stored: it is worked out from the catalog, so an extent cannot leak.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use conclave_types::DiskId;
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::layout::Geometry;
 use super::map::{ExtentMap, Location, Mirrors, Run};
-use crate::Error;
+use crate::{Error, Room};
 
 /// The disks of one lane of a stripe.
 pub(crate) type Lane = SmallVec<[DiskId; 3]>;
@@ -40,6 +40,18 @@ impl Space {
         Ok(())
     }
 
+    /// Takes those of `runs` that are free.
+    pub fn include(&mut self, runs: &[Run]) {
+        for run in runs.iter().filter(|run| !run.extents.is_empty()) {
+            self.taken.entry(run.disk).or_default().insert(run.extents.clone());
+        }
+    }
+
+    pub fn free_within(&self, run: &Run) -> Vec<Run> {
+        let Some(taken) = self.taken.get(&run.disk) else { return vec![run.clone()] };
+        taken.gaps(&run.extents).map(|extents| Run { disk: run.disk, extents }).collect()
+    }
+
     pub fn give_back(&mut self, runs: &[Run]) {
         for run in runs {
             let taken = self.taken.entry(run.disk).or_default();
@@ -50,6 +62,13 @@ impl Space {
             taken.remove(run.extents.clone());
         }
         self.taken.retain(|_, taken| !taken.is_empty());
+    }
+
+    /// How many extents are free on all disks together.
+    pub fn free_in(&self, geometry: &Geometry) -> u64 {
+        let free =
+            geometry.disks.iter().map(|(id, it)| it.extents.saturating_sub(self.taken_on(*id)));
+        free.map(u64::from).sum()
     }
 
     pub fn taken_on(&self, disk: DiskId) -> u32 {
@@ -65,18 +84,85 @@ impl Space {
         if groups.len() < usize::from(copies) {
             return Err(Error::TooFewFailureGroups(copies));
         }
-        let free = geometry.disks.iter().map(|(id, disk)| (*id, self.gaps(*id, disk.extents)));
+        let free = geometry
+            .disks
+            .iter()
+            .map(|(id, disk)| (*id, self.gaps(*id, disk.extents).sparing(disk.spared)));
         let mut planner = Planner { geometry, copies, free: free.collect() };
         let free: u64 = planner.free.values().map(|gaps| u64::from(gaps.total)).sum();
         let mut map = ExtentMap::default();
         while map.len() < count {
             let Some((lanes, extents)) = planner.next_stripe(count - map.len()) else {
                 let needed = count.saturating_mul(geometry.extent_size);
-                return Err(Error::NoSpace { needed, copies, free: free * geometry.extent_size });
+                return Err(Error::NoSpace {
+                    needed,
+                    place: Room::Pairs { copies },
+                    free: free * geometry.extent_size,
+                });
             };
             map.push_stripe(lanes, extents);
         }
         Ok(map)
+    }
+
+    /// Chooses free extents for `count` more of a file that has a copy on each of the `holders`.
+    pub fn plan_on(
+        &self,
+        geometry: &Geometry,
+        holders: &BTreeSet<DiskId>,
+        count: u64,
+    ) -> Result<ExtentMap, Error> {
+        let mut nowhere = ExtentMap::default();
+        if count > u32::MAX.into() {
+            return Err(self.no_room_on(
+                geometry,
+                *holders.first().expect("some disk votes"),
+                count,
+            ));
+        }
+        if count > 0 {
+            nowhere.push_stripe(vec![Mirrors::new()], count);
+        }
+        self.replan(geometry, &nowhere, holders)
+    }
+
+    /// The map of such a file once it has these `holders`. The copies that they have stay where they are.
+    pub fn replan(
+        &self,
+        geometry: &Geometry,
+        old: &ExtentMap,
+        holders: &BTreeSet<DiskId>,
+    ) -> Result<ExtentMap, Error> {
+        let (mut left, mut new) = (self.clone(), ExtentMap::default());
+        for (rows, lane) in old.lanes() {
+            assert_eq!(rows.step, 1, "a file on the vote disks has one lane in each stripe");
+            let mut done = 0;
+            while done < rows.count {
+                let (mut starts, mut count) = (Mirrors::new(), rows.count - done);
+                for &disk in holders {
+                    if let Some(kept) = lane.iter().find(|copy| copy.disk == disk) {
+                        starts.push(kept.plus(done));
+                        continue;
+                    }
+                    let gap = left.gap_for(disk, geometry.disks[&disk].extents, count);
+                    if gap.is_empty() {
+                        return Err(self.no_room_on(geometry, disk, old.len()));
+                    }
+                    count = count.min(gap.end - gap.start);
+                    starts.push(Location { disk, extent: gap.start });
+                }
+                new.push_stripe(vec![starts], count.into());
+                left.include(&new.runs_from(new.len() - u64::from(count)));
+                done += count;
+            }
+        }
+        Ok(new)
+    }
+
+    fn no_room_on(&self, geometry: &Geometry, disk: DiskId, count: u64) -> Error {
+        let free = u64::from(self.gaps(disk, geometry.disks[&disk].extents).total);
+        let [needed, free] = [count, free].map(|it| it.saturating_mul(geometry.extent_size));
+        Error::NoSpace { needed, place: Room::VoteDisk(disk), free }
     }
 
     /// The lowest free run of at least `wanted` among the `extents` of `disk`, or else the longest.
@@ -102,6 +188,20 @@ struct Gaps {
 }
 
 impl Gaps {
+    /// All but the `count` highest.
+    fn sparing(mut self, mut count: u32) -> Self {
+        while count > 0
+            && let Some(gap) = self.stack.first_mut()
+        {
+            let spared = count.min(gap.end - gap.start);
+            (gap.end, self.total, count) = (gap.end - spared, self.total - spared, count - spared);
+            if gap.start == gap.end {
+                self.stack.remove(0);
+            }
+        }
+        self
+    }
+
     fn next_length(&self) -> u32 {
         self.stack.last().map_or(0, |gap| gap.end - gap.start)
     }
@@ -182,7 +282,7 @@ mod tests {
 
     /// Compaction replaces runs of some gigabytes in any order, while small ones come and go.
     #[test]
-    fn the_maps_of_24_terabytes_of_runs_fit_in_the_catalog() {
+    fn the_maps_of_24_terabytes_of_runs_take_little_room() {
         const RUNS: usize = 6000;
         const NAME_AND_OPTIONS_BYTES: usize = 80;
         let settings = crate::Settings::default();
@@ -208,7 +308,7 @@ mod tests {
         let bytes =
             conclave_types::codec::encode(&files).len() + files.len() * NAME_AND_OPTIONS_BYTES;
         println!("{bytes} bytes");
-        assert!(bytes as u64 <= settings.metadata_size_max / 8, "{bytes} bytes");
+        assert!(bytes <= 30 << 20, "{bytes} bytes");
     }
 
     #[test]

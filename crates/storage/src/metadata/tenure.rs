@@ -12,7 +12,7 @@ use conclave_cluster::{Behind, Disk, Stamp};
 use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
 
-use super::map::{Move, Rows};
+use super::map::{Move, Rows, Sequence};
 
 /// Of a file's earlier moves, only the disks that they led to are known.
 const ARRIVALS_MAX: usize = 64;
@@ -25,6 +25,9 @@ pub(crate) struct Tenure {
     arrivals: Vec<(DiskId, Rows, Stamp)>,
     /// The last such stamp among the earlier ones.
     earlier_arrivals: BTreeMap<DiskId, Stamp>,
+    /// The first block that each truncation of a register cut off, in order. What is older than that counts as
+    /// blank there, so no disk can bring it back.
+    cuts: Vec<(u64, Sequence)>,
 }
 
 /// When some new extents were zeroed.
@@ -58,10 +61,15 @@ impl Tenure {
             || self.arrival(index, id).is_some_and(|stamp| has_shown_less(behind(disk), stamp))
     }
 
-    /// The first extent whose zeroing such a disk may have missed.
-    pub fn first_grown(&self, disk: &Disk) -> Option<u64> {
-        let missed = self.growths.iter().find(|(_, zeroing)| zeroing.may_have_missed(disk));
-        missed.map(|(first, _)| *first)
+    pub fn note_cut(&mut self, first: u64, record: Sequence) {
+        self.cuts.retain(|(earlier, _)| *earlier < first);
+        self.cuts.push((first, record));
+    }
+
+    /// The last record that cut off a register's block `number`, or zero.
+    pub fn last_cut(&self, number: u64) -> Sequence {
+        let cuts = &self.cuts[..self.cuts.partition_point(|(first, _)| *first <= number)];
+        cuts.last().map_or(Sequence(0), |(_, record)| *record)
     }
 
     /// No move of extent `index` to `disk` ended later than this.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use conclave_disk::{BlockLabel, DataClient, Error as DiskError, Priority, Shelf};
-use conclave_runtime::Durability;
+use conclave_runtime::{Bug, Durability};
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
@@ -16,7 +16,8 @@ use super::{Blocks, Disks, Payload, Put, Span};
 use crate::blocks::{
     MISSED, Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside, is_stray, to_stray,
 };
-use crate::metadata::sums::{self, Sums};
+use crate::metadata::sums::Sums;
+use crate::register::{Answers, Register};
 use crate::{BlockFormat, Copies, Error, Location};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -27,8 +28,6 @@ pub(crate) struct Verifier<'a> {
     pub format: BlockFormat,
     /// For a plain file. A block that matches them is not just sound, but current.
     pub sums: Option<Sums>,
-    /// Those that the returning disk holds, where they are newer. Its mirror may have lost a write.
-    pub own_sums: Option<Sums>,
     /// The place in the file of the span's first block.
     pub first: u64,
     /// From this place on, the disk that is being resynced may hold what another file or a truncation
@@ -36,6 +35,7 @@ pub(crate) struct Verifier<'a> {
     pub foreign_from: u64,
     /// If it is known, all that the disk has missed of this file; see `metadata::absences`.
     pub missed: Option<&'a Blocks>,
+    pub register: Option<Register<'a>>,
 }
 
 impl Verifier<'_> {
@@ -56,12 +56,12 @@ impl Verifier<'_> {
     }
 
     /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
-    /// the block without the disk. Unless `may_be_stale`, no such write has ended.
+    /// the block without the disk.
     fn remedy<'a>(
         &self,
         index: usize,
         (found, sources): (&'a [u8], &'a Copies),
-        (is_suspect, may_be_stale): (bool, bool),
+        is_suspect: bool,
     ) -> Cow<'a, [u8]> {
         if sources.of_block(index).all(|source| source == found) {
             return found.into();
@@ -87,18 +87,12 @@ impl Verifier<'_> {
                 _ => self.for_new_copy(sources, index).into(),
             };
         }
-        if found != ZEROS && self.own_sums.as_ref().is_some_and(|it| it.entry(place).admits(found))
-        {
-            return found.into();
-        }
         let is_vouched_for = sources.of_block(index).any(|source| source == found);
         match (held.is_sound(), offered.is_sound()) {
             (true, true) if offered > held => best.into(),
             (true, true) if offered == held && is_suspect && !is_vouched_for => best.into(),
             (true, true) => found.into(),
-            (true, false) if may_be_stale && self.sums.is_none() => {
-                self.doubt(index, found, sources)
-            }
+            (true, false) if is_suspect && self.sums.is_none() => self.doubt(index, found, sources),
             (true, false) => found.into(),
             // Those zeros tell the owner that a crash, and no damage, may have left it on one copy.
             (false, _) if (held, offered) == (Quality::Zeros, Quality::SetAside) => found.into(),
@@ -122,17 +116,18 @@ impl Verifier<'_> {
         }
     }
 
-    /// Whether the owner can use a stray block, and make sense of [`MISSED`]. That of the checksums of plain files cannot:
-    /// deleted ones leave their like everywhere, and nothing could vouch for them.
+    /// Whether the owner can use a stray block, and make sense of [`MISSED`].
     fn is_witnessed(&self) -> bool {
-        matches!(self.format, BlockFormat::Versioned { .. }) && self.format != sums::FORMAT
+        matches!(self.format, BlockFormat::Versioned { .. })
     }
 
     /// What becomes of `found`, which is the last sound copy and may be out of date.
     fn doubt<'a>(&self, index: usize, found: &'a [u8], sources: &Copies) -> Cow<'a, [u8]> {
         let kept = match self.format {
             BlockFormat::WriteOnce { .. } => return found.into(),
-            BlockFormat::Opaque => UNREADABLE[..].into(),
+            BlockFormat::Opaque | BlockFormat::Ring | BlockFormat::Register { .. } => {
+                UNREADABLE[..].into()
+            }
             _ if sources.of_block(index).any(|it| is_same_write(it, found)) => return found.into(),
             // A crash in its first write leaves just this. Set aside, it would pass for damage once it is alone.
             BlockFormat::SparseLog { .. } if sources.of_block(index).any(|it| it == ZEROS) => {
@@ -204,6 +199,12 @@ impl Verifier<'_> {
     }
 }
 
+/// What the disks that are online hold.
+enum Sources<'a> {
+    Mirrors(Copies),
+    Seats(Register<'a>, Box<Answers>),
+}
+
 impl Disks {
     /// Brings `span` on `disk` up to date, unless a write races with that. Only `suspects` have been
     /// written without it. `announce` is given the blocks that are about to be overwritten. Returns whether it
@@ -221,7 +222,12 @@ impl Disks {
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
         let offset = self.offset(*copy, span.bytes.start);
         let found = client.read_with_labels(offset, span.len(), priority);
-        let sources = self.sources(span, priority).await?;
+        let sources = match verifier.register {
+            Some(register) => {
+                Sources::Seats(register, self.seats_as_sources(span, priority).await?)
+            }
+            None => Sources::Mirrors(self.sources(span, priority).await?),
+        };
         let found = match self.finish_read(client, (offset, span.len()), found, priority).await {
             Ok(found) => found.data,
             // What it holds may be the last good copy, so it is not overwritten unseen.
@@ -234,9 +240,15 @@ impl Disks {
         };
         let remedy = |(index, found)| {
             let at = offset + (index * BLOCK_SIZE) as u64;
-            let is_suspect = suspects.contains(at);
-            let may_be_stale = is_suspect && verifier.missed.is_none_or(|it| it.contains(at));
-            verifier.remedy(index, (found, &sources), (is_suspect, may_be_stale))
+            let is_suspect =
+                suspects.contains(at) && verifier.missed.is_none_or(|it| it.contains(at));
+            match &sources {
+                Sources::Mirrors(copies) => verifier.remedy(index, (found, copies), is_suspect),
+                Sources::Seats(register, answers) => {
+                    let number = verifier.first + index as u64;
+                    register.remedy((number, found), (answers, index), is_suspect).into()
+                }
+            }
         };
         let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
         let runs = differing_runs(&found, &wanted);
@@ -255,34 +267,20 @@ impl Disks {
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
         let blocks = runs.iter().cloned().flatten().map(|index| (index, &*wanted[index]));
-        let copied = verifier.copied_writes((&sources, offset), blocks);
+        let copied = match &sources {
+            Sources::Mirrors(copies) => {
+                Some((copies, verifier.copied_writes((copies, offset), blocks)))
+            }
+            Sources::Seats(..) => None,
+        };
         let writes = Vec::from_iter(runs.into_iter().map(write));
         let written = async {
             join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
-            hand_on_labels(client, offset, (verifier, &sources), copied, priority).await
+            let Some((copies, copied)) = copied else { return Ok(()) };
+            hand_on_labels(client, offset, (verifier, copies), copied, priority).await
         };
         let written = written.await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
-    }
-
-    /// What `disk`, which is being resynced, holds of `span`. `None` if it has no copy, or is gone.
-    pub async fn read_returning(
-        &self,
-        disk: DiskId,
-        span: &Span,
-        priority: Priority,
-    ) -> Result<Option<Bytes>, Error> {
-        let (routes, copy) = (self.routes()?, span.mirrors.iter().find(|copy| copy.disk == disk));
-        let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
-        let offset = self.offset(*copy, span.bytes.start);
-        let read = client.read_with_labels(offset, span.len(), priority);
-        let found = self.finish_read(client, (offset, span.len()), read, priority).await;
-        found.map(|it| Some(it.data)).map_err(|error| {
-            if !matches!(error, DiskError::Overloaded) {
-                self.report_failed_write(&routes, client, &error);
-            }
-            Error::Unreadable
-        })
     }
 
     /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with
@@ -332,6 +330,18 @@ impl Disks {
         let Some(client) = routes.client(disk) else { return Ok(false) };
         let read = client.read_with_labels(0, BLOCK_SIZE, Priority::Read);
         Ok(self.finish_read(client, (0, BLOCK_SIZE), read, Priority::Read).await.is_ok())
+    }
+
+    async fn seats_as_sources(
+        &self,
+        span: &Span,
+        priority: Priority,
+    ) -> Result<Box<Answers>, Error> {
+        let mut answers = self.read_seats(span, |_| false, priority).await?;
+        if self.runtime.planted(Bug::ResyncFromOneVoteDisk) {
+            answers.groups_needed = 1;
+        }
+        Ok(answers.into())
     }
 
     async fn sources(&self, span: &Span, priority: Priority) -> Result<Copies, Error> {

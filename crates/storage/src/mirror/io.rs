@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Change;
-use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, Reading, Receipt};
+use conclave_disk::{
+    DataClient, Error as DiskError, Pending, Priority, Reading, Receipt, TRANSFER_MAX,
+};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -26,7 +28,7 @@ use crate::metadata::map::{Location, Mirrors};
 use crate::{Copies, Error};
 
 /// How long to wait when a disk's client has no room for another request.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(5);
+pub(super) const OVERLOAD_PAUSE: Duration = Duration::from_millis(5);
 
 /// Whole blocks of one extent, no more than one request can carry.
 #[derive(Clone, Debug)]
@@ -39,6 +41,17 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    /// Divides some `bytes` of a file: the index of each span's extent, and its bytes within that.
+    pub fn cut(mut bytes: Range<u64>, extent_size: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
+        std::iter::from_fn(move || {
+            let (index, start) = (bytes.start / extent_size, bytes.start % extent_size);
+            let left = bytes.end.saturating_sub(bytes.start);
+            let length = left.min(extent_size - start).min(TRANSFER_MAX as u64);
+            bytes.start += length;
+            (length > 0).then_some((index, start..start + length))
+        })
+    }
+
     pub fn len(&self) -> usize {
         (self.bytes.end - self.bytes.start) as usize
     }
@@ -268,30 +281,31 @@ impl Disks {
     /// Like [`Disks::write`], but it goes on after this member's bequest.
     pub async fn write_metadata(&self, puts: &[Put], priority: Priority) -> Result<(), Error> {
         let _tracked = self.track_as(puts, true).await?;
-        self.send(puts, priority).await?;
-        if let Some(Put { payload: Payload::Receipted(_, (_, note)), .. }) = puts.last() {
-            *self.metadata_receipt.lock() = *note;
-        }
-        Ok(())
+        self.send(puts, priority).await.map(drop)
     }
 
-    /// Like [`Disks::write`], but each disk is flushed once instead of once for each put.
+    /// Like [`Disks::write`], but each disk is flushed once in each of the `steps` instead of once for each put.
+    /// No step starts until the one before is durable.
     pub async fn write_many(
         &self,
-        mut puts: Vec<Put>,
+        steps: &[Vec<Put>],
         priority: Priority,
     ) -> Result<Skipped, Error> {
-        let _tracked = self.track(&puts).await?;
-        puts.sort_by_key(|put| put.disk);
-        let to_one_disk = |puts| async move {
-            if self.send_and_flush(puts, priority).await? {
-                return Ok(Vec::new());
+        let (_tracked, mut skipped) = (self.track(&steps.concat()).await?, Vec::new());
+        for mut puts in steps.iter().cloned() {
+            puts.sort_by_key(|put| put.disk);
+            let to_one_disk = |puts| async move {
+                if self.send_and_flush(puts, priority).await? {
+                    return Ok(Vec::new());
+                }
+                self.send(puts, priority).await
+            };
+            // All are seen to their ends, even after an error, as the tracking must outlast them.
+            for end in join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await {
+                skipped.extend(end?);
             }
-            self.send(puts, priority).await
-        };
-        // All are seen to their ends, even after an error, as the tracking must outlast them.
-        let ends = join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await;
-        Ok(Skipped { puts: ends.into_iter().collect::<Result<Vec<_>, _>>()?.concat(), _tracked })
+        }
+        Ok(Skipped { puts: skipped, _tracked })
     }
 
     /// Makes one attempt at one disk's puts, and returns whether they are durable. A client speaks
@@ -412,7 +426,7 @@ impl Disks {
     }
 
     /// For a disk that can read nothing. It is compared in full before it is read again.
-    fn distrust(&self, routes: &Routes, client: &DataClient) {
+    pub(super) fn distrust(&self, routes: &Routes, client: &DataClient) {
         let (disk, boot) = (client.disk(), client.boot());
         self.omissions.note(disk);
         self.complain(routes, disk, Change::Distrust { disk, boot });

@@ -9,6 +9,7 @@ mod io;
 mod omissions;
 mod receipts;
 mod routes;
+mod seats;
 mod sectors;
 mod stamps;
 mod tracker;

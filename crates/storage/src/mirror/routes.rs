@@ -7,10 +7,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
-use conclave_disk::{DataClient, Endpoint, Note};
+use conclave_disk::{DataClient, Endpoint};
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::ChunkMask;
@@ -30,7 +29,7 @@ const GLANCES: u32 = 4;
 /// All disks, as this member uses them.
 pub(crate) struct Disks {
     pub(super) runtime: Runtime,
-    membership: Membership,
+    pub(super) membership: Membership,
     pub(super) settings: Settings,
     pub grain: Grain,
     pub bequests: Bequests,
@@ -39,8 +38,6 @@ pub(crate) struct Disks {
     pub(super) read_times: ReadTimes,
     /// Reads and writes of files and metadata, one for each copy.
     pub ios: AtomicU64,
-    /// For the last write of the metadata that this member has seen to its end.
-    pub(super) metadata_receipt: Mutex<Note>,
     pub(super) omissions: Omissions,
     state: Watched<State>,
 }
@@ -145,7 +142,6 @@ impl Disks {
             set_aside: Watched::default(),
             read_times: ReadTimes::new(),
             ios: AtomicU64::default(),
-            metadata_receipt: Mutex::default(),
             omissions: Omissions::default(),
             state: Watched::new(State { routes, adopted: BTreeMap::new() }),
         }
@@ -296,6 +292,11 @@ impl Disks {
 
     pub async fn view_when(&self, condition: impl Fn(&View) -> bool) -> Result<Arc<View>, Error> {
         Ok(self.routes_when(|routes| condition(&routes.view)).await?.view.clone())
+    }
+
+    /// Waits until no member reads by a view before `epoch`.
+    pub async fn await_adoption(&self, epoch: Epoch) -> Result<(), Error> {
+        self.routes_when(|routes| routes.adopted_by_all >= epoch).await.map(drop)
     }
 
     /// For a disk that every member has heard of.

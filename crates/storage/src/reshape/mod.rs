@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::balance::{Distribution, Shift};
 pub(crate) use self::votes::votes_after;
 use crate::metadata::layout::{DiskShape, Geometry};
+use crate::register::span_of;
 
 /// The fewest disks that can hold three votes.
 const DISKS_MIN: usize = 3;
@@ -38,6 +39,8 @@ pub struct NewDisk {
     pub address: String,
     pub failure_group: u16,
     pub capacity_bytes: u64,
+    /// Otherwise it is for a vote and the files that go with one.
+    pub holds_data: bool,
 }
 
 /// Why a [`Reshape`] is refused.
@@ -105,6 +108,10 @@ pub enum Obstacle {
     Away(DiskId),
     #[error("there is no room for what is left to move; add a disk, or delete some data")]
     NoRoom,
+    #[error(
+        "a vote cannot move until every log has been sealed, or is whole on the other vote disks"
+    )]
+    Sealing,
     #[error("{0}")]
     Other(String),
 }
@@ -161,19 +168,21 @@ impl Reshape {
         online.retain(|disk| view.is_online(*disk));
         if let Some(new) = &self.add {
             check_addition(view, new, &leaving)?;
-            let extents = u32::try_from(new.capacity_bytes / extent_size).unwrap_or(u32::MAX);
-            disks.insert(new.id, DiskShape { failure_group: new.failure_group, extents });
+            let extents = new.capacity_bytes / extent_size;
+            disks.insert(new.id, DiskShape::new(new.failure_group, extents, new.holds_data));
             online.insert(new.id);
         }
         // Nothing can be planned for a disk that has never said how large it is.
         disks.retain(|disk, shape| !leaving.contains(disk) && shape.extents > 0);
-        check_spread(&disks, copies)?;
-        let mut after = Geometry { extent_size, disks, pairs: Vec::new() };
+        check_spread(view, &disks, copies)?;
+        let staying = Geometry { extent_size, disks, pairs: Vec::new() };
+        let mut after = staying.clone();
+        after.disks.retain(|_, shape| shape.holds_data);
         let goal = goal.filter(|_| self.keep.is_none());
         let old = goal.map_or(&before.pairs, |goal| &goal.pairs);
         let old = Vec::from_iter(old.iter().map(|pair| pair.map(|disk| self.successor_of(disk))));
         after.pairs = pairs::after(&old, &after, &online);
-        votes_after(view, &after, &online).ok_or(Mistake::Votes)?;
+        votes_after(view, &staying, &online).ok_or(Mistake::Votes)?;
         Ok((leaving, after))
     }
 
@@ -218,13 +227,22 @@ fn check_addition(view: &View, new: &NewDisk, leaving: &BTreeSet<DiskId>) -> Res
     Ok(())
 }
 
-fn check_spread(disks: &BTreeMap<DiskId, DiskShape>, needed: usize) -> Result<(), Mistake> {
-    let left = BTreeSet::from_iter(disks.values().map(|disk| disk.failure_group)).len();
+/// The data needs a failure group for each of its `copies`. Votes that lie in three groups must go on doing so.
+fn check_spread(
+    view: &View,
+    disks: &BTreeMap<DiskId, DiskShape>,
+    copies: usize,
+) -> Result<(), Mistake> {
     if disks.len() < DISKS_MIN {
-        Err(Mistake::TooFewDisks)
-    } else if left < needed {
-        Err(Mistake::TooFewFailureGroups { needed, left })
-    } else {
-        Ok(())
+        return Err(Mistake::TooFewDisks);
     }
+    let for_votes = span_of(view.vote_disks().map(|disk| view.disks[&disk].failure_group)).min(3);
+    for (needed, is_for_data) in [(copies, true), (for_votes, false)] {
+        let able = disks.values().filter(|disk| disk.holds_data || !is_for_data);
+        let left = span_of(able.map(|disk| disk.failure_group));
+        if left < needed {
+            return Err(Mistake::TooFewFailureGroups { needed, left });
+        }
+    }
+    Ok(())
 }

@@ -19,7 +19,7 @@ pub(crate) fn votes_after(
 ) -> Option<BTreeSet<DiskId>> {
     let old: BTreeSet<DiskId> = view.vote_disks().collect();
     if old.iter().all(|disk| staying.disks.contains_key(disk)) {
-        return Some(old);
+        return Some(with_idle_disk_seated(old, staying, online));
     }
     let was_spread = is_spread(old.iter().map(|disk| view.disks[disk].failure_group).collect());
     let group = |disk: &DiskId| staying.disks[disk].failure_group;
@@ -31,7 +31,13 @@ pub(crate) fn votes_after(
                 let neighbours = votes.iter().filter(|it| group(it) == group(disk)).count();
                 let is_new = !old.contains(disk);
                 // The latest disk comes first, so that a replacement inherits the vote.
-                let rank = (!online.contains(disk), neighbours, is_new, Reverse(**disk));
+                let rank = (
+                    !online.contains(disk),
+                    neighbours,
+                    is_new,
+                    staying.disks[disk].holds_data,
+                    Reverse(**disk),
+                );
                 (count == old.len() && is_new, rank)
             };
             let left = staying.disks.keys().filter(eligible).filter(|it| !votes.contains(*it));
@@ -44,7 +50,47 @@ pub(crate) fn votes_after(
     elect(old.len()).or_else(|| elect(3))
 }
 
+/// A disk that holds no data is there to vote. It relieves a data disk of the failure group with most votes,
+/// unless that would bring the votes closer together.
+fn with_idle_disk_seated(
+    mut votes: BTreeSet<DiskId>,
+    staying: &Geometry,
+    online: &BTreeSet<DiskId>,
+) -> BTreeSet<DiskId> {
+    let idle = staying.disks.iter().filter(|(disk, it)| !it.holds_data && online.contains(disk));
+    for (&new, _) in idle {
+        let votes_beside =
+            |disk| votes.iter().filter(|it| staying.fail_together(**it, disk)).count();
+        let may_yield = |old: &DiskId| {
+            let spreads =
+                staying.fail_together(*old, new) || votes_beside(*old) > votes_beside(new);
+            staying.disks[old].holds_data && spreads && !votes.contains(&new)
+        };
+        let merit = |old: &DiskId| (votes_beside(*old), !online.contains(old));
+        if let Some(old) = votes.iter().copied().filter(may_yield).max_by_key(merit) {
+            votes.remove(&old);
+            votes.insert(new);
+        }
+    }
+    votes
+}
+
 /// Whether no failure group holds a majority of the votes, given the group of each.
 fn is_spread(groups: Vec<u16>) -> bool {
     groups.iter().all(|group| groups.iter().filter(|it| *it == group).count() <= groups.len() / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_without_data_takes_a_vote_from_the_most_crowded_failure_group() {
+        let mut geometry = Geometry::example(&[1, 1, 2, 2, 3, 4, 5], 1);
+        geometry.disks.values_mut().skip(5).for_each(|disk| disk.holds_data = false);
+        let online = geometry.disks.keys().copied().collect();
+        let votes = with_idle_disk_seated((1..=5).map(DiskId).collect(), &geometry, &online);
+        assert_eq!(votes, [1, 3, 5, 6, 7].map(DiskId).into());
+        assert_eq!(with_idle_disk_seated(votes.clone(), &geometry, &online), votes);
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_simulator::simulate;
-use conclave_storage::{Error, Options, Priority};
+use conclave_storage::{Error, Options, Priority, Purpose, Room};
 use futures::future::join_all;
 
 use crate::*;
@@ -159,10 +159,7 @@ fn a_full_disk_group_can_restart_and_delete() {
                     Err(error) => break error,
                 }
             };
-            assert!(matches!(
-                (size, refusal),
-                (0, Error::MetadataFull) | (1.., Error::NoSpace { .. })
-            ));
+            assert!(matches!(refusal, Error::NoSpace { .. }), "{refusal}");
         }
         cluster.stop_everything();
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
@@ -170,7 +167,11 @@ fn a_full_disk_group_can_restart_and_delete() {
         assert!(
             join_all(names.iter().map(|name| group.delete(name))).await.iter().all(Result::is_ok)
         );
-        assert_eq!(used_bytes(&group).await, empty);
+        // The metadata doubles as it grows, and never shrinks.
+        assert_eq!(
+            used_bytes(&group).await,
+            empty << world.probe_count("storage: step metadata grown")
+        );
         assert_sound(&cluster).await;
     });
 }
@@ -221,4 +222,37 @@ fn an_evicted_member_gets_errors_instead_of_waiting() {
         world.within(Duration::from_secs(2), refusals).await;
         assert_eq!(read_block(&cluster.file(1, "file").await, 0).await, 0);
     });
+}
+
+async fn extents_go_to_whole_pairs(world: World) {
+    let shape = Shape { disk_capacity: 4 << 20, ..Shape::new(1, 4) };
+    let cluster = Cluster::start(&world, shape, testing::settings()).await;
+    let group = cluster.group(1).await;
+    let create = async |name, size, purpose| {
+        group.for_purpose(purpose).create(name, size, Options::database()).await.map(drop)
+    };
+    crate::rot::while_away(&cluster, 4, async {
+        create("first", 3 << 20, Purpose::Growth).await.unwrap();
+        let map = map_of(&group, "first").await.unwrap();
+        assert!(map.extents().flatten().all(|copy| copy.disk.0 != 4), "an extent has one copy");
+        for purpose in [Purpose::Merging, Purpose::Compacting] {
+            let refusal = create("merged", 1 << 20, purpose).await;
+            assert!(matches!(refusal, Err(Error::NoSpace { place: Room::WholePairs, .. })));
+        }
+        create("flushed", 1 << 20, Purpose::Growth).await.unwrap();
+        group.delete("flushed").await.unwrap();
+    })
+    .await;
+    create("merged", 1 << 20, Purpose::Merging).await.unwrap();
+}
+
+#[test]
+fn new_extents_go_to_whole_pairs_and_compactions_to_no_others() {
+    simulate(0..2, extents_go_to_whole_pairs);
+    let failure = conclave_simulator::catch_bug(
+        conclave_runtime::Bug::AllocateOnHalfAPair,
+        0..1,
+        extents_go_to_whole_pairs,
+    );
+    assert!(failure.contains("one copy"), "{failure}");
 }

@@ -1,6 +1,7 @@
 //! The storage manager in the simulator, over real disk servers and a real cluster service.
 
 mod absences;
+mod budget;
 mod files;
 mod lanes;
 mod mayhem;
@@ -9,6 +10,7 @@ mod mirrors;
 mod moves;
 mod plain;
 mod quarantine;
+mod registers;
 mod reshape;
 mod rollbacks;
 mod rot;
@@ -48,6 +50,10 @@ impl Cluster {
         Self::start(world, Shape::new(nodes, disks), testing::settings()).await
     }
 
+    async fn with_five_votes(world: &World) -> Self {
+        Self::start(world, five_votes(), testing::settings()).await
+    }
+
     async fn group(&self, node: u16) -> DiskGroup {
         self.next_life(node).await.layers
     }
@@ -80,6 +86,21 @@ impl Cluster {
             }
         })
     }
+}
+
+/// Disks 1 to 5 vote and hold no data, and disks 6 and 7 are the only pair.
+fn five_votes() -> Shape {
+    Shape {
+        vote_disks: 5,
+        vote_only_disks: 5,
+        disk_capacity: reshape::CAPACITY,
+        ..Shape::new(2, 7)
+    }
+}
+
+/// Three disks vote, and disks 2 and 3 are the only pair.
+fn one_pair() -> Shape {
+    Shape { vote_only_disks: 1, ..Shape::new(2, 3) }
 }
 
 /// A block that holds `value` over and over.

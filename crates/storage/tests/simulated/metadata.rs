@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use conclave_cluster::{DiskState, NodeAddresses};
 use conclave_disk::{Event, RESERVED_BYTES};
-use conclave_simulator::{World, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::{Error, Options};
 use conclave_types::{DiskId, NodeId};
 use parking_lot::Mutex;
@@ -30,6 +31,20 @@ fn the_log_stays_within_its_space_however_much_is_done() {
     coverage.assert_reached(&["storage: a metadata checkpoint was written"]);
 }
 
+/// Where writes land that have `text` in them.
+fn watch_for(world: &World, text: &'static [u8]) -> Arc<Mutex<Vec<(DiskId, u64)>>> {
+    let places = Arc::new(Mutex::new(Vec::new()));
+    let found = places.clone();
+    world.observe(move |_, event: &Event| {
+        if let Event::Written { disk, offset, data: Some(data), .. } = event
+            && data.windows(text.len()).any(|name| name == text)
+        {
+            found.lock().push((*disk, RESERVED_BYTES + offset));
+        }
+    });
+    places
+}
+
 /// Makes three files, and returns where the copies of the second one's record are.
 async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
     files_named(world, ["first", "second", "third"]).await
@@ -37,26 +52,17 @@ async fn three_files(world: &World) -> (Cluster, Vec<(DiskId, u64)>) {
 
 /// Makes three files, and returns where the copies of the record of the one named "second" are.
 async fn files_named(world: &World, names: [&str; 3]) -> (Cluster, Vec<(DiskId, u64)>) {
-    files_on(world, 4, names).await
-}
-
-async fn files_on(world: &World, disks: u16, names: [&str; 3]) -> (Cluster, Vec<(DiskId, u64)>) {
     world.configure(|settings| settings.buggify = false);
-    let cluster = Cluster::small(world, 2, disks).await;
-    let copies = Arc::new(Mutex::new(Vec::new()));
-    let found = copies.clone();
-    world.observe(move |_, event: &Event| {
-        if let Event::Written { disk, offset, data: Some(data), .. } = event
-            && data.windows(6).any(|name| name == b"second")
-        {
-            found.lock().push((*disk, RESERVED_BYTES + offset));
-        }
-    });
+    // In one extent, the frames of a log lie next to each other.
+    let settings = Settings { extent_size: 256 << 10, ..testing::settings() };
+    let cluster = Cluster::start(world, five_votes(), settings).await;
+    let copies = watch_for(world, b"second");
     for name in names {
         cluster.group(1).await.create(name, BLOCK, Options::plain()).await.unwrap();
     }
-    let copies = copies.lock().clone();
-    assert_eq!(copies.len(), usize::from(disks.min(3)));
+    let mut copies = copies.lock().clone();
+    copies.sort();
+    assert_eq!(copies.len(), 5);
     (cluster, copies)
 }
 
@@ -65,7 +71,7 @@ fn one_whole_copy_of_a_record_is_enough_to_start_and_mends_the_others() {
     simulate(0..6, |world| async move {
         let (cluster, mut copies) = three_files(&world).await;
         cluster.stop_everything();
-        copies.remove(world.seed() as usize % 3);
+        copies.remove(world.seed() as usize % 5);
         for (disk, offset) in copies {
             cluster.drive(disk.0).poke(offset + world.random_in(0..24), &[0xa5; 4]);
         }
@@ -79,7 +85,7 @@ fn one_whole_copy_of_a_record_is_enough_to_start_and_mends_the_others() {
 fn a_check_finds_damaged_metadata_and_repairs_it_from_memory() {
     simulate(0..3, |world| async move {
         let (cluster, copies) = three_files(&world).await;
-        for (disk, offset) in &copies[..=world.seed() as usize % 3] {
+        for (disk, offset) in &copies[..=world.seed() as usize % 3 * 2] {
             cluster.drive(disk.0).poke(*offset, b"garbage");
         }
         let group = cluster.group(2).await;
@@ -107,7 +113,7 @@ fn damage_every_copy(names: [&'static str; 3]) {
     simulate(0..4, |world| async move {
         let (cluster, copies) = files_named(&world, names).await;
         cluster.stop_everything();
-        let within = [0, 22][world.seed() as usize % 2];
+        let within = [0, 34][world.seed() as usize % 2];
         let poke = |bytes: &[u8]| {
             copies
                 .iter()
@@ -132,7 +138,13 @@ async fn refusal_to_open(cluster: &Cluster) -> Option<Error> {
     refusal_of_a_newcomer(cluster).await
 }
 
-async fn refusal_of_a_newcomer(cluster: &Cluster) -> Option<Error> {
+/// Restarts node 1 with the flag that `refusal` names.
+fn give_up(cluster: &Cluster, refusal: Error) {
+    assert!(refusal.to_string().contains("--give-up-damaged-log-ends"), "{refusal}");
+    cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+}
+
+pub async fn refusal_of_a_newcomer(cluster: &Cluster) -> Option<Error> {
     let (newcomer, mut config) = (cluster.world.process("node9"), cluster.shape.config());
     let addresses = NodeAddresses { mesh: "node9:1".into(), heartbeat: "node9:2".into() };
     config.nodes.insert(NodeId(9), addresses);
@@ -165,10 +177,9 @@ fn the_operator_can_go_on_past_garbage_beyond_the_last_frame() {
         let (cluster, copies) = files_named(&world, ["first", "third", "second"]).await;
         cluster.stop_everything();
         for (disk, offset) in copies {
-            cluster.drive(disk.0).poke(offset + 2 * BLOCK, &[0xa5; BLOCK_SIZE]);
+            cluster.drive(disk.0).poke(offset + BLOCK, &[0xa5; BLOCK_SIZE]);
         }
-        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
-        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+        give_up(&cluster, refusal_to_open(&cluster).await.expect("the damage is noticed"));
         assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
         cluster.node(1).kill();
         cluster.node(2).restart();
@@ -188,12 +199,12 @@ fn the_loss_of_a_whole_half_does_not_bring_back_the_one_before() {
             group.create(&name, 0, Options::plain()).await.unwrap();
         }
         cluster.stop_everything();
-        // The frames of checkpoint 1 carry its number behind their checksum.
+        // Frames carry the number of their checkpoint behind their checksum and its epoch.
         for drive in (1..=3).map(|disk| cluster.drive(disk)) {
-            let is_newest = |at: &u64| {
-                *at >= RESERVED_BYTES && drive.peek(at + 4, 8)[..] == 1_u64.to_le_bytes()
-            };
-            let newest = Vec::from_iter(drive.used_blocks().into_iter().filter(is_newest));
+            let mut newest = drive.used_blocks();
+            newest.retain(|at| *at >= RESERVED_BYTES);
+            let number = newest.iter().map(|at| drive.peek(at + 12, 1)).max().unwrap();
+            newest.retain(|at| drive.peek(at + 12, 1) == number);
             newest.iter().for_each(|at| drive.poke(*at, &[0xa5; BLOCK_SIZE]));
         }
         assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
@@ -203,84 +214,130 @@ fn the_loss_of_a_whole_half_does_not_bring_back_the_one_before() {
 #[test]
 fn a_resync_does_not_copy_garbage_over_the_other_copy_of_the_metadata() {
     simulate(0..4, |world| async move {
-        // Disk 1 is the only one that votes.
-        let (cluster, copies) = files_on(&world, 2, ["first", "second", "third"]).await;
-        let (_, offset) = copies.iter().find(|(disk, _)| disk.0 == 1).unwrap();
-        cluster.drive(1).poke(*offset, &[0xa5; 16 * BLOCK_SIZE]);
-        crate::rot::while_away(&cluster, 2, async {}).await;
+        let (cluster, copies) = three_files(&world).await;
+        copies[1..].iter().for_each(|copy| destroy(&cluster, *copy));
+        crate::rot::while_away(&cluster, 1, async {}).await;
         cluster.stop_everything();
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
-        assert_eq!(cluster.group(2).await.list().await.unwrap().len(), 3);
+        assert_eq!(file_count(&cluster).await, 3);
     });
 }
 
-/// Makes three files on two disks. Disk 2 dies with all nodes, or else before a fourth `is_written_alone`.
-/// Returns where disk 1 has the record of the third.
-async fn files_with_a_disk_away(world: &World, is_written_alone: bool) -> (Cluster, u64) {
-    let (cluster, copies) = files_on(world, 2, ["first", "third", "second"]).await;
-    cluster.disk(2).kill();
-    if is_written_alone {
-        until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
-        cluster.group(1).await.create("fourth", BLOCK, Options::plain()).await.unwrap();
-    }
-    cluster.nodes().iter().for_each(|node| node.kill());
-    (cluster, copies.iter().find(|(disk, _)| disk.0 == 1).unwrap().1)
+const LAST_IS_SECOND: [&str; 3] = ["first", "third", "second"];
+
+async fn file_count(cluster: &Cluster) -> usize {
+    cluster.world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len()
 }
 
-/// Starts node 1, and disk 2 much later. Returns how many files there are then.
-async fn files_after_its_return(cluster: &Cluster) -> usize {
-    cluster.node(1).restart();
-    cluster.world.sleep(PATIENCE / 3).await;
-    cluster.disk(2).restart();
-    cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
-    assert_sound(cluster).await;
-    cluster.group(1).await.list().await.unwrap().len()
+/// Puts the filler back over the last frame.
+fn drop_change(cluster: &Cluster, (disk, offset): (DiskId, u64)) {
+    let drive = cluster.drive(disk.0);
+    drive.poke(offset, &drive.peek(offset + BLOCK, BLOCK_SIZE));
+}
+
+fn destroy(cluster: &Cluster, (disk, offset): (DiskId, u64)) {
+    let byte = *cluster.world.choose(&[0, 0xa5]);
+    cluster.drive(disk.0).poke(offset, &[byte; 2 * BLOCK_SIZE]);
 }
 
 #[test]
-fn what_is_destroyed_on_the_only_online_copy_is_taken_from_one_that_returns() {
-    let coverage = simulate(0..4, |world| async move {
-        let is_written_alone = world.seed() % 2 == 1;
-        let (cluster, offset) = files_with_a_disk_away(&world, is_written_alone).await;
-        let place = [offset, offset - 2 * BLOCK][world.seed() as usize / 2 % 2];
-        cluster.drive(1).poke(place, &[0xa5; 2 * BLOCK_SIZE]);
-        assert_eq!(files_after_its_return(&cluster).await, 3 + usize::from(is_written_alone));
-    });
-    coverage.assert_reached(&["storage: the metadata was salvaged"]);
-}
-
-/// Puts fillers over the two frames of a change.
-fn drop_change(cluster: &Cluster, offset: u64) {
-    let drive = cluster.drive(1);
-    drive.poke(offset, &drive.peek(offset + 2 * BLOCK, BLOCK_SIZE).repeat(2));
-}
-
-#[test]
-fn so_is_a_change_that_it_has_dropped() {
-    simulate(0..2, |world| async move {
-        let (cluster, offset) = files_with_a_disk_away(&world, false).await;
-        drop_change(&cluster, offset);
-        assert_eq!(files_after_its_return(&cluster).await, 3);
-    });
-}
-
-#[test]
-fn if_the_other_returns_blank_that_is_an_error_until_the_operator_gives_it_up() {
-    simulate(0..2, |world| async move {
-        let (cluster, offset) = files_with_a_disk_away(&world, false).await;
-        drop_change(&cluster, offset);
-        cluster.drive(2).wipe();
-        cluster.disk(2).restart();
-        let refusal = refusal_of_a_newcomer(&cluster).await;
-        assert!(matches!(refusal, Some(Error::Damaged(_))), "a file is lost");
-        let refusal = refusal_to_open(&cluster).await;
-        assert!(matches!(refusal, Some(Error::Damaged(_))), "a restart has lost the file");
-        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
-        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 2);
+fn a_change_outlasts_one_disk_that_drops_it_and_two_that_die_or_rot_with_the_control_node() {
+    simulate(0..15, |world| async move {
+        let (cluster, mut copies) = files_named(&world, LAST_IS_SECOND).await;
+        copies.rotate_left(world.seed() as usize % 5);
+        cluster.nodes().iter().for_each(Process::kill);
+        drop_change(&cluster, copies[0]);
+        let (dead, rotten) = copies[1..3].split_at(world.seed() as usize % 3);
+        dead.iter().for_each(|(disk, _)| cluster.disk(disk.0).kill());
+        rotten.iter().for_each(|copy| destroy(&cluster, *copy));
         cluster.node(1).restart();
-        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(file_count(&cluster).await, 3);
+        world.heal();
         assert_sound(&cluster).await;
     });
+}
+
+#[test]
+fn a_dropped_change_is_found_after_its_server_has_restarted_beside_a_blank_disk() {
+    simulate(0..2, |world| async move {
+        let (cluster, copies) = files_named(&world, LAST_IS_SECOND).await;
+        cluster.stop_everything();
+        drop_change(&cluster, copies[0]);
+        cluster.drive(2).wipe();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert_eq!(file_count(&cluster).await, 3);
+    });
+}
+
+async fn only_the_liar_can_tell(world: World) {
+    let (cluster, copies) = files_named(&world, LAST_IS_SECOND).await;
+    cluster.stop_everything();
+    drop_change(&cluster, copies[0]);
+    copies[1..].iter().for_each(|copy| destroy(&cluster, *copy));
+    refusal_to_open(&cluster).await.expect("a file is lost");
+    give_up(&cluster, refusal_to_open(&cluster).await.expect("a restart has lost the file"));
+    assert_eq!(file_count(&cluster).await, 2);
+    cluster.node(1).restart();
+    world.heal();
+    assert_sound(&cluster).await;
+}
+
+#[test]
+fn the_word_of_one_disk_on_the_end_is_an_error_until_the_operator_gives_that_up() {
+    simulate(0..2, only_the_liar_can_tell);
+}
+
+async fn a_disk_that_missed_the_change_agrees_with_the_liar(world: World) {
+    let (cluster, copies) = files_named(&world, LAST_IS_SECOND).await;
+    cluster.disk(5).kill();
+    until_state(&cluster, 5, DiskState::Offline, PATIENCE).await;
+    let places = watch_for(&world, b"fourth");
+    cluster.group(1).await.create("fourth", 0, Options::database()).await.unwrap();
+    cluster.nodes().iter().for_each(Process::kill);
+    let places = places.lock().clone();
+    assert_eq!(places.len(), copies.len() - 1);
+    let (liar, offset) = places[0];
+    cluster.drive(liar.0).poke(offset, &cluster.drive(5).peek(offset, BLOCK_SIZE));
+    places[1..].iter().for_each(|copy| destroy(&cluster, *copy));
+    cluster.disk(5).restart();
+    refusal_of_a_newcomer(&cluster).await.expect("a file is lost");
+}
+
+#[test]
+fn a_disk_that_has_yet_to_catch_up_is_no_second_witness() {
+    simulate(0..2, a_disk_that_missed_the_change_agrees_with_the_liar);
+}
+
+#[test]
+fn each_shortcut_with_the_metadata_is_caught() {
+    for failure in [
+        catch_bug(Bug::OneVoteDiskIsBelieved, 0..1, only_the_liar_can_tell),
+        catch_bug(Bug::DamagedMetadataDenies, 0..1, only_the_liar_can_tell),
+        catch_bug(
+            Bug::StaleMetadataDenies,
+            0..1,
+            a_disk_that_missed_the_change_agrees_with_the_liar,
+        ),
+    ] {
+        assert!(failure.contains("a file is lost"), "{failure}");
+    }
+}
+
+#[test]
+fn one_that_died_with_the_control_node_is_waited_for_and_is_one() {
+    let coverage = simulate(0..2, |world| async move {
+        let (cluster, copies) = files_named(&world, LAST_IS_SECOND).await;
+        cluster.nodes().iter().chain([&cluster.disk(5)]).for_each(Process::kill);
+        copies[..3].iter().for_each(|copy| destroy(&cluster, *copy));
+        if world.seed() % 2 == 1 {
+            drop_change(&cluster, copies[3]);
+        }
+        cluster.node(1).restart();
+        world.sleep(PATIENCE / 3).await;
+        cluster.disk(5).restart();
+        assert_eq!(file_count(&cluster).await, 3);
+    });
+    coverage.assert_reached(&["storage: a takeover waited for a vote disk"]);
 }
 
 #[test]
@@ -288,7 +345,7 @@ fn it_is_no_error_if_the_control_node_merely_died_in_a_write() {
     simulate(0..8, |world| async move {
         let mut settings = testing::settings();
         (settings.extent_size, settings.checkpoint_after_bytes) = (2 * BLOCK, 4 * BLOCK);
-        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
+        let cluster = Cluster::start(&world, Shape::new(2, 3), settings).await;
         let (group, mut made) = (cluster.group(1).await, 0);
         let create_for_ever = async {
             while group.create(&format!("{made:0>100}"), 0, Options::plain()).await.is_ok() {
@@ -302,44 +359,32 @@ fn it_is_no_error_if_the_control_node_merely_died_in_a_write() {
         cluster.drive(2).wipe();
         cluster.disk(2).restart();
         cluster.node(1).restart();
-        assert!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len() >= made);
+        assert!(file_count(&cluster).await >= made);
     });
 }
 
 #[test]
-fn a_takeover_does_not_wait_for_a_copy_that_died_with_the_control_node() {
-    let coverage = simulate(0..2, |world| async move {
-        let (cluster, _) = files_with_a_disk_away(&world, false).await;
-        cluster.node(1).restart();
-        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
-    });
-    coverage.assert_reached(&["storage: receipts vouch for a lone copy of the metadata"]);
-}
-
-#[test]
-fn a_takeover_does_not_wait_for_a_copy_whose_departure_was_noted() {
+fn the_catalog_has_no_ceiling_wherever_the_control_node_dies_as_it_grows() {
     simulate(0..2, |world| async move {
-        let (cluster, _) = files_on(&world, 2, ["first", "second", "third"]).await;
-        cluster.disk(2).kill();
-        world.sleep(PATIENCE / 10).await;
-        cluster.nodes().iter().for_each(|node| drop(node.restart()));
-        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
-    });
-}
-
-#[test]
-fn a_change_that_only_that_copy_took_is_an_error_until_the_operator_gives_it_up() {
-    simulate(0..2, |world| async move {
-        let (cluster, offset) = files_with_a_disk_away(&world, true).await;
-        match world.seed() % 2 {
-            0 => drop_change(&cluster, offset + 2 * BLOCK),
-            _ => cluster.drive(1).poke(offset + 2 * BLOCK, &[0xa5; 2 * BLOCK_SIZE]),
+        const FILES: usize = 600;
+        let cluster = Cluster::small(&world, 3, 4).await;
+        let (asker, mut deaths) = (cluster.node(3), world.seed() % 2 * 2);
+        world.observe(move |origin, Probe(name)| {
+            if *name == "storage: step metadata grown" && origin.process != asker && deaths > 0 {
+                deaths -= 1;
+                origin.process.kill();
+            }
+        });
+        let names = Vec::from_iter((0..FILES).map(|number| format!("{number:0>250}")));
+        let group = cluster.group(3).await;
+        for name in &names {
+            group.create(name, 0, Options::database()).await.unwrap();
         }
-        assert!(matches!(refusal_to_open(&cluster).await, Some(Error::Damaged(_))));
-        cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
-        assert_eq!(world.within(PATIENCE, cluster.group(1)).await.list().await.unwrap().len(), 3);
-        cluster.node(1).restart();
+        assert!(world.probe_count("storage: step metadata grown") >= 3);
+        cluster.stop_everything();
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(cluster.group(1).await.names("0").await == Ok(names));
+        assert_eq!(file_count(&cluster).await, FILES);
         assert_sound(&cluster).await;
     });
 }

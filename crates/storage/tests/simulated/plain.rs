@@ -87,7 +87,7 @@ fn a_write_that_the_only_online_copy_lost_with_its_checksum_is_an_error() {
         holders.rotate_left(world.seed() as usize % 2);
         let (away, drive) = (holders[0], cluster.drive(holders[1]));
         let is_of_file =
-            |(_, block): &(u64, Bytes)| *block == sealed_block(1) || block[4..8] == *b"sum1";
+            |(_, block): &(u64, Bytes)| *block == sealed_block(1) || block[4..8] == *b"sum2";
         let blocks = drive.used_blocks().into_iter().map(|at| (at, drive.peek(at, BLOCK_SIZE)));
         let old = Vec::from_iter(blocks.filter(is_of_file));
         cluster.disk(away).kill();
@@ -116,7 +116,10 @@ fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
 #[test]
 fn damage_to_the_checksums_loses_nothing() {
     simulate(0..12, |world| async move {
-        let (cluster, file, _) = prepare(&world, Options::plain()).await;
+        let cluster = Cluster::with_five_votes(&world).await;
+        let file =
+            cluster.group(1).await.create("file", 2 * BLOCK, Options::plain()).await.unwrap();
+        file.write(0, sealed_block(1), Priority::Read).await.unwrap();
         let sums = copies_of_sums(&cluster);
         let [bad, good] = [0, 1].map(|index| sums[(index + world.seed() as usize) % 2]);
         damage(&world, &cluster.drive(bad.0), bad.1);
@@ -132,7 +135,7 @@ fn copies_of_sums(cluster: &Cluster) -> Vec<(u16, u64)> {
     let on_disk = |disk| {
         let drive = cluster.drive(disk);
         let mut blocks = drive.used_blocks().into_iter();
-        blocks.find(|at| drive.peek(at + 4, 4) == b"sum1"[..]).map(|at| (disk, at))
+        blocks.find(|at| drive.peek(at + 4, 4) == b"sum2"[..]).map(|at| (disk, at))
     };
     (1..=4).filter_map(on_disk).collect()
 }
@@ -153,11 +156,11 @@ fn a_blank_disk_beside_damaged_checksums_does_not_make_the_file_read_as_zeros() 
 #[test]
 fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_returning() {
     simulate(0..6, |world| async move {
-        let (cluster, file) = on_two_disks(&world).await;
+        let (cluster, file) = on_one_pair(&world).await;
         cluster.disk(2).kill();
         until_state(&cluster, 2, DiskState::Offline, PATIENCE).await;
-        let (_, sums) = blocks_of_file(&cluster.drive(1));
-        cluster.drive(1).poke(sums, &[0; BLOCK_SIZE]);
+        let (_, sums) = blocks_of_file(&cluster.drive(3));
+        cluster.drive(3).poke(sums, &[0; BLOCK_SIZE]);
         let writer = cluster.in_every_life(2, |life| async move {
             let file = life.layers.open_file("file").await?;
             loop {
@@ -178,8 +181,8 @@ fn a_dead_writer_beside_damaged_checksums_does_not_keep_their_good_copy_from_ret
 #[test]
 fn a_resync_keeps_a_block_whose_source_has_lost_the_write_and_its_checksum() {
     simulate(0..2, |world| async move {
-        let (cluster, file) = on_two_disks(&world).await;
-        let (drive, is_zeros) = (cluster.drive(1), world.seed() % 2 == 1);
+        let (cluster, file) = on_one_pair(&world).await;
+        let (drive, is_zeros) = (cluster.drive(3), world.seed() % 2 == 1);
         let places = <[u64; 2]>::from(blocks_of_file(&drive));
         let old = places.map(|at| if is_zeros { block_of(0) } else { drive.peek(at, BLOCK_SIZE) });
         file.write(0, sealed_block(2), Priority::Read).await.unwrap();
@@ -192,14 +195,13 @@ fn a_resync_keeps_a_block_whose_source_has_lost_the_write_and_its_checksum() {
                 .iter()
                 .any(|at| { cluster.drive(2).peek(*at, BLOCK_SIZE) == sealed_block(2) })
         );
-        // Beside zeros, nothing shows that the good checksum is current.
-        assert!(first_block(&file).await.map_or(is_zeros, |block| block == sealed_block(2)));
+        assert!(first_block(&file).await == Ok(sealed_block(2)));
     });
 }
 
-/// A file of one block, at 1. Disk 1 is the only one that votes.
-async fn on_two_disks(world: &World) -> (Cluster, File) {
-    let cluster = Cluster::small(world, 2, 2).await;
+/// A file of one block, at 1.
+async fn on_one_pair(world: &World) -> (Cluster, File) {
+    let cluster = Cluster::start(world, one_pair(), testing::settings()).await;
     let file = cluster.group(1).await.create("file", BLOCK, Options::plain()).await.unwrap();
     file.write(0, sealed_block(1), Priority::Read).await.unwrap();
     (cluster, file)
@@ -210,13 +212,13 @@ fn blocks_of_file(drive: &Drive) -> (u64, u64) {
     let find = |is_it: fn(Bytes) -> bool| {
         drive.used_blocks().into_iter().find(|at| is_it(drive.peek(*at, BLOCK_SIZE))).unwrap()
     };
-    (find(|block| block == sealed_block(1)), find(|block| block[4..8] == *b"sum1"))
+    (find(|block| block == sealed_block(1)), find(|block| block[4..8] == *b"sum2"))
 }
 
 /// Cuts a file while a disk is away, grows it again then or later, and reads what was cut off.
 async fn cut_and_regrow(world: &World) -> (Cluster, Bytes) {
     let settings = Settings { extent_size: 4 << 20, ..testing::settings() };
-    let cluster = Cluster::start(world, Shape::new(2, 2), settings).await;
+    let cluster = Cluster::start(world, one_pair(), settings).await;
     let (group, late) = (cluster.group(1).await, 3 << 20);
     let file = group.create("file", 4 << 20, Options::plain()).await.unwrap();
     file.write(late, sealed_block(1), Priority::Read).await.unwrap();
@@ -254,7 +256,7 @@ fn nor_if_the_file_grows_again_during_the_resync() {
             resync_bytes_per_second: EXTENT / 2,
             ..testing::settings()
         };
-        let cluster = Cluster::start(&world, Shape::new(2, 2), settings).await;
+        let cluster = Cluster::start(&world, one_pair(), settings).await;
         let (group, late) = (cluster.group(1).await, 3 << 20);
         let first = group.create("first", EXTENT, Options::database()).await.unwrap();
         let file = group.create("file", EXTENT, Options::plain()).await.unwrap();
@@ -309,16 +311,16 @@ fn the_next_writer_waits_while_a_dead_one_is_tidied_up_after() {
 #[test]
 fn a_block_is_not_lost_although_its_checksum_has_rotted_on_the_same_disk() {
     simulate(0..8, |world| async move {
-        let ((cluster, file), is_stale) = (on_two_disks(&world).await, world.seed() % 2 == 1);
-        let (data, sums) = blocks_of_file(&cluster.drive(1));
+        let ((cluster, file), is_stale) = (on_one_pair(&world).await, world.seed() % 2 == 1);
+        let (data, sums) = blocks_of_file(&cluster.drive(3));
         while_away(&cluster, 2, async {
             if is_stale {
                 file.write(0, sealed_block(2), Priority::Read).await.unwrap();
             }
-            cluster.drive(1).poke(data, &block_of(77));
+            cluster.drive(3).poke(data, &block_of(77));
             match world.seed() / 2 % 2 {
-                0 => cluster.drive(1).poke(sums, &block_of(77)),
-                _ => cluster.drive(1).poke(sums, &[0; BLOCK_SIZE]),
+                0 => cluster.drive(3).poke(sums, &block_of(77)),
+                _ => cluster.drive(3).poke(sums, &[0; BLOCK_SIZE]),
             }
             cluster.nodes().iter().for_each(|node| drop(node.restart()));
             cluster.members(1..=2).await;
@@ -326,5 +328,22 @@ fn a_block_is_not_lost_although_its_checksum_has_rotted_on_the_same_disk() {
         .await;
         let read = first_block(&cluster.file(1, "file").await).await;
         assert!(if is_stale { read.is_err() } else { read == Ok(sealed_block(1)) });
+    });
+}
+
+#[test]
+fn what_was_cut_off_does_not_return_with_a_disk_that_has_dropped_the_zeros() {
+    simulate(0..2, |world| async move {
+        let settings = Settings { extent_size: 4 << 20, ..testing::settings() };
+        let cluster = Cluster::start(&world, one_pair(), settings).await;
+        let (group, drive, late) = (cluster.group(1).await, cluster.drive(3), 3 << 20);
+        let file = group.create("file", 4 << 20, Options::plain()).await.unwrap();
+        file.write(late, sealed_block(1), Priority::Read).await.unwrap();
+        let old =
+            <[u64; 2]>::from(blocks_of_file(&drive)).map(|at| (at, drive.peek(at, BLOCK_SIZE)));
+        group.truncate("file", world.seed() % 2 * BLOCK).await.unwrap();
+        group.extend("file", 4 << 20).await.unwrap();
+        old.iter().for_each(|(at, block)| drive.poke(*at, block));
+        assert!(file.read(late, BLOCK_SIZE, Priority::Read).await == Ok(block_of(0)));
     });
 }

@@ -30,7 +30,9 @@ const STEPS: &[&str] = &[
     "storage: step move switched",
     "storage: step move switched everywhere",
     "storage: step move ended",
-    "storage: step metadata copied",
+    "storage: step file reseated",
+    "storage: step seat filled",
+    "storage: step seat moved",
     "storage: step metadata moved",
     "storage: step logged",
     "cluster: step decided",
@@ -38,7 +40,8 @@ const STEPS: &[&str] = &[
 
 pub fn add(number: u16) -> Reshape {
     let (id, address) = (DiskId(number), disk_address(number));
-    let new = NewDisk { id, address, failure_group: number, capacity_bytes: CAPACITY };
+    let new =
+        NewDisk { id, address, failure_group: number, capacity_bytes: CAPACITY, holds_data: true };
     Reshape { add: Some(new), ..Reshape::default() }
 }
 

@@ -295,11 +295,11 @@ fn a_plain_or_stamped_write_outlasts_a_power_cut_after_which_one_disk_has_gone_b
     });
 }
 
-/// The last online copy of the metadata loses all that came after its last stamp.
+/// One of the last two online copies of the metadata loses all that came after its last stamp.
 #[test]
 fn a_growth_that_any_member_has_seen_is_never_undone() {
     simulate(0..4, |world| async move {
-        let cluster = Cluster::small(&world, 2, 2).await;
+        let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
         let group = cluster.group(1).await;
         group.create("file", 1 << 20, Options::database()).await.unwrap();
         let (file, drive) = (cluster.file(2, "file").await, cluster.drive(1));

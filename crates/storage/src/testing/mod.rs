@@ -3,6 +3,8 @@
 //! A layer above passes its own `format` and `open` to [`conclave_cluster::testing::Cluster::start`]
 //! instead, and calls [`crate::format`] and [`DiskGroup::open`] in them with [`settings`].
 
+mod faults;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use conclave_simulator::World;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use parking_lot::Mutex;
 
+pub use self::faults::DiskFaults;
 use crate::metadata::catalog::Catalog;
 use crate::metadata::map::{FileId, Run, Sequence};
 use crate::{DiskGroup, File, Settings};
@@ -24,7 +27,7 @@ pub type Life = conclave_cluster::testing::Life<DiskGroup>;
 
 /// Extents and metadata so small that a test's files span many extents and fill the log often.
 pub fn settings() -> Settings {
-    Settings { extent_size: 16 << 10, metadata_size_max: 256 << 10, ..Settings::default() }
+    Settings { extent_size: 16 << 10, ..Settings::default() }
 }
 
 /// Starts a cluster with an empty disk group, and waits until every node has opened it.

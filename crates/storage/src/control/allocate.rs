@@ -1,0 +1,166 @@
+//! Finding new extents for a file, and clearing them.
+
+use conclave_cluster::View;
+use conclave_disk::Priority;
+use conclave_runtime::Bug;
+use conclave_types::{BLOCK_SIZE, DiskId, codec};
+
+use super::Control;
+use crate::headroom::leave_headroom;
+use crate::metadata::catalog::{Catalog, NewExtents};
+use crate::metadata::layout::Geometry;
+use crate::metadata::map::{ExtentMap, Run};
+use crate::metadata::space::Space;
+use crate::metadata::sums;
+use crate::mirror::{Payload, Put, Span};
+use crate::register::Register;
+use crate::{Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, Room};
+
+/// For so many extents that are free on all disks together, each vote disk keeps one. That is enough for the
+/// marks or checksums of whatever fills them, so a vote disk that fills up early does not strand the others' space.
+const FREE_EXTENTS_PER_SPARED: u64 = 512;
+
+impl Control {
+    /// Finds and clears the extents that `file` needs to reach `size`. They stay free until a record says
+    /// otherwise, so a crash leaves nothing to undo. The caller must hold `changing`.
+    pub(super) async fn allocate(
+        &self,
+        file: &FileMap,
+        size: u64,
+        purpose: Purpose,
+    ) -> Result<NewExtents, Error> {
+        let node = &self.node;
+        let metadata_extents = || self.catalog.read(|catalog| catalog.metadata().len());
+        let mut extents = loop {
+            let (extents, before) = (self.plan(file, size, purpose)?, metadata_extents());
+            self.make_room((codec::encode(&extents).len() + file.name.len()) as u64).await?;
+            if metadata_extents() == before {
+                break extents;
+            }
+        };
+        extents.zeroing.began_in = node.disks.view()?.epoch;
+        let runs = [extents.data.runs_from(0), extents.sums.runs_from(0)].concat();
+        let has_grown = !runs.is_empty();
+        match Register::of(file, node.root.salt) {
+            Some(register) => self.blank(register, file.extents.len(), &extents.data).await?,
+            None => self.zero(runs).await?,
+        }
+        // A disk rolled back to before the zeros would show another file's data, or what was cut off.
+        if has_grown || file.options.kind == Kind::Plain && size > file.size {
+            extents.zeroing.stamp = node.stamps.raise().await?;
+        }
+        Ok(extents)
+    }
+
+    fn plan(&self, file: &FileMap, size: u64, purpose: Purpose) -> Result<NewExtents, Error> {
+        let (view, all, mut to_fill) =
+            (self.node.disks.view()?, self.geometry()?, self.geometry_to_fill()?);
+        let gained =
+            |old: u64, new: u64| new.div_ceil(all.extent_size) - old.div_ceil(all.extent_size);
+        let sums_count = match file.options.kind {
+            Kind::Plain => gained(sums::size_for(file.size), sums::size_for(size)),
+            Kind::Database => 0,
+        };
+        let (count, mut extents) = (gained(file.size, size), NewExtents::default());
+        self.catalog.read(|catalog| {
+            let (space, holders) = (catalog.space(), catalog.metadata().disks());
+            let copies = match file.options.placement {
+                Placement::Pairs => {
+                    spare_vote_disks(catalog, &mut to_fill);
+                    let wanted = (count, file.options.copies);
+                    extents.data = self.plan_on_pairs(space, (&view, &to_fill), wanted, purpose)?;
+                    file.options.copies
+                }
+                Placement::VoteDisks => {
+                    extents.data = space.plan_on(&all, &holders, count)?;
+                    holders.iter().filter(|disk| to_fill.disks.contains_key(disk)).count() as u8
+                }
+            };
+            if sums_count > 0 {
+                let mut left = space.clone();
+                left.include(&extents.data.runs_from(0));
+                extents.sums = left.plan_on(&all, &holders, sums_count)?;
+            }
+            leave_headroom(catalog, &to_fill, (count + sums_count, copies), purpose)
+        })?;
+        Ok(extents)
+    }
+
+    /// A pair that lacks a disk keeps one copy. So it is the last resort, and none for rows that have two.
+    fn plan_on_pairs(
+        &self,
+        space: &Space,
+        (view, geometry): (&View, &Geometry),
+        (count, copies): (u64, u8),
+        purpose: Purpose,
+    ) -> Result<ExtentMap, Error> {
+        let is_whole = |pair: &[DiskId; 2]| pair.iter().all(|disk| view.is_online(*disk));
+        let pairs = Vec::from_iter(geometry.pairs.iter().copied().filter(is_whole));
+        let anywhere = space.plan(geometry, count, copies)?;
+        if pairs.len() == geometry.pairs.len()
+            || count == 0
+            || self.node.runtime.planted(Bug::AllocateOnHalfAPair)
+        {
+            return Ok(anywhere);
+        }
+        let whole = Geometry { pairs, ..geometry.clone() };
+        match space.plan(&whole, count, copies) {
+            Err(_) if purpose.rewrites_runs() => {
+                self.node.runtime.probe("storage: a compaction waited for a whole pair");
+                let free = space.free_in(&geometry.clone().only(whole.pairs));
+                let [needed, free] = [count, free].map(|it| it * geometry.extent_size);
+                Err(Error::NoSpace { needed, place: Room::WholePairs, free })
+            }
+            planned => Ok(planned.unwrap_or(anywhere)),
+        }
+    }
+
+    pub(super) async fn zero(&self, runs: Vec<Run>) -> Result<(), Error> {
+        let extent_size = self.node.root.extent_size;
+        let zeros = |Run { disk, extents }| Put {
+            disk,
+            offset: u64::from(extents.start) * extent_size,
+            payload: Payload::Zeros(extents.len() as u64 * extent_size),
+        };
+        if !runs.is_empty() {
+            self.node
+                .disks
+                .write(&Vec::from_iter(runs.into_iter().map(zeros)), Priority::Read)
+                .await?;
+            self.node.runtime.probe("storage: step zeroed");
+        }
+        Ok(())
+    }
+
+    /// Fills the `extents` that follow the first `old_count` of a register with sound blocks, so that zeros
+    /// there are damage like any other.
+    async fn blank(
+        &self,
+        register: Register<'_>,
+        old_count: u64,
+        extents: &ExtentMap,
+    ) -> Result<(), Error> {
+        let (disks, extent_size, blank) =
+            (&self.node.disks, self.node.root.extent_size, Edition::default());
+        for (index, bytes) in Span::cut(0..extents.len() * extent_size, extent_size) {
+            let (start, mut data) = ((old_count + index) * extent_size, Vec::new());
+            for offset in bytes.clone().step_by(BLOCK_SIZE) {
+                register.encode((start + offset) / BLOCK_SIZE as u64, &blank, &mut data);
+            }
+            let span = Span { mirrors: extents.mirrors(index), shadows: Mirrors::new(), bytes };
+            let puts = Vec::from_iter(disks.puts(&span, Payload::Data(data.into())));
+            disks.write(&puts, Priority::Read).await?;
+        }
+        Ok(())
+    }
+}
+
+fn spare_vote_disks(catalog: &Catalog, geometry: &mut Geometry) {
+    let spared = catalog.space().free_in(geometry).div_ceil(FREE_EXTENTS_PER_SPARED);
+    for disk in catalog.metadata().disks() {
+        geometry
+            .disks
+            .entry(disk)
+            .and_modify(|it| it.spared = spared.try_into().unwrap_or(u32::MAX));
+    }
+}

@@ -1,0 +1,123 @@
+//! Where the metadata lies, and moving a vote with all the files that go with it.
+//!
+//! The new disk first gets a copy of each such file, which every member writes and none reads. It catches
+//! up as in a resync, so its rings stay blank. One epoch then moves the seat. Once every member has adopted
+//! that, the old disk's copies are freed. Each step follows from the catalog and the view.
+
+use std::collections::BTreeSet;
+
+use conclave_cluster::{Change, ProposeError, View};
+use conclave_types::DiskId;
+
+use super::rebalance::Halt;
+use super::{Control, Log};
+use crate::metadata::catalog::Record;
+use crate::metadata::layout::Halves;
+use crate::metadata::map::ExtentMap;
+use crate::protocol::MemberRequest;
+use crate::{Error, Obstacle, Placement};
+
+impl Control {
+    /// Sees to it that the catalog may grow by `bytes`. The caller must hold `changing`, and have no
+    /// plans for free extents.
+    pub(super) async fn make_room(&self, bytes: u64) -> Result<(), Error> {
+        let mut log = self.log.lock().await;
+        while log.payload_bytes + bytes > log.contents_limit() {
+            let (geometry, mut extents) = (self.geometry()?, log.halves.extents.clone());
+            let (holders, count) = (extents.disks(), extents.len());
+            extents
+                .append(&self.catalog.read(|it| it.space().plan_on(&geometry, &holders, count))?);
+            self.place_metadata(&mut log, extents).await?;
+            self.node.runtime.probe("storage: step metadata grown");
+        }
+        Ok(())
+    }
+
+    /// Only this node uses the metadata, so a new root is all that it takes. New extents need no zeros:
+    /// nothing in them can pass for a frame of the current checkpoint.
+    async fn place_metadata(&self, log: &mut Log, extents: ExtentMap) -> Result<(), Error> {
+        let (node, halves) = (&self.node, Halves { extents, ..log.halves });
+        let [expected, new] = [&log.halves, &halves].map(|it| node.root.encode(it).into());
+        match node.membership.propose(Change::SetStorageRoot { expected, new }).await {
+            Ok(_) => {}
+            Err(ProposeError::Evicted(_)) => return Err(Error::Evicted),
+            Err(ProposeError::Refused(refusal)) => return Err(Error::Refused(refusal.to_string())),
+        }
+        log.halves = halves;
+        self.catalog.update(|catalog| catalog.place_metadata(&log.halves.extents))
+    }
+
+    /// Takes a step towards `votes` being the vote disks. Returns false if none is left to take.
+    pub(super) async fn move_seats(
+        &self,
+        view: &View,
+        votes: BTreeSet<DiskId>,
+    ) -> Result<bool, Halt> {
+        let (node, seated) = (&self.node, BTreeSet::from_iter(view.vote_disks()));
+        let votes = one_move_towards(votes, &seated, view);
+        if self.give_copies_to(&(&votes | &seated), view).await? {
+            return Ok(true);
+        }
+        if votes == seated {
+            return Ok(false);
+        }
+        for &disk in votes.difference(&seated) {
+            if !self.fill_new_seat(disk, view.disks[&disk].since).await? {
+                return Err(Obstacle::Away(disk).into());
+            }
+        }
+        // A disk that is rolled back to before the copying must not pass for one that has it.
+        node.stamps.raise().await?;
+        node.runtime.probe("storage: step seat filled");
+        if node.ask_all(view, MemberRequest::SeatMayMove).await?.iter().any(|it| *it != Some(true))
+        {
+            return Err(Obstacle::Sealing.into());
+        }
+        self.propose(Change::SetVoteDisks(votes)).await?;
+        node.runtime.probe("storage: step seat moved");
+        Ok(true)
+    }
+
+    /// Puts the metadata, or else one more file of the vote disks, on just these `holders`, which include
+    /// the vote disks of `view`. Returns false if all are there.
+    async fn give_copies_to(&self, holders: &BTreeSet<DiskId>, view: &View) -> Result<bool, Error> {
+        // Until then a member may count on the word of a seat that has moved.
+        self.node.disks.await_adoption(view.epoch).await?;
+        let (changing, geometry) = (self.changing.lock().await, self.geometry()?);
+        let replan =
+            |old: &ExtentMap| self.catalog.read(|it| it.space().replan(&geometry, old, holders));
+        if !self.catalog.read(|catalog| catalog.metadata().is_all_on(holders)) {
+            let mut log = self.log.lock().await;
+            let extents = replan(&log.halves.extents)?;
+            self.place_metadata(&mut log, extents).await?;
+            self.node.runtime.probe("storage: step metadata moved");
+            return Ok(true);
+        }
+        let mut files = self.list();
+        files.retain(|it| {
+            it.options.placement == Placement::VoteDisks && !it.extents.is_all_on(holders)
+        });
+        let Some(file) = files.first() else { return Ok(false) };
+        let extents = replan(&file.extents)?;
+        self.zero(extents.runs_beyond(&file.extents)).await?;
+        self.commit(Record::Reseat { file: file.id, extents }).await?;
+        drop(changing);
+        self.node.runtime.probe("storage: step file reseated");
+        self.finish_move().await.map(|()| true)
+    }
+}
+
+/// Seats move one at a time, those that are away first.
+fn one_move_towards(
+    votes: BTreeSet<DiskId>,
+    seated: &BTreeSet<DiskId>,
+    view: &View,
+) -> BTreeSet<DiskId> {
+    let old = seated.difference(&votes).min_by_key(|disk| view.is_online(**disk));
+    match old.zip(votes.difference(seated).next()) {
+        Some((old, new)) => {
+            seated.iter().filter(|disk| *disk != old).chain([new]).copied().collect()
+        }
+        None => votes,
+    }
+}

@@ -1,0 +1,132 @@
+//! The stored bytes of format 6. If one of these tests fails, existing disks can no longer be read.
+
+use conclave_cluster::Stamp;
+use conclave_types::{DiskId, Epoch, codec};
+
+use crate::metadata::absences::Absence;
+use crate::metadata::catalog::{Catalog, Contents, Intent, NewExtents, Record, RequestId};
+use crate::metadata::frame::{self, CheckpointId};
+use crate::metadata::layout::{Halves, Root};
+use crate::metadata::map::{ExtentMap, FileId, Move, Rows};
+use crate::metadata::tenure::Zeroing;
+use crate::mirror::Blocks;
+use crate::register::Register;
+use crate::reshape::Goal;
+use crate::{BlockFormat, Edition, FileMap, Location, Mirrors, Options};
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn lane(disks: &[u16], extent: u32) -> Mirrors {
+    disks.iter().map(|disk| Location { disk: DiskId(*disk), extent }).collect()
+}
+
+fn extents(disks: &[u16], first: u32, count: u64) -> ExtentMap {
+    let mut map = ExtentMap::default();
+    map.push_stripe(vec![lane(disks, first)], count);
+    map
+}
+
+#[test]
+fn a_root_and_a_frame() {
+    let halves = Halves { extent_size: 4096, extents: extents(&[1, 2, 3, 4, 5], 9, 64) };
+    assert_eq!(
+        hex(&Root { extent_size: 4096, salt: 7 }.encode(&halves)),
+        "06802007010040010501090209030904090509"
+    );
+    let frame = frame::encode(7, CheckpointId { epoch: Epoch(2), number: 3 }, b"abc");
+    assert_eq!(
+        hex(&frame[..36]),
+        "f5e20434020000000000000003000000000000000300000000000000b73f4b3661626300"
+    );
+}
+
+#[test]
+fn a_sector_of_a_register() {
+    let (map, mut block) = (FileMap::empty(FileId(3), "", Options::register(9)), Vec::new());
+    let mut edition = Edition { version: 5, ..Edition::default() };
+    edition.parts[1][..3].copy_from_slice(b"abc");
+    Register::of(&map, 7).unwrap().encode(2, &edition, &mut block);
+    assert_eq!(hex(&block[512..532]), "210419b509000000050000000000000061626300");
+}
+
+fn every_kind_of_record() -> Vec<Record> {
+    let (request, file, stamp) =
+        (RequestId::NOBODYS, FileId(1), Stamp { epoch: Epoch(2), count: 3 });
+    let create = |name: &str, options, size, extents| Record::Create {
+        request,
+        name: name.to_owned(),
+        options,
+        size,
+        extents,
+    };
+    let (data, sums) = (extents(&[1, 2], 0, 2), extents(&[1, 2, 3], 2, 1));
+    let first = NewExtents { data, sums, zeroing: Zeroing { began_in: Epoch(1), stamp } };
+    let rows = Rows { first: 0, step: 1, count: 1 };
+    let planned = Move { rows, from: lane(&[1, 2], 0), to: lane(&[1, 4], 0), has_switched: false };
+    let goal = Goal {
+        leaving: [DiskId(2)].into(),
+        given_up: [DiskId(2)].into(),
+        pairs: vec![[DiskId(1), DiskId(4)]],
+        bytes_per_second: 5,
+        moved_extents: 6,
+        total_extents: 8,
+    };
+    let (absence, mut missed) =
+        (|disk| Absence { disk: DiskId(disk), since: Epoch(4) }, Blocks::default());
+    missed.add(0..4096);
+    vec![
+        create("a", Options::plain(), 5000, first),
+        create("b", Options::ring(), 0, NewExtents::default()),
+        create(
+            "c",
+            Options::database_of(BlockFormat::Versioned { tag: 1 }),
+            0,
+            NewExtents::default(),
+        ),
+        create(
+            "d",
+            Options::database_of(BlockFormat::WriteOnce { seed: 2 }),
+            0,
+            NewExtents::default(),
+        ),
+        Record::Extend { request, file, size: 6000, extents: NewExtents::default() },
+        Record::Delete { request, file: FileId(3) },
+        Record::Release { file: FileId(3) },
+        Record::EndWrite(request),
+        Record::BeginWrite(Intent { request, file, bytes: 0..4096 }),
+        Record::Aim(Some(goal)),
+        Record::BeginMove { file, planned },
+        Record::SwitchMove { file, stamp },
+        Record::EndMove { file },
+        Record::ReleaseMove,
+        Record::Leave(None),
+        Record::Miss(absence(1), missed),
+        Record::EndAbsence(absence(2)),
+        Record::Reseat { file: FileId(2), extents: extents(&[1, 3, 4], 2, 1) },
+        Record::Truncate { request, file: FileId(2), size: 0 },
+    ]
+}
+
+#[test]
+fn every_kind_of_record_and_the_checkpoint_that_they_lead_to() {
+    let records = every_kind_of_record();
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    records.iter().for_each(|record| catalog.apply(record));
+    assert_eq!(
+        hex(&codec::encode(&records)),
+        "1300000000000161020000008827010002010201000200010001010301020202030201020300000000000162\
+         0001050100000000000000000000000163020101010000000000000000000000000164020104020000000000\
+         0000010000000001f02e00000000000300000000030403060000000005000000000100802007010102010201\
+         010405060808010001010201000200020100040000090102030a010b0c000d0104010100010e02040f020100\
+         01010301020302040202000000000200"
+    );
+    assert_eq!(
+        hex(&codec::encode(catalog.contents())),
+        "13050401010d016102000000f02e020001010201000400010201020101020100020001020301000000010400\
+         0101020300000202130673756d732f31000106f3eab593030100000000000001001304040301630201010100\
+         0000000000000005050401640201040200000000000000000102030102030302030402030100000000010080\
+         2001000001000201020102020301010201020101040507080001010401010001"
+    );
+}
