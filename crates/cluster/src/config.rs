@@ -7,6 +7,8 @@ use conclave_transport::Credentials;
 use conclave_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::{LogEnd, MissingDisks};
+
 /// Where the cluster's processes are.
 ///
 /// Once the disks are formatted, the epoch record says which disks belong to the cluster and which
@@ -90,11 +92,13 @@ pub struct Settings {
     pub opening_patience: Duration,
     /// How long a failed disk that still answers stays offline. It doubles with each failure.
     pub failed_disk_rest: Duration,
-    /// The operator's word that no disk was put back from a copy, so that a cold start need not wait
-    /// for the disks that could show it.
+    /// What the operator has given up with `--give-up-missing-disks`.
+    pub given_up_disks: Option<MissingDisks>,
+    /// And with `--give-up-damaged-log-ends`. The layers above read this.
+    pub given_up_log_ends: Vec<LogEnd>,
+    /// Whether any disks are given up.
     pub give_up_missing_disks: bool,
-    /// The same word, for the layers above: that after a cold start a log may end where all its copies
-    /// are damaged, although something may have been written there.
+    /// Whether any log's end is given up.
     pub give_up_damaged_log_ends: bool,
     pub disk: conclave_disk::Settings,
     pub mesh: conclave_mesh::Settings,
@@ -125,6 +129,8 @@ impl Default for Settings {
             founding_wait: Duration::from_millis(500),
             opening_patience: Duration::from_secs(2),
             failed_disk_rest: Duration::from_secs(5),
+            given_up_disks: None,
+            given_up_log_ends: Vec::new(),
             give_up_missing_disks: false,
             give_up_damaged_log_ends: false,
             disk: conclave_disk::Settings::default(),

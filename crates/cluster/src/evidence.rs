@@ -70,7 +70,7 @@ pub(crate) struct DiskEvidence {
     pub sightings: BTreeMap<DiskId, Sighting>,
     /// The highest stamp that any disk has shown as recorded.
     pub recorded: Stamp,
-    /// The operator has given up the disks that are missing. That counts only until the judge is in.
+    /// The operator has given up every disk that is missing. That counts only until the judge is in.
     pub gives_up_missing: bool,
     /// For how long the judge has been running, and hearing a majority of the vote disks, without a
     /// gap. It believes no silence longer than that: the fault may have been its own.
@@ -122,6 +122,19 @@ pub(crate) enum Condition {
     RolledBack,
 }
 
+impl Shown {
+    /// `recorded` is the highest stamp that any disk has shown as such.
+    pub fn condition(self, disk: &Disk, recorded: Stamp) -> Condition {
+        if self.boot == disk.boot {
+            Condition::Unchanged
+        } else if self.stamp < disk.least_stamp(recorded) {
+            Condition::RolledBack
+        } else {
+            Condition::Restarted
+        }
+    }
+}
+
 impl DiskEvidence {
     pub fn sighting(&self, disk: DiskId) -> Sighting {
         self.sightings.get(&disk).copied().unwrap_or_default()
@@ -140,14 +153,7 @@ impl DiskEvidence {
 
     /// `None` unless the disk is [present](Self::present).
     pub fn condition(&self, id: DiskId, disk: &Disk) -> Option<Condition> {
-        let shown = self.present(id)?;
-        Some(if shown.boot == disk.boot {
-            Condition::Unchanged
-        } else if shown.stamp < disk.least_stamp(self.recorded) {
-            Condition::RolledBack
-        } else {
-            Condition::Restarted
-        })
+        Some(self.present(id)?.condition(disk, self.recorded))
     }
 
     /// Whether the disk neither answers nor has been given its full time to.

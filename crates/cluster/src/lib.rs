@@ -84,6 +84,7 @@ mod fence;
 #[cfg(test)]
 mod fixture;
 mod format;
+mod give_up;
 mod history;
 mod knowledge;
 mod lineage;
@@ -110,6 +111,7 @@ pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
 pub use conclave_disk::{BootId, Note, Notes, Receipt, Stamp, Topic};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format, resume_restore};
+pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use membership::{Membership, Published, join};
 pub use observe::{NodeState, NodeStatus, Observation, observe};

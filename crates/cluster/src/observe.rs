@@ -1,6 +1,6 @@
 //! Looking at a cluster from outside, without joining it or changing anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use conclave_disk::{ControlClient, Endpoint, FenceRecord, Header, Slot, Survey};
@@ -8,6 +8,7 @@ use conclave_runtime::Runtime;
 use conclave_types::{DiskId, Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
 
+use crate::evidence::{Condition, Shown};
 use crate::lineage::prevailing;
 use crate::record::{FORMATTER, Record};
 use crate::report::Report;
@@ -22,8 +23,10 @@ pub struct Observation {
     pub formatted: bool,
     /// Whether that epoch is in force. If not, it is being fenced, or is waiting for a disk.
     pub settled: bool,
-    /// Whether a majority of the vote disks answered.
+    /// Whether a majority of the vote disks answered, not counting `blank_or_old` ones.
     pub has_vote_majority: bool,
+    /// The disks that have restarted without what they are known to have held, and that no epoch has taken back.
+    pub blank_or_old: BTreeSet<DiskId>,
     /// Oldest first.
     pub history: Vec<EpochSummary>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,
@@ -82,12 +85,16 @@ pub async fn observe(runtime: &Runtime, config: &Config) -> Result<Observation, 
     let nodes = config.nodes.keys().chain(members).filter(|&&node| node != FORMATTER);
     let status = |node| node_status(node, record.as_ref(), &beats, &config.settings);
     let recorded = |disk| answered(disk).map(|it| it.header.recorded).unwrap_or_default();
-    let has_majority = |it: &Record| it.holds_on_vote_majority(|disk| answered(disk).is_some());
+    let blank_or_old =
+        record.as_ref().map(|it| blank_or_old(&surveys, &it.view)).unwrap_or_default();
+    let may_vote = |disk| answered(disk).is_some() && !blank_or_old.contains(&disk);
+    let has_majority = |it: &Record| it.holds_on_vote_majority(may_vote);
     Ok(Observation {
         nodes: nodes.map(|&node| (node, status(node))).collect(),
         formatted: record.as_ref().is_some_and(|record| record.formatted),
         settled: record.as_ref().is_some_and(|record| record.is_settled(recorded)),
         has_vote_majority: record.as_ref().is_some_and(has_majority),
+        blank_or_old,
         history: record.as_ref().map(|record| record.history.clone()).unwrap_or_default(),
         view: record.map(|mut record| {
             record.view.members.retain(|member| member.node != FORMATTER);
@@ -111,6 +118,16 @@ pub(crate) async fn survey_all(
         (disk, answer.unwrap_or(Err(conclave_disk::Error::Silent)))
     };
     join_all(addresses.into_iter().map(survey)).await.into_iter().collect()
+}
+
+fn blank_or_old(surveys: &Surveys, view: &View) -> BTreeSet<DiskId> {
+    let headers = || surveys.values().flatten().map(|survey| &survey.header);
+    let recorded = headers().map(|header| header.recorded).max().unwrap_or_default();
+    let has_gone_back = |header: &&Header| {
+        let condition = |disk| Shown::from(*header).condition(disk, recorded);
+        view.disks.get(&header.disk).map(condition) == Some(Condition::RolledBack)
+    };
+    headers().filter(has_gone_back).map(|header| header.disk).collect()
 }
 
 fn answers(surveys: &Surveys, disk: DiskId) -> bool {

@@ -16,6 +16,8 @@ use conclave_transport::Credentials;
 use conclave_types::{ClusterId, DiskId, Epoch, NodeId};
 use parking_lot::Mutex;
 
+use crate::MissingDisks;
+use crate::record::Record;
 use crate::{Config, DiskConfig, DiskState, Membership, NodeAddresses, Published, Settings, View};
 
 /// How long [`Cluster::start`] and the like wait, in simulated time, before they fail the test.
@@ -136,6 +138,7 @@ pub struct Cluster<T> {
     pub world: World,
     pub shape: Shape,
     lives: Lives<T>,
+    fences: Fences,
     launch: Arc<dyn Fn(NodeId, Config) + Send + Sync>,
 }
 
@@ -155,7 +158,7 @@ impl<T: Clone + Send + 'static> Cluster<T> {
         Opening: Future<Output = Result<T, E>> + Send + 'static,
         E: Display + Send + 'static,
     {
-        install_checkers(world);
+        let fences = install_checkers(world);
         let (lives, open) = (Lives::default(), Arc::new(open));
         let (its_world, its_lives) = (world.clone(), lives.clone());
         let launch = Arc::new(move |node: NodeId, config: Config| {
@@ -166,7 +169,7 @@ impl<T: Clone + Send + 'static> Cluster<T> {
                 run_node(runtime, config, node, start, lives.clone(), open.clone())
             });
         });
-        let cluster = Self { world: world.clone(), shape, lives, launch };
+        let cluster = Self { world: world.clone(), shape, lives, fences, launch };
         (1..=cluster.shape.disks).for_each(|number| cluster.start_disk(number));
         cluster.format(format).await;
         (1..=cluster.shape.nodes).for_each(|number| cluster.start_node(number));
@@ -203,7 +206,7 @@ impl<T: Clone + Send + 'static> Cluster<T> {
 
     /// Does as the operator of a cold start that waits: starts a node with the word that no disk is old.
     pub fn give_up_missing_disks(&self, number: u16) {
-        self.restart_with(number, |settings| settings.give_up_missing_disks = true);
+        self.restart_with(number, |settings| self.fences.give_up_any_disk(settings));
     }
 
     pub fn restart_with(&self, number: u16, change: impl FnOnce(&mut Settings)) {
@@ -335,8 +338,23 @@ impl<T> Drop for Listed<T> {
     }
 }
 
+/// Every record that some disk has been fenced with.
+#[derive(Clone, Default)]
+pub struct Fences(Arc<Mutex<BTreeMap<Epoch, FenceRecord>>>);
+
+impl Fences {
+    /// Gives up whichever disks are missing at the newest epoch.
+    pub fn give_up_any_disk(&self, settings: &mut Settings) {
+        let records = self.0.lock();
+        let (&epoch, fence) = records.last_key_value().expect("the disks are formatted");
+        let disks = Record::decode(&fence.payload).expect("a sound record").view.disks;
+        settings.given_up_disks = Some(MissingDisks { epoch, disks: disks.into_keys().collect() });
+        settings.give_up_missing_disks = true;
+    }
+}
+
 /// Watches for two records of one epoch, and for a write after an eviction.
-pub fn install_checkers(world: &World) {
+pub fn install_checkers(world: &World) -> Fences {
     let newest: Arc<Mutex<Option<Arc<View>>>> = Arc::default();
     let published = newest.clone();
     world.observe(move |_, Published { view, .. }| {
@@ -347,9 +365,11 @@ pub fn install_checkers(world: &World) {
             _ => *newest = Some(view.clone()),
         }
     });
-    let mut records: BTreeMap<Epoch, FenceRecord> = BTreeMap::new();
+    let fences = Fences::default();
+    let records = fences.0.clone();
     world.observe(move |_, event: &conclave_disk::Event| match event {
         conclave_disk::Event::Fenced { record, .. } => {
+            let mut records = records.lock();
             let first = records.entry(record.epoch).or_insert_with(|| record.clone());
             assert!(first == record, "two records for epoch {}", record.epoch);
         }
@@ -363,4 +383,5 @@ pub fn install_checkers(world: &World) {
             );
         }
     });
+    fences
 }

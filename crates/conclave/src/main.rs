@@ -213,8 +213,14 @@ fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()>
         }
         None => &deployment.config.instances[0],
     };
-    let variables = deployment.client_variables(&instance.sql);
-    let assignments = variables.map(|(name, value)| format!("{name}={}", quoted(&value)));
+    let mut variables = deployment.client_variables(&instance.sql).to_vec();
+    if deployment.config.tls {
+        let authority = std::path::absolute(directory.authority_path())?;
+        variables.push(("PGSSLMODE", "verify-full".into()));
+        variables.push(("PGSSLROOTCERT", authority.to_string_lossy().into()));
+    }
+    let assignments =
+        Vec::from_iter(variables.iter().map(|(name, value)| format!("{name}={}", quoted(value))));
     print(format_args!("export {}\n", assignments.join(" ")))
 }
 

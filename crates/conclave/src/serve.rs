@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use conclave_cluster::{LogEnd, MissingDisks};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
 use conclave_instance::{Deployment, Directory, Instance, Settings, Stop, monitor};
 use conclave_runtime::Runtime;
@@ -36,15 +37,15 @@ pub struct InstanceArguments {
     /// Worker threads. The default depends on the machine's cores, and on who shares them.
     #[arg(long, value_name = "N", env = "CONCLAVE_WORKERS", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
-    /// After a stop of everything, start although disks of several failure groups are missing. Use
-    /// it only if no disk was put back from a copy: the last commits could then be lost unnoticed.
-    #[arg(long)]
-    give_up_missing_disks: bool,
-    /// After a stop of all instances, let a log end where every copy of it is damaged, and use an old
-    /// copy of a damaged directory. Whatever was committed there is lost, perhaps only in part, so
-    /// prefer a backup.
-    #[arg(long)]
-    give_up_damaged_log_ends: bool,
+    /// After a stop of everything, start without these disks. `conclave status` prints the value,
+    /// which holds for that one epoch. Use it only if no disk was put back from a copy: the last
+    /// commits could then be lost unnoticed.
+    #[arg(long, value_name = "EPOCH:DISK,DISK")]
+    give_up_missing_disks: Option<MissingDisks>,
+    /// After a stop of all instances, let these logs end at these blocks. The instance's error prints
+    /// the value. Whatever was committed there is lost, perhaps only in part, so prefer a backup.
+    #[arg(long, value_name = "LOG:BLOCK", value_delimiter = ',')]
+    give_up_damaged_log_ends: Vec<LogEnd>,
     #[command(flatten)]
     common: Common,
 }
@@ -180,8 +181,10 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
             let alarm = settings.sql.memory_alarm.clone();
             runtime.spawn(watch_memory(runtime.clone(), bytes, move |sounds| alarm.set(sounds)));
         }
-        settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks;
-        settings.cluster.give_up_damaged_log_ends = arguments.give_up_damaged_log_ends;
+        settings.cluster.given_up_disks.clone_from(&arguments.give_up_missing_disks);
+        settings.cluster.given_up_log_ends.clone_from(&arguments.give_up_damaged_log_ends);
+        settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks.is_some();
+        settings.cluster.give_up_damaged_log_ends = !arguments.give_up_damaged_log_ends.is_empty();
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         let mut run = std::pin::pin!(instance.run());

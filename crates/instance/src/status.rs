@@ -9,7 +9,9 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use conclave_cluster::{DiskWait, EpochSummary, Event, Need, NodeState, Observation, Slowness};
+use conclave_cluster::{
+    DiskWait, EpochSummary, Event, MissingDisks, Need, NodeState, Observation, Slowness,
+};
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
 use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
@@ -41,7 +43,7 @@ pub struct Status {
     pub disk_waits: BTreeSet<DiskWait>,
     /// Whether the epoch is in force. If not, it is being fenced, or is waiting for a disk.
     pub settled: bool,
-    /// Whether a majority of the vote disks answered.
+    /// Whether a majority of the vote disks answered, not counting those that are blank or old.
     pub vote_majority: bool,
     pub instances: Vec<InstanceStatus>,
     /// Those of the epoch, and any that are configured and have yet to be added.
@@ -155,6 +157,9 @@ pub struct DiskStatus {
     pub failure_group: u16,
     /// Why it did not answer, if it did not.
     pub unreachable: Option<String>,
+    /// It has restarted without what it is known to have held, and no epoch has taken it back yet.
+    #[serde(default)]
+    pub blank_or_old: bool,
     pub capacity_bytes: u64,
     pub used_bytes: Option<u64>,
     /// Its share of the free space that only deleting and compacting may use.
@@ -252,6 +257,13 @@ impl Status {
         progress_of(&self.instances)
     }
 
+    /// What a cold start would have to give up now, if it waits for the disks that do not answer.
+    pub fn missing_disks(&self) -> Option<MissingDisks> {
+        let missing = self.disks.iter().filter(|disk| disk.unreachable.is_some());
+        let disks = BTreeSet::from_iter(missing.map(|disk| disk.id));
+        Some(MissingDisks { epoch: self.epoch?, disks }).filter(|it| !it.disks.is_empty())
+    }
+
     pub fn all_serve(&self) -> bool {
         self.instances.iter().all(|instance| instance.state == InstanceState::Serving)
     }
@@ -295,7 +307,8 @@ fn are_votes_unheard(seen: &Observation) -> bool {
         return seen.disks.keys().any(|&disk| is_silent(seen, disk));
     };
     let voters = || view.disks.iter().filter(|(_, disk)| disk.vote).map(|(&id, _)| id);
-    let possible = voters().filter(|&id| seen.disks[&id].is_ok() || is_silent(seen, id));
+    let may_vote = |id| seen.disks[&id].is_ok() && !seen.blank_or_old.contains(&id);
+    let possible = voters().filter(|&id| may_vote(id) || is_silent(seen, id));
     !seen.has_vote_majority && 2 * possible.count() > voters().count()
 }
 
@@ -309,12 +322,8 @@ fn epoch_and_format(seen: &Observation, reports: &Reports) -> Option<(Epoch, boo
 
 fn lost_mirror_sets(seen: &Observation) -> Vec<Vec<DiskId>> {
     let Some(view) = &seen.view else { return Vec::new() };
-    // A stamp is recorded only once every disk of the group holds it, so one that lacks it is blank or old.
-    let recorded = seen.disks.values().flatten().map(|it| it.recorded).max().unwrap_or_default();
     let is_there = |id: &DiskId| {
-        let (Ok(header), disk) = (&seen.disks[id], &view.disks[id]) else { return false };
-        let has_restarted = header.boot != disk.boot && disk.since <= recorded.epoch;
-        view.is_online(*id) && !(has_restarted && header.stamp < recorded)
+        view.is_online(*id) && seen.disks[id].is_ok() && !seen.blank_or_old.contains(id)
     };
     view.mirror_sets.iter().filter(|set| !set.iter().any(is_there)).cloned().collect()
 }
@@ -437,6 +446,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         path: None,
         failure_group: recorded.map_or(disk.failure_group, |recorded| recorded.failure_group),
         unreachable: answer.err().map(ToString::to_string),
+        blank_or_old: seen.blank_or_old.contains(&disk.id),
         capacity_bytes: answer
             .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
         used_bytes: usage.map(|usage| usage.used_bytes),

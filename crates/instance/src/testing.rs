@@ -42,6 +42,7 @@ pub struct SimulatedCluster {
     /// Has the addresses and the password that clients need.
     pub deployment: Deployment,
     settings: Settings,
+    fences: conclave_cluster::testing::Fences,
     instances: Arc<Mutex<BTreeMap<NodeId, Weak<Instance>>>>,
     added_disks: Arc<Mutex<Vec<u16>>>,
 }
@@ -65,7 +66,7 @@ impl SimulatedCluster {
 
     /// Starts only the disks, and leaves them blank.
     pub fn blank(world: &World, layout: Layout, settings: Settings) -> Self {
-        conclave_cluster::testing::install_checkers(world);
+        let fences = conclave_cluster::testing::install_checkers(world);
         conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
         let layout = Layout { tls: Some(false), ..layout };
@@ -92,6 +93,7 @@ impl SimulatedCluster {
             world: world.clone(),
             deployment,
             settings,
+            fences,
             instances: Arc::default(),
             added_disks: Arc::default(),
         };
@@ -150,10 +152,15 @@ impl SimulatedCluster {
 
     /// Does as the operator of a cold start that waits: starts an instance with the word that no disk is old.
     pub fn give_up_missing_disks(&self, id: u16) {
-        let mut vouching = self.clone();
-        vouching.settings.cluster.give_up_missing_disks = true;
+        self.restart_with(id, |settings| self.fences.give_up_any_disk(&mut settings.cluster));
+    }
+
+    /// Its later restarts have these settings too.
+    pub fn restart_with(&self, id: u16, change: impl FnOnce(&mut Settings)) {
+        let mut changed = self.clone();
+        change(&mut changed.settings);
         self.node(id).kill();
-        vouching.start_instance(NodeId(id));
+        changed.start_instance(NodeId(id));
     }
 
     fn start_instance(&self, node: NodeId) {

@@ -33,6 +33,8 @@ bugs! {
     NoLabels,
     /// A member answers "am I still a member" from its own memory.
     ConfirmWithoutAsking,
+    /// Any answer of a vote disk counts as contact, even if the disk is blank.
+    BlankVoteDisksCount,
 
     // Storage.
     /// Extents cut off a file are freed without waiting for the members that may write to them.

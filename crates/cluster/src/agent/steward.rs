@@ -100,6 +100,7 @@ impl Agent {
         let attempt = async {
             let began = self.runtime.now();
             if let Some(electorate) = Electorate::choose(&base.view, evidence, self.settings()) {
+                self.know(|it| it.has_given_up_disks |= evidence.gives_up_missing);
                 let ballot = self.run_ballot(base, draft, evidence, electorate.clone());
                 tokio::select! {
                     biased;

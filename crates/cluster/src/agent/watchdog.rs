@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use conclave_runtime::Bug;
+
 use super::Agent;
 
 /// Ends the incarnation when dropped, so that no caller is left waiting if its tasks are cancelled.
@@ -58,7 +60,11 @@ impl EndOnDrop {
 impl Agent {
     fn review_contact(&self) {
         let settings = self.settings();
-        let beats_unanswered = self.know(|knowledge| knowledge.vote_silence());
+        let beats_unanswered =
+            self.know(|knowledge| match self.runtime.planted(Bug::BlankVoteDisksCount) {
+                true => knowledge.vote_silence(),
+                false => knowledge.confirmation_silence(),
+            });
         if beats_unanswered >= settings.suspicion {
             // Heartbeats may be late while the disks still confirm.
             self.rounds.request();

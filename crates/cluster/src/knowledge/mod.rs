@@ -53,6 +53,8 @@ pub(crate) struct Knowledge {
     /// Set once this node, having been a member, knows that it is none.
     pub ousted: bool,
     pub leaving: bool,
+    /// Set once it has run a ballot from the epoch for which disks are given up. That cold start may need more.
+    pub has_given_up_disks: bool,
     pub has_opened: bool,
     /// Until when the layers above want no newcomer admitted.
     newcomers_wait_until: Instant,
@@ -93,6 +95,8 @@ struct DiskWatch {
     trial: Option<Trial>,
     shown: Option<Shown>,
     met_at: Instant,
+    /// When a server that the record named last answered.
+    trusted_at: Instant,
     changed_at: Instant,
     /// Its connection was reset, and no new one has brought an answer yet.
     is_reconnecting: bool,
@@ -127,6 +131,7 @@ impl Knowledge {
             settled_at: now,
             ousted: false,
             leaving: false,
+            has_given_up_disks: false,
             has_opened: false,
             newcomers_wait_until: now,
             is_pivotal: false,
@@ -237,6 +242,10 @@ impl Knowledge {
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, self.held_up_at, settings);
         watch.is_reconnecting = false;
+        let named = self.record.as_ref().and_then(|record| record.view.disks.get(&header.disk));
+        if named.is_some_and(|disk| disk.boot == header.boot) {
+            watch.trusted_at = self.now;
+        }
         // A pause of this process makes no link late.
         watch.lateness.add(Exchange {
             asked: exchange.asked.max(self.awake_since).min(exchange.ended),
@@ -432,6 +441,7 @@ impl DiskWatch {
             trial: None,
             shown: None,
             met_at: now,
+            trusted_at: now,
             changed_at: now,
             is_reconnecting: false,
             connected: None,

@@ -117,6 +117,18 @@ impl Knowledge {
         self.by_vote_majority(|watch| self.disk_contact(watch).silence)
     }
 
+    /// The same, but a server that the record does not name counts as silent since the last one that it
+    /// did. Whatever it answers, it confirms nobody (invariant 5), and if it is blank it cannot vote.
+    pub fn confirmation_silence(&self) -> Duration {
+        let is_named = |boot| {
+            self.record.iter().flat_map(|it| it.view.disks.values()).any(|it| it.boot == boot)
+        };
+        self.by_vote_majority(|watch| match watch.shown {
+            Some(shown) if !is_named(shown.boot) => self.now - watch.trusted_at,
+            _ => self.disk_contact(watch).silence,
+        })
+    }
+
     /// Whether some members may be carrying on without this node, out of its hearing. A member that
     /// has merely died is no sign of that, unless no other is left to compare it with.
     pub fn may_be_outside(&self) -> bool {
@@ -300,11 +312,19 @@ impl Knowledge {
                 straggles: self.is_alone_in_lateness(watch) && !contact.lane.works(),
             }
         };
-        DiskEvidence {
+        let mut evidence = DiskEvidence {
             sightings: self.disks.iter().map(|(&id, watch)| (id, sighting(id, watch))).collect(),
             recorded: self.recorded,
-            gives_up_missing: self.settings.give_up_missing_disks && self.settled.is_none(),
+            gives_up_missing: false,
             steady_for: self.now - self.steady_since,
+        };
+        if let Some(word) = self.settings.given_up_disks.as_ref().filter(|_| self.settled.is_none())
+        {
+            let needed = record.view.disks.iter().filter(|(_, disk)| disk.vote || disk.in_group());
+            let mut missing = needed.filter(|(id, _)| evidence.present(**id).is_none());
+            evidence.gives_up_missing = (word.epoch == record.epoch() || self.has_given_up_disks)
+                && missing.all(|(id, _)| word.disks.contains(id));
         }
+        evidence
     }
 }

@@ -93,11 +93,19 @@ fn count_in(status: &Status, state: InstanceState) -> usize {
 
 fn about_votes(status: &Status) -> Option<String> {
     let voters = || status.disks.iter().filter(|disk| disk.vote);
-    let present = voters().filter(|disk| disk.unreachable.is_none()).count();
+    let present = voters().filter(|disk| disk.unreachable.is_none() && !disk.blank_or_old).count();
+    let blank =
+        Vec::from_iter(voters().filter(|it| it.blank_or_old).map(|it| format!("disk {}", it.id)));
     let is_starting = count_in(status, InstanceState::Serving) == 0
         && count_in(status, InstanceState::Joining) > 0
         && status.disk_waits.is_empty();
-    let line = if !status.vote_majority {
+    let line = if !status.vote_majority && !blank.is_empty() {
+        return Some(format!(
+            "Too few disks can vote, since these came back blank or old: {}. The cluster waits until \
+             most vote disks run on their right devices. If those are lost, restore a backup.",
+            blank.join(", ")
+        ));
+    } else if !status.vote_majority {
         let absent = voters().filter(|disk| disk.unreachable.is_some());
         let disks = Vec::from_iter(absent.map(|disk| format!("disk {}", disk.id))).join(", ");
         return Some(match status.serving {
@@ -138,18 +146,24 @@ fn about_missing_disks(status: &Status) -> String {
     format!(
         "A cold start may be waiting for the missing disks, since only {disks} can show that the \
          others are current. If they are gone for good, and no disk was put back from a copy, stop \
-         the instances and start one with --give-up-missing-disks."
+         the instances and start one with `{}`.",
+        flag_for_missing_disks(status)
     )
+}
+
+fn flag_for_missing_disks(status: &Status) -> String {
+    status.missing_disks().map(|missing| missing.flag()).unwrap_or_default()
 }
 
 fn about_wait(status: &Status, DiskWait { need, disks }: &DiskWait) -> String {
     let names = Vec::from_iter(disks.iter().map(|disk| format!("disk {disk}"))).join(" or ");
+    let give_up = format!(
+        "If it is gone for good, and no disk was put back from a copy or has dropped a write, stop \
+         the instances and start one with `{}`.",
+        flag_for_missing_disks(status)
+    );
     let (what, last_resort) = match need {
-        Need::LogEnd => (
-            "the last commits",
-            "If it is gone for good, and no disk was put back from a copy or has dropped a write, stop \
-             the instances and start one with --give-up-missing-disks.",
-        ),
+        Need::LogEnd => ("the last commits", give_up.as_str()),
         Need::SoundLog => (
             "the only sound copy of a log",
             "If it is gone for good, start its server on a blank device, and see \

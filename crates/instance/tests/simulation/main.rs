@@ -47,6 +47,7 @@ mod stalls;
 mod status;
 mod tickets;
 mod upkeep;
+mod votes;
 
 use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug, catch_bug_by, simulate};

@@ -1,0 +1,90 @@
+//! Vote disks that are blank or missing: what clients and `status` are told, and the operator's way out.
+
+use conclave_cluster::MissingDisks;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{Process, World, catch_bug, simulate};
+use conclave_types::{DiskId, Epoch};
+
+use crate::drains::{ask, code, connect, increment, start, start_on};
+use crate::run::{PATIENCE, SECOND};
+
+async fn blank_most_vote_disks(world: World) {
+    let cluster = start_on(&world, (1 + world.seed() as u16 % 2, 6), |_| {}).await;
+    let mut client = connect(&cluster, 1).await.unwrap();
+    let view = cluster.stack(1).unwrap().membership.view();
+    let voter = |pair: &Vec<DiskId>| pair.iter().find(|it| view.disks[it].vote).unwrap().0;
+    let blank = Vec::from_iter(view.mirror_sets.iter().map(voter));
+    blank.iter().for_each(|&disk| cluster.disk(disk).kill());
+    let copies = Vec::from_iter(blank.iter().map(|&disk| cluster.drive(disk).snapshot()));
+    blank.iter().for_each(|&disk| cluster.drive(disk).wipe());
+    world.heal();
+    world.sleep(7 * SECOND).await;
+
+    assert!(!cluster.stack(1).unwrap().membership.in_contact(), "blank disks count as contact");
+    for statement in [increment(1), "SELECT 1".into()] {
+        let reply = world.within(SECOND, ask(&mut client, &statement)).await;
+        assert_eq!(code(&reply), Some("57P03"));
+    }
+    let status = cluster.status().await;
+    assert!(!status.vote_majority && status.serving == Some(false));
+    assert!(status.disks.iter().all(|disk| disk.blank_or_old == blank.contains(&disk.id.0)));
+
+    for (&disk, copy) in blank.iter().zip(copies) {
+        cluster.disk(disk).kill();
+        cluster.drive(disk).restore(copy);
+    }
+    world.heal();
+    let serves =
+        || cluster.stack(1).is_some_and(|stack| stack.membership.view().epoch > view.epoch);
+    world.until(PATIENCE, serves).await;
+    world.sleep(SECOND).await;
+    let mut client = connect(&cluster, 1).await.unwrap();
+    assert_eq!(code(&ask(&mut client, &increment(1)).await), None);
+}
+
+#[test]
+fn with_most_vote_disks_blank_nothing_is_served_or_said_to_be() {
+    simulate(0..4, blank_most_vote_disks);
+    let failure = catch_bug(Bug::BlankVoteDisksCount, 0..1, blank_most_vote_disks);
+    assert!(failure.contains("count as contact"), "{failure}");
+}
+
+/// Restarts everything but `lost` and instance 1, which is left down.
+fn stop_and_lose(cluster: &SimulatedCluster, lost: u16) {
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+    (1..=4).filter(|&disk| disk != lost).for_each(|disk| drop(cluster.disk(disk).restart()));
+}
+
+async fn starts_with(cluster: &SimulatedCluster, word: Option<MissingDisks>) -> bool {
+    cluster.restart_with(1, |settings| settings.cluster.given_up_disks = word);
+    cluster.world.sleep(15 * SECOND).await;
+    cluster.stack(1).is_some()
+}
+
+#[test]
+fn disks_are_given_up_only_by_name_and_for_one_epoch() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 1).await;
+        let view = cluster.stack(1).unwrap().membership.view();
+        // Without it, no pair is whole that does not depend on one other vote disk.
+        let both_vote = |pair: &&Vec<DiskId>| pair.iter().all(|it| view.disks[it].vote);
+        let &[lost, other] = &view.mirror_sets.iter().find(both_vote).unwrap()[..] else {
+            panic!()
+        };
+        stop_and_lose(&cluster, lost.0);
+        assert!(!starts_with(&cluster, None).await);
+
+        let word = cluster.status().await.missing_disks().unwrap();
+        assert_eq!(word.disks, [lost].into());
+        let earlier = MissingDisks { epoch: Epoch(word.epoch.0 - 1), ..word.clone() };
+        assert!(!starts_with(&cluster, Some(earlier)).await);
+        let another = MissingDisks { disks: [other].into(), ..word.clone() };
+        assert!(!starts_with(&cluster, Some(another)).await);
+        assert!(starts_with(&cluster, Some(word.clone())).await);
+
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        stop_and_lose(&cluster, lost.0);
+        assert!(!starts_with(&cluster, Some(word)).await, "the flag was left in a unit file");
+    });
+}
