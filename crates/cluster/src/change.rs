@@ -70,7 +70,7 @@ pub enum Refusal {
         "disk {0} does not answer this node's heartbeats, which will decide what becomes of it"
     )]
     Unreachable(DiskId),
-    #[error("disk {0} holds the last current copy of some data; resync its mirror first")]
+    #[error("disk {0} holds a copy of some data that cannot be spared; resync the others first")]
     LastCopy(DiskId),
     #[error("disk {0} is a vote disk; move its vote to another disk first")]
     Votes(DiskId),
@@ -177,7 +177,7 @@ fn demote(
     if !entry.in_group() || !is_well(disk) {
         return Err(Refusal::Unreachable(disk));
     }
-    if draft.view.is_online(disk) && !draft.view.is_covered(disk, is_well) {
+    if !draft.view.is_covered(disk, is_well) {
         return Err(Refusal::LastCopy(disk));
     }
     draft.move_disk(disk, state, event);
@@ -259,8 +259,14 @@ fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Re
         return Ok(());
     }
     assert!(draft.former_vote_disks.is_empty(), "a change is made only to a settled epoch");
+    let mut moved = draft.view.clone();
+    moved.move_seats(disks);
+    let behind = Vec::from_iter(moved.seats().into_iter().filter(|seat| !seat.online));
+    if disks.len() - behind.len() < moved.vote_majority() {
+        return Err(Refusal::Offline(behind[0].disk));
+    }
     draft.former_vote_disks = draft.view.vote_disks().collect();
-    draft.view.move_seats(disks);
+    draft.view = moved;
     draft.note(Event::VoteDisksChanged);
     Ok(())
 }

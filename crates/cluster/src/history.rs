@@ -132,6 +132,7 @@ pub enum DiskEvent {
     Added,
     Removed,
     SeatResynced,
+    RestartedInSeat,
 }
 
 impl fmt::Display for Event {
@@ -193,6 +194,7 @@ impl fmt::Display for DiskEvent {
             Self::Reopened => "restarted with its mirrors, and stays online",
             Self::Resynced => "is resynced and online",
             Self::SeatResynced => "has caught up on the logs and metadata",
+            Self::RestartedInSeat => "restarted, and is resyncing all but the logs and metadata",
             Self::Added => "was added",
             Self::Removed => "was removed",
         })

@@ -17,13 +17,15 @@
 //!    when it was called: that takes a fence on a majority of the vote disks, and a majority has
 //!    since denied having one.
 //! 4. Every mirror set has an online disk. If that disk is unreachable, no view is published.
+//!    Likewise a majority of the seats stay online, in two groups; or two, if the others are lost for good.
 //! 5. A disk that restarts serves no data, and confirms no member, until a record names its new
 //!    boot. That record was decided after the restart, and has judged what the disk may have lost.
 //! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.
 //!    A stamp outranks all that any disk had begun to write when it was asked for.
 //! 7. The control node changes only when the last one is no longer a member.
 //! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
-//!    since the last stamp, which only a replay of every log puts right.
+//!    since the last stamp, which only a replay of every log puts right. A seat stays online through
+//!    a restart whenever it cannot be spared, since nothing is believed on the word of one.
 //! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
 //!    one copy that has gone back, by however little, cannot shorten a log. If the other is lost later,
 //!    views say so for as long as it is away ([`View::missing_witness`]). No cold start resyncs a disk

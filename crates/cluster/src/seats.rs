@@ -72,6 +72,24 @@ impl View {
         self.vote_seats.iter().any(|seat| seat.disk == disk && seat.online)
     }
 
+    /// Whether `disk` has an online seat, and the seats hold anything yet.
+    pub(crate) fn keeps_logs(&self, disk: DiskId) -> bool {
+        self.has_online_seat(disk) && !self.mirror_sets.is_empty()
+    }
+
+    /// Whether the seat of `disk` can be spared, since `needed` others in two groups are online and `sound`.
+    pub(crate) fn can_spare_seat(
+        &self,
+        disk: DiskId,
+        needed: usize,
+        sound: impl Fn(DiskId) -> bool,
+    ) -> bool {
+        let mut others = self.seats();
+        others.retain(|seat| seat.disk != disk && seat.online && sound(seat.disk));
+        !self.keeps_logs(disk)
+            || others.len() >= needed && others.iter().any(|seat| seat.group != others[0].group)
+    }
+
     /// Does nothing unless `disk` has a seat.
     pub(crate) fn set_seat_online(&mut self, disk: DiskId, online: bool) {
         for seat in self.vote_seats.iter_mut().filter(|it| it.disk == disk && it.online != online) {

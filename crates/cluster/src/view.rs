@@ -105,10 +105,16 @@ impl View {
         majority(self.vote_disks().count())
     }
 
-    /// Whether each mirror set of `disk` has another online disk for which `sound` holds.
+    /// Whether all that `disk` holds is safe without it, on online disks for which `sound` holds.
     pub(crate) fn is_covered(&self, disk: DiskId, sound: impl Fn(DiskId) -> bool) -> bool {
+        self.has_mirrors(disk, &sound) && self.can_spare_seat(disk, self.vote_majority(), &sound)
+    }
+
+    /// The same for its mirror sets alone.
+    pub(crate) fn has_mirrors(&self, disk: DiskId, sound: impl Fn(DiskId) -> bool) -> bool {
         let covers = |&other: &DiskId| other != disk && self.is_online(other) && sound(other);
-        self.mirror_sets.iter().filter(|set| set.contains(&disk)).all(|set| set.iter().any(covers))
+        let mut sets = self.mirror_sets.iter().filter(|set| set.contains(&disk));
+        !self.is_online(disk) || sets.all(|set| set.iter().any(covers))
     }
 
     pub(crate) fn is_mirrored(&self, disk: DiskId) -> bool {

@@ -94,7 +94,9 @@ impl Agent {
         draft.assert_follows(base);
         assert!(
             draft.view.founded == draft.epoch()
-                || !draft.reopened_since(base).any(|disk| base.view.is_mirrored(disk)),
+                || !draft
+                    .reopened_since(base)
+                    .any(|disk| draft.view.is_online(disk) && base.view.is_mirrored(disk)),
             "invariant 8: a mirror stays online through a restart only in a cold start"
         );
         let attempt = async {

@@ -286,7 +286,7 @@ impl Record {
         let is_witness = self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
-        if event != DiskEvent::Reopened {
+        if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInSeat) {
             self.view.set_seat_online(disk, state == DiskState::Online);
         }
         self.view.last_single_copy = self.view.last_single_copy();
@@ -337,16 +337,14 @@ impl Record {
         }
     }
 
-    /// The disks that have restarted since `base`, and are online all the same.
+    /// The disks that have restarted since `base`, and are online all the same, or whose seats are.
     pub fn reopened_since<'a>(&'a self, base: &'a Self) -> impl Iterator<Item = DiskId> + 'a {
         let has_restarted = |id: &DiskId| {
             base.view.disks.get(id).is_some_and(|it| it.boot != self.view.disks[id].boot)
         };
-        self.view
-            .disks
-            .keys()
-            .copied()
-            .filter(move |id| self.view.is_online(*id) && has_restarted(id))
+        self.view.disks.keys().copied().filter(move |id| {
+            (self.view.is_online(*id) || self.view.has_online_seat(*id)) && has_restarted(id)
+        })
     }
 }
 

@@ -141,9 +141,8 @@ pub(super) fn reopens_a_mirror(view: &View, moves: &[Move]) -> bool {
 /// take it back, so every member must go, including one that cannot see why.
 pub(super) fn awaits_cold_start(view: &View, evidence: &DiskEvidence, disk: DiskId) -> bool {
     let condition = |id| evidence.condition(id, &view.disks[&id]);
-    view.is_online(disk)
-        && condition(disk) == Some(Condition::Restarted)
-        && !view.is_covered(disk, |mirror| condition(mirror) == Some(Condition::Unchanged))
+    condition(disk) == Some(Condition::Restarted)
+        && !view.has_mirrors(disk, |mirror| condition(mirror) == Some(Condition::Unchanged))
 }
 
 /// Whether a disk that the judge has lost would still be in the group after `moves`.
@@ -310,12 +309,15 @@ impl Review<'_> {
             // Taken back at once, it would fail that fence too, and so on without end.
             return Some((DiskState::Offline, DiskEvent::Failed));
         }
-        if disk.state == DiskState::Resyncing
-            || self.restarts == Restarts::Resync
-                && self.has_unchanged_mirrors(id)
-                && self.is_mirrored(id)
-        {
+        let is_unchanged = |mirror| self.covers(mirror, |it| it == Condition::Unchanged);
+        let may_resync = disk.state == DiskState::Resyncing
+            || self.restarts == Restarts::Resync && self.is_mirrored(id);
+        if may_resync && self.has_unchanged_mirrors(id) {
             Some((DiskState::Resyncing, DiskEvent::Restarted))
+        } else if disk.state == DiskState::Resyncing
+            || may_resync && self.view.is_mirrored(id) && self.view.has_mirrors(id, is_unchanged)
+        {
+            Some((DiskState::Resyncing, DiskEvent::RestartedInSeat))
         } else {
             Some((DiskState::Online, DiskEvent::Reopened))
         }
@@ -327,7 +329,7 @@ impl Review<'_> {
     }
 
     fn is_mirrored(&self, id: DiskId) -> bool {
-        self.mirrors(id).next().is_some()
+        self.mirrors(id).next().is_some() || self.view.keeps_logs(id)
     }
 
     /// Mirrors often fail together, so one that seems well must have been asked since the fault.
@@ -350,11 +352,23 @@ impl Review<'_> {
     /// Whether the data of `id` stays readable without it. Only a mirror that is answering counts:
     /// trading one silent disk for another gains nothing, and may throw away the one that returns.
     fn is_covered(&self, id: DiskId, is_good: impl Fn(Condition) -> bool) -> bool {
-        let covers = |mirror| {
-            let leaves = |it: &Move| it.disk == mirror && it.state != DiskState::Online;
-            let condition = self.evidence.condition(mirror, &self.view.disks[&mirror]);
-            condition.is_some_and(&is_good) && !self.moves.iter().any(leaves)
+        let covers = |mirror| self.covers(mirror, &is_good);
+        // Two seats can refill the others. That is better than to wait for what will not come back.
+        let is_lost = match self.evidence.condition(id, &self.view.disks[&id]) {
+            None => self.evidence.gives_up_missing,
+            Some(condition) => condition == Condition::RolledBack,
         };
-        !self.view.is_online(id) || self.view.is_covered(id, covers)
+        let seats_needed = if is_lost { 2 } else { self.view.vote_majority() };
+        let keeps_seat = |other| {
+            let is_kept = |it: &Move| it.disk == other && it.event == DiskEvent::RestartedInSeat;
+            covers(other) || is_good(Condition::Restarted) && self.moves.iter().any(is_kept)
+        };
+        self.view.has_mirrors(id, covers) && self.view.can_spare_seat(id, seats_needed, keeps_seat)
+    }
+
+    fn covers(&self, mirror: DiskId, is_good: impl Fn(Condition) -> bool) -> bool {
+        let leaves = |it: &Move| it.disk == mirror && it.state != DiskState::Online;
+        let condition = self.evidence.condition(mirror, &self.view.disks[&mirror]);
+        condition.is_some_and(is_good) && !self.moves.iter().any(leaves)
     }
 }

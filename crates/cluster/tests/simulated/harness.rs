@@ -30,7 +30,7 @@ pub const fn millis(count: u64) -> Duration {
 /// lives as they do in production, since these tests say how soon they are back.
 pub async fn start(world: &World, mut shape: Shape) -> Cluster {
     shape.settings.relapse_rest = Settings::default().relapse_rest;
-    let disks: Vec<_> = (1..=shape.disks).map(DiskId).collect();
+    let disks: Vec<_> = (shape.vote_only_disks + 1..=shape.disks).map(DiskId).collect();
     let format = |_, membership: Membership| async move {
         let pairs = disks.chunks_exact(2).map(<[_]>::to_vec).collect();
         membership.propose(Change::SetMirrorSets(pairs)).await.unwrap();

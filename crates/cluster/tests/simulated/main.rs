@@ -10,5 +10,6 @@ mod links;
 mod nodes;
 mod operations;
 mod random;
+mod seats;
 mod sick;
 mod slow;
