@@ -12,6 +12,7 @@ mod log;
 mod scrub;
 mod secrets;
 mod serve;
+mod service;
 mod status;
 mod table;
 mod top;

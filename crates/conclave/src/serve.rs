@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use conclave_cluster::{LogEnd, MissingDisks};
 use conclave_disk::{DiskServer, RESERVED_BYTES};
 use conclave_instance::{Deployment, Directory, Instance, Settings, Stop, monitor};
-use conclave_runtime::Runtime;
+use conclave_runtime::{DeviceTraits, Runtime};
 use conclave_types::{DiskId, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,7 +17,8 @@ use tracing_appender::non_blocking::WorkerGuard;
 use tracing_subscriber::EnvFilter;
 
 use crate::log::Log;
-use crate::{WrongUsage, no_such, secrets};
+use crate::service::{as_wrong_usage_if_lasting, report_ready, survive_hangups};
+use crate::{no_such, secrets};
 
 #[derive(clap::Args)]
 pub struct DiskArguments {
@@ -105,16 +106,20 @@ pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
 
     let _log = arguments.common.prepare();
     Runtime::run(1, async |runtime| {
+        survive_hangups(&runtime)?;
         let stop = stop_requested()?;
         let server = DiskServer::start(&runtime, &deployment.credentials, config, &settings).await;
-        let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()))?;
+        let server = server.with_context(|| format!("disk {} at {}", disk.id, path.display()));
+        let server = server.map_err(as_wrong_usage_if_lasting)?;
         if let Some(address) = &disk.monitor {
             monitor::serve_disk(&runtime, address, &deployment.credentials, server.header_reader())
                 .with_context(|| format!("cannot listen on {address}"))?;
         }
         let conclave_disk::Header { capacity, epoch, .. } = server.header();
         let epoch = epoch.map(|epoch| epoch.0);
-        tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, "serving");
+        let DeviceTraits { sector_bytes, engine } = server.device_traits();
+        tracing::info!(disk = %disk.id, address = %disk.address, path = %path.display(), capacity, epoch, sector_bytes, engine, "serving");
+        report_ready();
         let take_up = |new: &Deployment| {
             deployment.credentials.replace(&new.credentials);
             Ok(())
@@ -151,16 +156,6 @@ async fn until_unlinked(runtime: &Runtime, path: &Path) {
     }
 }
 
-/// A service manager must be able to tell that starting this program again cannot help.
-fn as_wrong_usage_if_lasting(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(conclave_cluster::Error::UnknownFormat(_) | conclave_cluster::Error::NeedsUpgrade) => {
-            WrongUsage(error.to_string()).into()
-        }
-        _ => error,
-    }
-}
-
 pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<()> {
     let deployment = directory.load()?;
     let own = deployment
@@ -173,6 +168,7 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
 
     let _log = arguments.common.prepare();
     Runtime::run(threads, async |runtime| {
+        survive_hangups(&runtime)?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut settings = Settings::of(&deployment.config, own);
@@ -191,9 +187,14 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         let take_up = |new: &Deployment| instance.take_up_secrets(new);
         let mut follow = std::pin::pin!(secrets::follow(&runtime, directory, &deployment, take_up));
         let mut save = std::pin::pin!(save_disks(&instance, directory, &deployment));
+        let mut is_ready = false;
         loop {
             tokio::select! {
                 biased;
+                () = instance.serves(), if !is_ready => {
+                    is_ready = true;
+                    report_ready();
+                }
                 never = &mut follow => never,
                 never = &mut save => never,
                 _ = interrupt.recv() => instance.stop(Stop::Now),

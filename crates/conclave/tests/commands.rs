@@ -216,3 +216,37 @@ fn instances_are_added_restarted_and_removed_and_mistakes_are_refused() {
     assert!(!succeed("fs ls").contains("db/redo-1"));
     succeed("check");
 }
+
+#[test]
+fn servers_tell_their_manager_when_they_serve_or_never_will_and_outlive_sighup() {
+    let cluster = Testbed::start(PROGRAM, small());
+    for process in [Process::Instance(2), Process::Disk(1)] {
+        signal(cluster.pid(process), Signal::HUP);
+        cluster
+            .await_until("it is logged", || cluster.log(process).contains("SIGHUP").then_some(()));
+    }
+
+    let path = cluster.scratch_path("notify");
+    let manager = std::os::unix::net::UnixDatagram::bind(&path).unwrap();
+    manager.set_read_timeout(Some(conclave_testbed::PATIENCE)).unwrap();
+    let start = |kind, id| {
+        let mut command = cluster.command([kind, id, "--exit-with-stdin"]);
+        command.env("NOTIFY_SOCKET", &path).env("CONCLAVE_DISK_ENGINE", "threads");
+        let child = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut message = [0; 7];
+        manager.recv(&mut message).unwrap();
+        assert_eq!(&message, b"READY=1");
+        child
+    };
+    cluster.kill_all(&[Process::Instance(1), Process::Disk(4)]);
+    let (disk, instance) = (start("disk", "4"), start("instance", "1"));
+    let status = cluster.status();
+    assert!(status.all_serve() && status.disks[3].engine.as_deref() == Some("threads"));
+    assert!(cluster.succeed(["status"]).contains("in place of io_uring"));
+    instance.wait_with_output().unwrap();
+    assert_fails(disk.wait_with_output().unwrap(), 1, "threads (no io_uring: CONCLAVE_DISK_ENGINE");
+
+    fs::write(cluster.disk_path(4), vec![1; 2 << 20]).unwrap();
+    assert_fails(cluster.run(["disk", "4"], &[]), 2, "other than a Conclave disk");
+    cluster.assert_no_crash();
+}

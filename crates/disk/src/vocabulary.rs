@@ -199,6 +199,9 @@ pub struct Header {
     pub refused_writes: u64,
     /// For how long the device has had work and finished none. Near zero however busy it is.
     pub stalled_for: Duration,
+    /// See [`conclave_runtime::DeviceTraits`].
+    pub sector_bytes: u32,
+    pub uses_io_uring: bool,
     pub counters: Counters,
 }
 

@@ -98,6 +98,11 @@ impl Instance {
         }
     }
 
+    /// Waits until some incarnation serves.
+    pub async fn serves(&self) {
+        self.phase.wait_until(|phase| matches!(phase, Phase::Serving(_))).await;
+    }
+
     /// Makes [`Instance::run`] return. A drain can be cut short, but not called off.
     pub fn stop(&self, how: Stop) {
         self.stop.update(|stop| *stop = Some(how).max(*stop));

@@ -167,6 +167,10 @@ pub struct DiskStatus {
     pub resync: Option<ResyncProgress>,
     /// For how long its device has had work and finished none.
     pub stalled_ms: f64,
+    /// `io_uring` or `threads`, if it answered.
+    pub engine: Option<String>,
+    /// The most that its device is known to write whole or not at all.
+    pub sector_bytes: Option<u32>,
     /// Since its server started.
     pub counters: conclave_disk::Counters,
 }
@@ -453,6 +457,8 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         headroom_bytes: usage.map_or(0, |usage| usage.headroom_bytes),
         resync: usage.and_then(|usage| usage.resync),
         stalled_ms: answer.map_or(0.0, |header| milliseconds(header.stalled_for)),
+        engine: answer.ok().map(|it| if it.uses_io_uring { "io_uring" } else { "threads" }.into()),
+        sector_bytes: answer.ok().map(|header| header.sector_bytes),
         counters: answer.map(|header| header.counters).unwrap_or_default(),
     }
 }

@@ -21,6 +21,15 @@ pub enum Durability {
     Durable,
 }
 
+/// What an operator should know of a device.
+#[derive(Clone, Debug)]
+pub struct DeviceTraits {
+    /// The most that it is known to write whole or not at all.
+    pub sector_bytes: u32,
+    /// `io_uring`, or else what does its I/O, and why.
+    pub engine: String,
+}
+
 /// Storage addressed in bytes. Offsets and lengths are multiples of [`conclave_types::BLOCK_SIZE`]
 /// and lie within the device; others fail with [`io::ErrorKind::InvalidInput`].
 ///
@@ -29,6 +38,10 @@ pub enum Durability {
 pub trait BlockDevice: Send + Sync {
     /// The device's size in bytes.
     fn size(&self) -> u64;
+
+    fn traits(&self) -> DeviceTraits {
+        DeviceTraits { sector_bytes: 512, engine: "simulated".into() }
+    }
 
     fn read(&self, offset: u64, length: usize) -> DeviceFuture<Bytes>;
 

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 pub use bug::Bug;
-pub use device::{BlockDevice, Device, DeviceFuture, Durability};
+pub use device::{BlockDevice, Device, DeviceFuture, DeviceTraits, Durability};
 use host::Host;
 pub use network::{Listener, ReadHalf, Stream, WriteHalf};
 use scope::TaskSet;

@@ -17,5 +17,5 @@ pub use key::{Direction, KeyBuffer, KeyRange, common_prefix_length, key_after};
 pub use level::Level;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 
-/// The unit that a disk writes whole or not at all, in bytes.
+/// The unit in which disks are read and written, in bytes. A power cut may tear one between its sectors.
 pub const BLOCK_SIZE: usize = 4096;

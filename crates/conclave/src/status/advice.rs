@@ -77,6 +77,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
     lines.extend(about_certificates(status, now));
+    lines.extend(about_engines(status));
     lines.extend(about_evictions(status, now));
     lines.extend(status.rebalancing.iter().map(crate::disks::describe));
     if status.disks_have_changed && status.rebalancing.is_none() {
@@ -300,6 +301,14 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
         )
     });
     failing.chain(full).chain(behind).collect()
+}
+
+fn about_engines(status: &Status) -> Option<String> {
+    let slower = status.disks.iter().filter(|disk| disk.engine.as_deref() == Some("threads"));
+    let disks = Vec::from_iter(slower.map(|disk| disk.id.to_string())).join(", ");
+    (!disks.is_empty()).then(|| {
+        format!("These disks use threads in place of io_uring, which costs more; their logs say why: {disks}.")
+    })
 }
 
 fn about_certificates(status: &Status, now: SystemTime) -> Option<String> {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_runtime::{Bug, Device, Instant, Runtime};
+use conclave_runtime::{Bug, Device, DeviceTraits, Instant, Runtime};
 use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::codec::encode;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
@@ -42,6 +42,7 @@ pub(super) struct ControlLane {
     gate: Gate,
     /// The device's separate queue.
     device: Device,
+    pub traits: DeviceTraits,
     /// Held from reading the state until its successor is durable.
     superblock: tokio::sync::Mutex<Superblock>,
     pub sentry: Sentry,
@@ -88,6 +89,7 @@ impl ControlLane {
             runtime,
             settings,
             gate,
+            traits: device.traits(),
             device,
             sentry: superblock.sentry(),
             superblock: tokio::sync::Mutex::new(superblock),
@@ -252,6 +254,8 @@ impl ControlLane {
             recorded: memory.state.recorded,
             refused_writes: status.refused_writes,
             stalled_for: self.gate.stalled_for().max(storing_for.unwrap_or_default()),
+            sector_bytes: self.traits.sector_bytes,
+            uses_io_uring: self.traits.engine == "io_uring",
             counters: status.counters,
         }
     }

@@ -127,6 +127,10 @@ impl DiskServer {
         &self.address
     }
 
+    pub fn device_traits(&self) -> &conclave_runtime::DeviceTraits {
+        &self.control.traits
+    }
+
     pub fn header(&self) -> Header {
         self.control.header()
     }

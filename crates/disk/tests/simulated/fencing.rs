@@ -102,6 +102,41 @@ fn an_acknowledged_fence_survives_a_torn_successor_or_a_damaged_copy() {
     });
 }
 
+/// A power cut leaves any sectors of the copy that is being written. The other is old, or new already.
+#[test]
+fn votes_and_fences_survive_sectors_that_tear() {
+    const COPY: usize = 256 << 10;
+    simulate(0..48, |world| async move {
+        let (rig, boot) = Rig::open(&world).await;
+        let bytes = |byte| Bytes::from(vec![byte; world.random_in(600..6000) as usize]);
+        let fence = |epoch| FenceRecord { payload: bytes(epoch as u8), ..record(epoch, &[TWO]) };
+        let ballot = |round| conclave_disk::Ballot { epoch: Epoch(3), round, proposer: 1 };
+        let look = async || {
+            let survey = rig.control.survey().await.unwrap();
+            ((survey.record, survey.register), rig.drive.peek(0, 8 * BLOCK_SIZE))
+        };
+        rig.control.fence(boot, fence(2), true).await.unwrap();
+        assert!(rig.control.accept(boot, ballot(1), bytes(4)).await.unwrap().granted);
+        let (before, old) = look().await;
+        match world.seed() % 2 {
+            0 => drop(rig.control.fence(boot, fence(3), true).await.unwrap()),
+            _ => drop(rig.control.accept(boot, ballot(2), bytes(5)).await.unwrap()),
+        }
+        let (after, new) = look().await;
+        rig.server.cut_power();
+
+        let (torn, was_first) = (*world.choose(&[0, COPY]), world.seed() % 4 < 2);
+        rig.drive.poke((COPY - torn) as u64, if was_first { &old } else { &new });
+        for at in (0..old.len()).step_by(512).filter(|_| world.chance(0.5)) {
+            rig.drive.poke((torn + at) as u64, &old[at..at + 512]);
+        }
+        rig.power_cycle().await;
+        let (found, _) = look().await;
+        assert!(before != after && (found == after || was_first && found == before));
+        rig.fence(4, &[TWO]).await.unwrap();
+    });
+}
+
 /// Whoever tidies up after a member takes what every copy shows for durable.
 #[test]
 fn what_a_fenced_member_left_readable_survives_a_power_cut() {

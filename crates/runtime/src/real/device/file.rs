@@ -1,18 +1,20 @@
 //! The blocking operations on a file or block device.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut, Seek};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use conclave_types::BLOCK_SIZE;
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Aligned, Direction, Transfer};
 use crate::Durability;
 
+const SECTOR_BYTES_MIN: u32 = 512;
 const ZEROING_BYTES: u64 = 1 << 20;
 const LOCK_ATTEMPTS: u32 = 300;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
@@ -26,10 +28,7 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
         }
         fs::create_dir_all(directory)?;
     }
-    let mut options = OpenOptions::new();
-    let mut file =
-        options.read(true).write(true).create(create_size.is_some()).mode(0o600).open(path)?;
-    lock(&file)?;
+    let mut file = claim(path, create_size.is_some())?;
     // Through the cache, a block whose write-back has failed stays readable, and passes for durable.
     rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).map_err(|error| {
         let why = format!("it has no direct I/O ({error}); use a block device, or ext4 or XFS");
@@ -43,6 +42,25 @@ pub(super) fn open(path: &Path, create_size: Option<u64>) -> io::Result<(File, u
         size = create_size;
     }
     Ok((file, size))
+}
+
+/// What direct I/O must be aligned to is the device's sector. Where that is not told, the least is assumed.
+pub(super) fn sector_bytes(file: &File) -> io::Result<u32> {
+    let of_file = || rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    let told = match file.metadata()?.file_type().is_block_device() {
+        true => rustix::fs::ioctl_blksszget(file)?,
+        false => of_file().map_or(0, |it| it.stx_dio_offset_align),
+    };
+    check_sector(told.max(SECTOR_BYTES_MIN))
+}
+
+/// A larger sector would hold several blocks, and a write of one could tear the others.
+fn check_sector(bytes: u32) -> io::Result<u32> {
+    if BLOCK_SIZE.is_multiple_of(bytes as usize) {
+        return Ok(bytes);
+    }
+    let why = format!("its sectors have {bytes} bytes; format it with 512 or {BLOCK_SIZE}");
+    Err(io::Error::new(io::ErrorKind::Unsupported, why))
 }
 
 pub(super) fn open_cached(path: &Path) -> io::Result<File> {
@@ -61,11 +79,25 @@ pub(super) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> bool
 
 /// The writes of a killed process can outlive it in the kernel. They keep its open file alive, and
 /// with it this lock, so whoever gets the lock knows that they have all finished.
-fn lock(file: &File) -> io::Result<()> {
+fn claim(path: &Path, create: bool) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).mode(0o600);
+    match path.metadata().is_ok_and(|it| it.file_type().is_block_device()) {
+        // The lock covers only this node of the device. This covers all, and refuses one that is mounted.
+        true => options.custom_flags(libc::O_EXCL),
+        false => options.create(create),
+    };
     for _ in 0..LOCK_ATTEMPTS {
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
-            outcome => return Ok(outcome?),
+        match options.open(path).and_then(|file| Ok(file.try_lock().map(|()| file)?)) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::WouldBlock | io::ErrorKind::ResourceBusy
+                ) =>
+            {
+                std::thread::sleep(LOCK_PAUSE);
+            }
+            outcome => return outcome,
         }
     }
     Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"))
@@ -130,6 +162,13 @@ pub(super) fn holds_data(file: &File, offset: u64, length: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_sectors_that_divide_a_block_are_accepted() {
+        let accepted = [512, 520, 4096, 8192].map(|bytes| check_sector(bytes).is_ok());
+        assert_eq!(accepted, [true, false, true, false]);
+        assert!(sector_bytes(&tempfile::tempfile().unwrap()).unwrap() >= SECTOR_BYTES_MIN);
+    }
 
     #[test]
     fn a_file_without_direct_io_is_refused() {

@@ -18,7 +18,7 @@ use conclave_types::BLOCK_SIZE;
 use tokio::runtime::Handle;
 
 use self::ring::Ring;
-use crate::{BlockDevice, Device, DeviceFuture, Durability};
+use crate::{BlockDevice, Device, DeviceFuture, DeviceTraits, Durability};
 
 /// Set this variable to `threads` to do without io_uring.
 const ENGINE_VARIABLE: &str = "CONCLAVE_DISK_ENGINE";
@@ -27,10 +27,19 @@ const ENGINE_VARIABLE: &str = "CONCLAVE_DISK_ENGINE";
 pub(super) fn open(handle: Handle, path: &Path, create_size: Option<u64>) -> io::Result<Device> {
     let (file, size) = file::open(path, create_size)?;
     let file = Arc::new(file);
-    let wants_ring = std::env::var_os(ENGINE_VARIABLE).is_none_or(|engine| engine != "threads");
-    let ring = wants_ring.then(|| Ring::start(&handle, file.clone()).ok()).flatten();
+    let ring = match std::env::var_os(ENGINE_VARIABLE) {
+        Some(engine) if engine == "threads" => {
+            Err(io::Error::other(format!("{ENGINE_VARIABLE} says so")))
+        }
+        _ => Ring::start(&handle, file.clone()),
+    };
+    let engine = match &ring {
+        Ok(_) => "io_uring".into(),
+        Err(why) => format!("threads (no io_uring: {why})"),
+    };
+    let traits = DeviceTraits { sector_bytes: file::sector_bytes(&file)?, engine };
     let cached = Arc::new(file::open_cached(path)?);
-    Ok(Arc::new(RealDevice { file, cached, size, handle, ring }))
+    Ok(Arc::new(RealDevice { file, cached, size, handle, traits, ring: ring.ok() }))
 }
 
 struct RealDevice {
@@ -39,6 +48,7 @@ struct RealDevice {
     cached: Arc<File>,
     size: u64,
     handle: Handle,
+    traits: DeviceTraits,
     ring: Option<Ring>,
 }
 
@@ -67,6 +77,10 @@ impl RealDevice {
 impl BlockDevice for RealDevice {
     fn size(&self) -> u64 {
         self.size
+    }
+
+    fn traits(&self) -> DeviceTraits {
+        self.traits.clone()
     }
 
     fn read(&self, offset: u64, length: usize) -> DeviceFuture<Bytes> {
@@ -109,7 +123,14 @@ impl BlockDevice for RealDevice {
     /// The pool starts a thread whenever none is idle, so nothing sent to it waits for the ring.
     fn separate_queue(&self) -> Option<Device> {
         let (file, cached, handle) = (self.file.clone(), self.cached.clone(), self.handle.clone());
-        Some(Arc::new(Self { file, cached, size: self.size, handle, ring: None }))
+        Some(Arc::new(Self {
+            file,
+            cached,
+            size: self.size,
+            handle,
+            traits: self.traits(),
+            ring: None,
+        }))
     }
 }
 

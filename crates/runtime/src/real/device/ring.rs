@@ -30,7 +30,13 @@ pub(super) struct Ring(mpsc::UnboundedSender<Job>);
 impl Ring {
     pub fn start(handle: &Handle, file: Arc<File>) -> io::Result<Self> {
         let _entered = handle.enter();
-        let ring = IoUring::builder().setup_coop_taskrun().build(ENTRIES as u32)?;
+        let ring = IoUring::builder().setup_coop_taskrun().build(ENTRIES as u32);
+        // Linux has that flag only from 5.19 on.
+        let ring = ring.or_else(|_| IoUring::new(ENTRIES as u32))?;
+        // This came with the operations `Read` and `Write`, in 5.6.
+        if !ring.params().is_feature_rw_cur_pos() {
+            return Err(io::Error::other("the kernel is too old"));
+        }
         #[expect(unsafe_code, reason = "the only way to wait on a foreign descriptor")]
         // SAFETY: the ring owns its descriptor, and is never replaced inside the `AsyncFd`.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
