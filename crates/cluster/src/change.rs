@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use conclave_disk::BootId;
-use conclave_types::{DiskId, Epoch};
+use conclave_types::{DiskId, Epoch, Level, NodeId};
 
 use crate::evidence::{Condition, DiskEvidence};
 use crate::record::Record;
@@ -53,6 +53,11 @@ pub enum Change {
     RemoveDisk(DiskId),
     /// An odd number of disks in the group.
     SetVoteDisks(BTreeSet<DiskId>),
+    /// For good. Refused unless `instances` are members, every disk answers, and all support `level`.
+    RaiseLevel {
+        level: Level,
+        instances: BTreeSet<NodeId>,
+    },
 }
 
 /// Why a change cannot be made.
@@ -88,6 +93,10 @@ pub enum Refusal {
     RootTooLarge(usize),
     #[error("the cluster's record has no room for more disks, or for addresses so long")]
     NoRoom,
+    #[error("instance {0} is not running a release that has level {1}; start one, or remove it")]
+    InstanceLacksLevel(NodeId, Level),
+    #[error("disk {0} is not in use with a release that has level {1}; start one, or remove it")]
+    DiskLacksLevel(DiskId, Level),
 }
 
 impl Change {
@@ -121,6 +130,9 @@ impl Change {
             }
             Self::RemoveDisk(disk) => remove_disk(draft, disk),
             Self::SetVoteDisks(ref disks) => set_vote_disks(draft, disks),
+            Self::RaiseLevel { level, ref instances } => {
+                raise_level(draft, evidence, level, instances)
+            }
         }
     }
 }
@@ -268,6 +280,33 @@ fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Re
     draft.former_vote_disks = draft.view.vote_disks().collect();
     draft.view = moved;
     draft.note(Event::VoteDisksChanged);
+    Ok(())
+}
+
+fn raise_level(
+    draft: &mut Record,
+    evidence: &DiskEvidence,
+    level: Level,
+    instances: &BTreeSet<NodeId>,
+) -> Result<(), Refusal> {
+    let view = &draft.view;
+    if view.level >= level {
+        return Ok(());
+    }
+    for &node in instances.iter().chain(view.members.iter().map(|member| &member.node)) {
+        if view.member_on(node).is_none() || draft.seats[&node].newest_level < level {
+            return Err(Refusal::InstanceLacksLevel(node, level));
+        }
+    }
+    for (&id, disk) in &view.disks {
+        let server =
+            evidence.present(id).filter(|shown| disk.in_group() && shown.boot == disk.boot);
+        if server.is_none_or(|shown| shown.newest_level < level) {
+            return Err(Refusal::DiskLacksLevel(id, level));
+        }
+    }
+    draft.view.level = level;
+    draft.note(Event::LevelRaised(level));
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_disk::{BootId, Stamp};
-use conclave_types::{DiskId, Epoch};
+use conclave_types::{DiskId, Epoch, Level};
 
 use crate::record::{Seat, Token};
 use crate::report::{Contact, Lane, Report};
@@ -109,6 +109,7 @@ pub(crate) struct Shown {
     pub device_failed: bool,
     /// For how long its device has had work and finished none.
     pub stalled_for: Duration,
+    pub newest_level: Level,
 }
 
 /// How a disk that answers compares with what the record says of it.

@@ -39,7 +39,8 @@
 //! 12. Every online disk holds every note that was raised ([`Membership::raise_notes`]), unless it has lost
 //!     that write. A disk is given those that it missed before it comes online.
 //! 13. Each vote disk has one seat, which says when it last left, came online or moved ([`View::seats`]).
-//! 14. The level never falls, and a record is written in the format of its own level.
+//! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
+//!     member and disk supports the new one. From then on no other program is admitted, or heard as a disk.
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
@@ -162,6 +163,10 @@ pub enum Error {
     DiskBehind(DiskId),
     #[error("instance {0} is still running")]
     StillRunning(NodeId),
+    #[error(transparent)]
+    Outdated(#[from] conclave_transport::Outdated),
+    #[error("most disk servers are like that of disk {0}: {1}")]
+    OtherRelease(DiskId, conclave_transport::OtherRelease),
     #[error("the epoch record is damaged: {0}")]
     DamagedRecord(Malformed),
     #[error("disk {disk} does not answer: {source}")]

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use conclave_disk::{Endpoint, Note, Notes, Stamp, Topic};
 use conclave_mesh::Mesh;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_transport::Credentials;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 
 use crate::agent::Agent;
+use crate::evidence::DiskEvidence;
 use crate::record::Record;
 use crate::waits::{DiskWait, Need, Waiting};
 use crate::{Change, Config, EpochSummary, Error, Evicted, ProposeError, Settings, Timing, View};
@@ -153,7 +154,17 @@ impl Membership {
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
-        self.agent().amend(move |draft, evidence| change.apply(draft, evidence)).await
+        let is_hasty = self.agent().runtime.planted(Bug::FinalizeIgnoresDisks);
+        let edit = move |draft: &mut Record, evidence: &DiskEvidence| match &change {
+            Change::RaiseLevel { level, .. } if is_hasty => {
+                let mut evidence = evidence.clone();
+                let servers = evidence.sightings.values_mut().flat_map(|it| &mut it.shown);
+                servers.for_each(|shown| shown.newest_level = *level);
+                change.apply(draft, &evidence)
+            }
+            _ => change.apply(draft, evidence),
+        };
+        self.agent().amend(edit).await
     }
 
     /// Gives the notes to `disk`, which is about to come online (invariant 12).

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_disk::{ControlClient, Endpoint, FenceRecord, Header, Slot, Survey};
 use conclave_runtime::Runtime;
-use conclave_types::{DiskId, Incarnation, Member, NodeId, codec};
+use conclave_types::{DiskId, Incarnation, Level, Member, NodeId, codec};
 use futures::future::join_all;
 
 use crate::evidence::{Condition, Shown};
@@ -42,6 +42,8 @@ pub struct NodeStatus {
     pub heartbeat_latency: Option<Duration>,
     /// How some member finds it slow, or how it was when it was last evicted.
     pub slowness: Option<Slowness>,
+    /// The highest that the program of that incarnation supports.
+    pub newest_level: Option<Level>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -228,6 +230,7 @@ fn node_status(
         state,
         incarnation: seat.map(|seat| seat.member.incarnation).unwrap_or_default(),
         slowness: suspected.or_else(|| slowness_at_eviction(record?, seat?.member)),
+        newest_level: seat.map(|seat| seat.newest_level),
         heartbeat_latency: beat.map(|(_, report)| report.vote_latency),
     }
 }

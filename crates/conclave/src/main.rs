@@ -5,6 +5,7 @@ mod backup;
 mod check;
 mod disks;
 mod files;
+mod finalize;
 mod init;
 mod instances;
 mod local;
@@ -114,6 +115,9 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
+    /// Take the cluster to this release.
+    #[command(subcommand)]
+    Upgrade(finalize::Step),
     /// Change the certificates, the cluster key or the administrator's password, while all serves.
     #[command(subcommand)]
     Secrets(secrets::Command),
@@ -183,6 +187,9 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Restore(choice) => backup::restore(directory, &choice),
         Command::Scrub(arguments) => {
             block_on(async |it| scrub::run(it, directory, arguments).await)
+        }
+        Command::Upgrade(finalize::Step::Finalize) => {
+            block_on(async |it| finalize::run(it, directory).await)
         }
         Command::Secrets(command) => {
             block_on(async |it| secrets::run(it, directory, command).await)

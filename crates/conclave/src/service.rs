@@ -30,12 +30,15 @@ pub fn survive_hangups(runtime: &Runtime) -> io::Result<()> {
 
 /// Gives exit code 2 to an error with which starting the same program again cannot help.
 pub fn as_wrong_usage_if_lasting(error: anyhow::Error) -> anyhow::Error {
-    use conclave_cluster::Error::{NeedsUpgrade, UnknownFormat};
+    use conclave_cluster::Error::{NeedsUpgrade, OtherRelease, Outdated, UnknownFormat};
     let is_lasting = match error.downcast_ref() {
         Some(StartError::Listen { .. }) => false,
         Some(StartError::Device(error)) => error.kind() == io::ErrorKind::Unsupported,
         Some(_) => true,
-        None => matches!(error.downcast_ref(), Some(UnknownFormat(_) | NeedsUpgrade)),
+        None => matches!(
+            error.downcast_ref(),
+            Some(UnknownFormat(_) | NeedsUpgrade | Outdated(_) | OtherRelease(..))
+        ),
     };
     if is_lasting { WrongUsage(format!("{error:#}")).into() } else { error }
 }

@@ -41,6 +41,13 @@ fn every_promise_holds_while_runs_are_written_and_freed() {
     assert!(verdict.findings.is_empty());
 }
 
+#[test]
+fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized() {
+    let verdict = run(&Round::new(&[Fault::UpgradeBackAndFinalize]));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
 /// Whether a bug does harm in one round is a matter of timing, so it is given a few.
 fn assert_caught(bug: Bug, faults: &[Fault], claim: Claim) {
     assert_caught_in(&Round::new(faults), bug, claim);

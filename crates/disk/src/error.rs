@@ -53,6 +53,8 @@ pub enum Error {
     /// The disk does not say this itself: it never looks inside a record.
     #[error("it holds another database, or another history of this one")]
     OtherHistory,
+    #[error(transparent)]
+    OtherRelease(conclave_transport::OtherRelease),
 }
 
 impl Error {
@@ -65,6 +67,7 @@ impl From<conclave_transport::Error> for Error {
     fn from(error: conclave_transport::Error) -> Self {
         match error {
             conclave_transport::Error::TimedOut => Self::Silent,
+            conclave_transport::Error::OtherRelease(other) => Self::OtherRelease(other),
             other => Self::Unreachable(other.to_string()),
         }
     }
@@ -91,6 +94,8 @@ pub enum StartError {
     Damaged,
     #[error("the disk has format version {0}, which this version of Conclave does not know")]
     UnknownVersion(u32),
+    #[error(transparent)]
+    Outdated(#[from] conclave_transport::Outdated),
     #[error("the device belongs to another cluster")]
     OtherCluster,
     #[error("the device is disk {found} of this cluster, not disk {expected}")]

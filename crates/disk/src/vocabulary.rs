@@ -103,7 +103,7 @@ pub struct Reading {
 }
 
 /// Numbers that only rise, the first counting most. A disk keeps them as a witness of writes that went
-/// to other disks, and never looks inside.
+/// to other disks, and reads only its level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Note(pub [u64; 3]);
 
@@ -199,6 +199,8 @@ pub struct Header {
     pub refused_writes: u64,
     /// For how long the device has had work and finished none. Near zero however busy it is.
     pub stalled_for: Duration,
+    /// The highest that its server supports.
+    pub newest_level: conclave_types::Level,
     /// See [`conclave_runtime::DeviceTraits`].
     pub sector_bytes: u32,
     pub uses_io_uring: bool,

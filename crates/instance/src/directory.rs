@@ -17,7 +17,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_transport::{Credentials, Secret, Tls};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, Issuer, KeyPair,
@@ -54,6 +54,9 @@ pub enum DirectoryError {
 pub struct Directory(PathBuf);
 
 impl Directory {
+    /// If this is set, a test build poses as the next release. Any other build ignores it.
+    pub const NEXT_RELEASE_VARIABLE: &str = "CONCLAVE_POSE_AS_NEXT_RELEASE";
+
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
     }
@@ -155,6 +158,9 @@ impl Directory {
             }
             server_identity =
                 Some(ServerIdentity { certificate_pem: server, key_pem: read("server.key")? });
+        }
+        if Bug::CAN_BE_PLANTED && std::env::var_os(Self::NEXT_RELEASE_VARIABLE).is_some() {
+            credentials = credentials.posing_as(conclave_types::Level::CURRENT.next());
         }
         let password = read("password")?;
         let secrets_digest = digest(&SHA256, all.as_bytes()).as_ref().try_into().expect("32 bytes");

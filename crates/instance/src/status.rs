@@ -14,7 +14,8 @@ use conclave_cluster::{
 };
 use conclave_runtime::{Runtime, Watched};
 use conclave_storage::{DiskUsage, Rebalancing, ResyncProgress};
-use conclave_types::{DiskId, Epoch, Incarnation, Member, NodeId};
+use conclave_transport::Offer;
+use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId};
 use futures::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ use crate::{Deployment, Stack};
 pub struct Status {
     /// Zero if no disk that answered has been formatted. Absent if nothing that knows it answered.
     pub epoch: Option<Epoch>,
+    /// Selects the formats and the protocol. Absent unless a disk showed the epoch.
+    pub level: Option<Level>,
     pub control: Option<NodeId>,
     /// Absent when `epoch` is.
     pub formatted: Option<bool>,
@@ -75,6 +78,10 @@ pub struct InstanceStatus {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
     pub sql: Address,
+    /// The highest that its program supports, if it is running.
+    pub newest_level: Option<Level>,
+    /// Which release it runs, if this program cannot talk to that.
+    pub other_release: Option<String>,
     /// How long a majority of the vote disks took to answer its last heartbeat.
     pub heartbeat_ms: Option<f64>,
     /// How it is slower than the others. If it is no member, that is why it is kept out.
@@ -155,6 +162,10 @@ pub struct DiskStatus {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub path: Option<PathBuf>,
     pub failure_group: u16,
+    /// The highest that its program supports, if it is running.
+    pub newest_level: Option<Level>,
+    /// Which release it runs, if this program cannot talk to that.
+    pub other_release: Option<String>,
     /// Why it did not answer, if it did not.
     pub unreachable: Option<String>,
     /// It has restarted without what it is known to have held, and no epoch has taken it back yet.
@@ -221,6 +232,7 @@ impl Status {
         let disk_waits = disk_waits.chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work));
         Ok(Self {
             epoch,
+            level: seen.view.as_ref().map(|view| view.level),
             control: seen
                 .view
                 .as_ref()
@@ -294,8 +306,10 @@ fn is_serving(
     (!may_serve).then_some(false)
 }
 
+/// One that this program cannot talk to says as little.
 fn is_silent(seen: &Observation, disk: DiskId) -> bool {
-    matches!(seen.disks[&disk], Err(conclave_disk::Error::Silent))
+    use conclave_disk::Error::{OtherRelease, Silent};
+    matches!(seen.disks[&disk], Err(Silent | OtherRelease(_)))
 }
 
 /// Whether the disk was silent, and may be in use for all that the others say.
@@ -345,8 +359,8 @@ fn wait_of_a_restarted_disk(seen: &Observation) -> Option<DiskWait> {
     (!missing.is_empty()).then(|| DiskWait { need: Need::LogEnd, disks: Vec::from_iter(missing) })
 }
 
-/// An instance that was silent is absent, and one that could not be reached has no report.
-type Reports = BTreeMap<NodeId, Option<Report>>;
+/// An instance that was silent is absent, and one that could not be reached has no report, but perhaps a release.
+type Reports = BTreeMap<NodeId, Result<Report, Option<Offer>>>;
 
 /// While an instance is silent the disks are asked again and again. So their word is fresh, and the
 /// wait ends as soon as they say that it has been evicted.
@@ -358,7 +372,11 @@ async fn ask_everyone(
     let (instances, cluster) = (&deployment.config.instances, deployment.cluster_config(settings));
     let (reports, deadline) = (Watched::new(Reports::new()), runtime.now() + settings.suspicion);
     let ask = async |instance: &InstanceConfig| {
-        let report = ask_for_report(runtime, deployment, instance).await.ok();
+        let report =
+            ask_for_report(runtime, deployment, instance).await.map_err(|error| match error {
+                conclave_transport::Error::OtherRelease(other) => Some(other.theirs),
+                _ => None,
+            });
         reports.update(|reports| reports.insert(instance.id, report));
     };
     let observing = async {
@@ -390,20 +408,19 @@ fn instance_status(
     let last = Member { node: instance.id, incarnation: node.incarnation };
     let member = seen.view.as_ref().is_some_and(|view| view.contains(last));
     let state = match (report, node.state) {
-        (Some(Some(report)), _) if member && report.serving && report.member == Some(last) => {
+        (Some(Ok(report)), _) if member && report.serving && report.member == Some(last) => {
             InstanceState::Serving
         }
-        (Some(Some(report)), _) if report.serving && are_votes_unheard(seen) => {
+        (Some(Ok(report)), _) if report.serving && are_votes_unheard(seen) => {
             InstanceState::Serving
         }
-        (Some(Some(report)), _) if report.draining => InstanceState::Draining,
+        (Some(Ok(report)), _) if report.draining => InstanceState::Draining,
+        (Some(Err(Some(_))), _) => InstanceState::Unknown,
         (None, NodeState::Down) if are_votes_unheard(seen) => InstanceState::Unknown,
         (_, NodeState::Evicted) => InstanceState::Evicted,
-        (Some(Some(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
+        (Some(Ok(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
         // If all are silent, none may be left to evict it.
-        (None, NodeState::Member) if reports.values().all(Option::is_none) => {
-            InstanceState::Unknown
-        }
+        (None, NodeState::Member) if reports.values().all(Result::is_err) => InstanceState::Unknown,
         // Perhaps only this command is cut off from it. If not, it will soon be evicted.
         (None, NodeState::Member) => InstanceState::Serving,
         (None, NodeState::Down) if !member && node.incarnation > Incarnation(0) => {
@@ -418,13 +435,15 @@ fn instance_status(
         member,
         pid: None,
         sql: instance.sql.clone(),
+        newest_level: node.newest_level.filter(|_| node.state == NodeState::Member),
+        other_release: report.and_then(|report| *report.as_ref().err()?).map(|it| it.to_string()),
         heartbeat_ms: node
             .heartbeat_latency
             .filter(|_| state != InstanceState::Evicted)
             .map(milliseconds),
         slow: node.slowness.filter(|_| state != InstanceState::Down),
-        progress: report.and_then(|report| report.as_ref()?.progress),
-        activity: report.and_then(|report| report.as_ref()?.activity.clone()),
+        progress: report.and_then(|report| report.as_ref().ok()?.progress),
+        activity: report.and_then(|report| report.as_ref().ok()?.activity.clone()),
     }
 }
 
@@ -449,6 +468,11 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         address: disk.address.clone(),
         path: None,
         failure_group: recorded.map_or(disk.failure_group, |recorded| recorded.failure_group),
+        newest_level: answer.ok().map(|header| header.newest_level),
+        other_release: match answer {
+            Err(conclave_disk::Error::OtherRelease(other)) => Some(other.theirs.to_string()),
+            _ => None,
+        },
         unreachable: answer.err().map(ToString::to_string),
         blank_or_old: seen.blank_or_old.contains(&disk.id),
         capacity_bytes: answer

@@ -12,7 +12,7 @@ use conclave_disk::DiskServer;
 use conclave_pages::testing::Setup;
 use conclave_simulator::{Drive, Process, World};
 use conclave_transport::Credentials;
-use conclave_types::{ClusterId, NodeId};
+use conclave_types::{ClusterId, Level, NodeId};
 use parking_lot::Mutex;
 
 use crate::config::{DiskConfig, Layout};
@@ -163,6 +163,18 @@ impl SimulatedCluster {
         changed.start_instance(NodeId(id));
     }
 
+    /// Kills a process, and starts it as a release that has the levels up to `newest_level`.
+    pub fn install(&self, process: &Process, newest_level: Level) {
+        let mut release = self.clone();
+        release.deployment.credentials = self.deployment.credentials.posing_as(newest_level);
+        process.kill();
+        let config = &self.deployment.config;
+        let disk = config.disks.iter().find(|it| self.disk(it.id.0) == *process);
+        let instance = config.instances.iter().find(|it| self.node(it.id.0) == *process);
+        disk.inspect(|disk| release.start_disk(disk));
+        instance.inspect(|instance| release.start_instance(instance.id));
+    }
+
     fn start_instance(&self, node: NodeId) {
         let parts = (self.deployment.clone(), self.settings.clone(), self.instances.clone());
         self.node(node.0).start(move |runtime| {
@@ -172,8 +184,13 @@ impl SimulatedCluster {
                     Instance::new(&runtime, &deployment, node, settings).expect("free ports"),
                 );
                 instances.lock().insert(node, Arc::downgrade(&instance));
-                if let Err(error) = instance.run().await {
-                    panic!("instance {node} gave up: {error:#}");
+                use conclave_cluster::Error::{OtherRelease, Outdated};
+                let Err(error) = instance.run().await else { return };
+                match error.downcast_ref() {
+                    Some(OtherRelease(..) | Outdated(_)) => {
+                        runtime.probe("instance: refused as too old")
+                    }
+                    _ => panic!("instance {node} gave up: {error:#}"),
                 }
             }
         });

@@ -35,6 +35,8 @@ bugs! {
     ConfirmWithoutAsking,
     /// Any answer of a vote disk counts as contact, even if the disk is blank.
     BlankVoteDisksCount,
+    /// The level is raised although a disk server does not support it.
+    FinalizeIgnoresDisks,
 
     // Storage.
     /// Extents cut off a file are freed without waiting for the members that may write to them.

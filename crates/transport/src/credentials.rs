@@ -4,7 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use conclave_types::ClusterId;
+use conclave_runtime::Bug;
+use conclave_types::{ClusterId, Level};
 use parking_lot::Mutex;
 use ring::hmac;
 use rustls::pki_types::pem::{self, PemObject};
@@ -14,14 +15,20 @@ use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::{Offer, Outdated};
+
 /// The random bytes that every process of a cluster holds.
 pub type Secret = [u8; 32];
 
-/// A cluster's identity and secrets. Cheap to clone, and all clones see a [`Credentials::replace`].
+/// A cluster's identity and secrets, and the levels that this process offers. Cheap to clone, and all
+/// clones see a [`Credentials::replace`] or a [`Credentials::follow`].
 #[derive(Clone)]
 pub struct Credentials {
     cluster: ClusterId,
     current: Arc<Mutex<Arc<Keys>>>,
+    /// The cluster is known to have reached it.
+    oldest_level: Arc<Mutex<Level>>,
+    newest_level: Level,
 }
 
 #[derive(Clone)]
@@ -44,7 +51,35 @@ impl Credentials {
     }
 
     fn of(cluster: ClusterId, keys: Keys) -> Self {
-        Self { cluster, current: Arc::new(Mutex::new(keys.into())) }
+        let (oldest_level, newest_level) = (Arc::new(Mutex::new(Level::CURRENT)), Level::CURRENT);
+        Self { cluster, current: Arc::new(Mutex::new(keys.into())), oldest_level, newest_level }
+    }
+
+    /// Those of another process, whose program has the levels up to `newest_level`. Only a test build may
+    /// pose as a later release.
+    #[must_use]
+    pub fn posing_as(&self, newest_level: Level) -> Self {
+        assert!(Bug::CAN_BE_PLANTED || newest_level == Level::CURRENT, "this is no test build");
+        Self { newest_level, ..Self::of(self.cluster, Keys::clone(&self.keys())) }
+    }
+
+    /// The highest that this process can work at.
+    pub fn newest_level(&self) -> Level {
+        self.newest_level
+    }
+
+    /// Takes the level of a decided epoch record. Later handshakes offer none below it.
+    pub fn follow(&self, level: Level) -> Result<(), Outdated> {
+        if level > self.newest_level {
+            return Err(Outdated { level, ours: self.offer() });
+        }
+        let mut oldest = self.oldest_level.lock();
+        *oldest = level.max(*oldest);
+        Ok(())
+    }
+
+    pub(crate) fn offer(&self) -> Offer {
+        Offer::of(*self.oldest_level.lock(), self.newest_level)
     }
 
     /// Requires mutual TLS on every connection, made or accepted.

@@ -1,8 +1,8 @@
 //! How a connection starts.
 //!
 //! ```text
-//! caller: "CONCLAVE" version:u16 purpose:u8 tls:u8 cluster:u64 nonce:8 pass:8    (the greeting)
-//! callee: "CONCLAVE" version:u16 verdict:u8 nonce:16                       (the challenge)
+//! caller: "CONCLAVE" offer:2 purpose:u8 tls:u8 cluster:u64 nonce:8 pass:8    (the greeting)
+//! callee: "CONCLAVE" offer:2 verdict:u8 nonce:16                       (the challenge)
 //!         -- the TLS handshake, if both want it --
 //! caller: rest:8 HMAC(secret, "caller" greeting challenge rest), for each of its two secrets
 //! callee: verdict:u8 HMAC(secret, "callee" greeting challenge rest), with one that both have
@@ -24,10 +24,7 @@ use ring::hmac;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::credentials::Keys;
-use crate::{Connection, Credentials, Error, Tls};
-
-/// Raised whenever any message between cluster processes changes incompatibly.
-pub const PROTOCOL_VERSION: u16 = 37;
+use crate::{Connection, Credentials, Error, Offer, Tls};
 
 const MAGIC: &[u8; 8] = b"CONCLAVE";
 const GREETING_BYTES: usize = 36;
@@ -115,7 +112,7 @@ pub(crate) async fn call(
     stream.write_all(&greeting).await?;
     let mut challenge = [0; CHALLENGE_BYTES];
     stream.read_exact(&mut challenge).await?;
-    Refusal::check(after_version(&challenge)?.get_u8())?;
+    Refusal::check(after_offer(&challenge, credentials)?.get_u8())?;
 
     let transcript = [&greeting[..], &challenge].concat();
     match &credentials.keys().tls {
@@ -163,9 +160,11 @@ impl Incoming {
             stream.read_exact(&mut greeting).await?;
             match judge(&greeting, credentials, served) {
                 Ok(purpose) => Ok(Self { stream, greeting, purpose }),
-                Err(refusal) => {
-                    stream.write_all(&challenge(runtime, refusal as u8)).await?;
-                    Err(refusal.into())
+                Err(error) => {
+                    let refusal =
+                        if let Error::Refused(it) = error { it } else { Refusal::OtherVersion };
+                    stream.write_all(&challenge(runtime, credentials, refusal as u8)).await?;
+                    Err(error)
                 }
             }
         })
@@ -199,7 +198,7 @@ impl Incoming {
         let deadline = self.pass(credentials).map_or(STRANGERS_DEADLINE, |_| MEMBERS_DEADLINE);
         let Self { mut stream, greeting, .. } = self;
         within(runtime, deadline, async {
-            let challenge = challenge(runtime, WELCOME);
+            let challenge = challenge(runtime, credentials, WELCOME);
             stream.write_all(&challenge).await?;
             let transcript = [&greeting[..], &challenge].concat();
             match &credentials.keys().tls {
@@ -229,7 +228,7 @@ async fn within<T>(
 fn greeting(runtime: &Runtime, credentials: &Credentials, purpose: Purpose) -> (Vec<u8>, Rest) {
     let mut fields = vec![purpose as u8, u8::from(credentials.keys().tls.is_some())];
     fields.put_u64_le(credentials.cluster().0);
-    let mut greeting = opening(runtime, &fields);
+    let mut greeting = opening(runtime, credentials, &fields);
     let (head, end) = greeting.split_last_chunk_mut().expect("it ends with a nonce");
     let rest = std::mem::replace(end, pass_for(head, credentials));
     (greeting, rest)
@@ -243,38 +242,40 @@ fn pass_for(head: &[u8], credentials: &Credentials) -> Pass {
     pass
 }
 
-fn challenge(runtime: &Runtime, verdict: u8) -> Vec<u8> {
-    opening(runtime, &[verdict])
+fn challenge(runtime: &Runtime, credentials: &Credentials, verdict: u8) -> Vec<u8> {
+    opening(runtime, credentials, &[verdict])
 }
 
-fn opening(runtime: &Runtime, fields: &[u8]) -> Vec<u8> {
+fn opening(runtime: &Runtime, credentials: &Credentials, fields: &[u8]) -> Vec<u8> {
     let mut message = MAGIC.to_vec();
-    message.put_u16_le(PROTOCOL_VERSION);
+    message.put_slice(&credentials.offer().to_bytes());
     message.put_slice(fields);
     message.put_u64_le(runtime.random());
     message.put_u64_le(runtime.random());
     message
 }
 
-fn after_version(opening: &[u8]) -> Result<&[u8], Refusal> {
-    let mut rest = opening.strip_prefix(MAGIC).ok_or(Refusal::NotConclave)?;
-    if rest.get_u16_le() == PROTOCOL_VERSION { Ok(rest) } else { Err(Refusal::OtherVersion) }
+fn after_offer<'a>(opening: &'a [u8], credentials: &Credentials) -> Result<&'a [u8], Error> {
+    let fields = opening.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let (&theirs, rest) = fields.ok_or(Refusal::NotConclave)?;
+    credentials.offer().meet(Offer::from_bytes(theirs))?;
+    Ok(rest)
 }
 
 fn judge(
     greeting: &[u8; GREETING_BYTES],
     credentials: &Credentials,
     served: &[Purpose],
-) -> Result<Purpose, Refusal> {
-    let mut fields = after_version(greeting)?;
+) -> Result<Purpose, Error> {
+    let mut fields = after_offer(greeting, credentials)?;
     let (purpose, tls) = (fields.get_u8(), fields.get_u8());
     if ClusterId(fields.get_u64_le()) != credentials.cluster() {
-        return Err(Refusal::OtherCluster);
+        return Err(Refusal::OtherCluster.into());
     }
     if tls != u8::from(credentials.keys().tls.is_some()) {
-        return Err(Refusal::TlsMismatch);
+        return Err(Refusal::TlsMismatch.into());
     }
-    served.iter().copied().find(|&it| it as u8 == purpose).ok_or(Refusal::OtherPurpose)
+    served.iter().copied().find(|&it| it as u8 == purpose).ok_or(Refusal::OtherPurpose.into())
 }
 
 async fn prove_as_caller<S: AsyncRead + AsyncWrite + Unpin>(
@@ -384,7 +385,7 @@ mod tests {
         let credentials = Credentials::new(ClusterId(7), [1; 32]);
         let sound = [
             &MAGIC[..],
-            &PROTOCOL_VERSION.to_le_bytes(),
+            &crate::PROTOCOL_VERSION.to_le_bytes(),
             &[Purpose::Mesh as u8, 0],
             &7_u64.to_le_bytes(),
         ]
@@ -392,10 +393,12 @@ mod tests {
         conclave_simulator::fuzz("greetings and challenges", &[&sound], |input| {
             let mut bytes = input.to_vec();
             bytes.resize(GREETING_BYTES, 0);
-            _ = after_version(&bytes[..CHALLENGE_BYTES])
+            _ = after_offer(&bytes[..CHALLENGE_BYTES], &credentials)
                 .map(|mut rest| Refusal::check(rest.get_u8()));
             let verdict = judge(bytes.first_chunk().unwrap(), &credentials, &[Purpose::Mesh]);
-            assert_eq!(verdict.is_ok(), bytes.starts_with(&sound));
+            let is_offered = (bytes[8].saturating_sub(bytes[9])..=bytes[8]).contains(&sound[8]);
+            let is_sound = bytes.starts_with(MAGIC) && bytes[10..].starts_with(&sound[10..]);
+            assert_eq!(verdict.is_ok(), is_sound && is_offered);
             verdict.is_ok().then_some(bytes)
         });
     }

@@ -5,7 +5,8 @@
 //! 1. A [`Connection`] exists only once each end has proved that it holds the cluster's secret.
 //!    Each proof covers a fresh number from both ends and names who gives it, so it can be neither
 //!    replayed nor reflected.
-//! 2. Both ends speak the same protocol version, and agree on what the connection is for.
+//! 2. Both ends agree on what the connection is for, and have a level in common that neither knows the
+//!    cluster to have left. The cluster's level says which messages may be sent.
 //! 3. A stranger costs a fixed few bytes and a bounded time: the handshake has no length fields,
 //!    and has a deadline. In a [`Lobby`], no number of strangers keeps a member out, from any host.
 //! 4. A frame arrives whole and in order, or the connection fails. Its length is checked against
@@ -21,6 +22,7 @@ mod handshake;
 mod lobby;
 mod outbox;
 mod redial;
+mod release;
 
 use std::io;
 
@@ -28,10 +30,11 @@ use conclave_types::codec::Malformed;
 
 pub use credentials::{Credentials, Secret, Tls, TlsError};
 pub use frame::{Connection, DEFAULT_FRAME_LIMIT, FrameReader, FrameWriter, append_frame};
-pub use handshake::{Incoming, PROTOCOL_VERSION, Purpose, Refusal, accept, connect};
+pub use handshake::{Incoming, Purpose, Refusal, accept, connect};
 pub use lobby::{Lobby, Seat};
 pub use outbox::Outbox;
 pub use redial::{HANDSHAKE_TIME_MAX, Redialer};
+pub use release::{Offer, OtherRelease, Outdated, PROTOCOL_VERSION};
 
 /// Why a connection could not be made, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +47,8 @@ pub enum Error {
     TimedOut,
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(transparent)]
+    OtherRelease(#[from] OtherRelease),
     #[error("a message of {length} bytes exceeds the limit of {limit}")]
     TooLarge { length: usize, limit: usize },
     #[error(transparent)]

@@ -109,10 +109,10 @@ fn another_version_is_told_ours() {
     Runtime::run(1, |runtime| async move {
         let listener = runtime.listen("127.0.0.1:0").unwrap();
         let mut caller = runtime.connect(listener.address()).await.unwrap();
-        caller.write_all(&[&b"CONCLAVE"[..], &[0xff; 28]].concat()).await.unwrap();
+        caller.write_all(&[&b"CONCLAVE"[..], &[0xff, 0], &[0xff; 26]].concat()).await.unwrap();
         let outcome =
             accept(&runtime, &plain(), listener.accept().await.unwrap().0, Purpose::Mesh).await;
-        assert!(matches!(outcome, Err(Error::Refused(Refusal::OtherVersion))));
+        assert!(matches!(outcome, Err(Error::OtherRelease(other)) if other.is_later()));
         let mut answer = Vec::new();
         caller.read_to_end(&mut answer).await.unwrap();
         assert_eq!(answer[8..10], conclave_transport::PROTOCOL_VERSION.to_le_bytes());

@@ -13,4 +13,14 @@ impl Level {
     pub const LEGACY: Self = Self(1);
     /// That of this release.
     pub const CURRENT: Self = Self(2);
+
+    /// The one that an epoch record has. From format 8 on it follows the format's number, so that any
+    /// program can tell which release it would take.
+    pub fn of_record(bytes: &[u8]) -> Option<Self> {
+        match bytes.split_first()? {
+            (..7, _) => None,
+            (7, _) => Some(Self::LEGACY),
+            (_, rest) => crate::codec::decode_prefix(rest).ok().map(|(level, _)| level),
+        }
+    }
 }

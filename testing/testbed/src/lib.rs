@@ -303,9 +303,14 @@ impl Testbed {
         successor.filter(|_| self.is_upgraded.load(Ordering::Relaxed)).unwrap_or(&self.program)
     }
 
-    /// From now on, whatever is started is [`Options::successor`], if there is one.
+    /// From now on, whatever is started is [`Options::successor`]. If there is none, a test build poses as one.
     pub fn upgrade(&self) {
         self.is_upgraded.store(true, Ordering::Relaxed);
+    }
+
+    /// Undoes [`Testbed::upgrade`].
+    pub fn downgrade(&self) {
+        self.is_upgraded.store(false, Ordering::Relaxed);
     }
 
     /// A path for the test's own use, which is removed with the testbed.
@@ -571,6 +576,9 @@ impl Testbed {
             .args(arguments)
             .env("CONCLAVE_DIR", self.directory())
             .env(Bug::VARIABLE, bugs.join(","));
+        if self.is_upgraded.load(Ordering::Relaxed) && self.options.successor.is_none() {
+            command.env(Directory::NEXT_RELEASE_VARIABLE, "1");
+        }
         command
     }
 

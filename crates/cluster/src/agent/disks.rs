@@ -121,6 +121,9 @@ impl Agent {
                 continue;
             };
             failures += 1;
+            if let Error::OtherRelease(other) = error {
+                self.note_other_release(disk, other);
+            }
             // Only a connection that is reset, or is being made anew, fails as soon as this.
             if failures == 1 && self.runtime.now() - asked < self.settings().disk.control_silence {
                 self.know(|knowledge| knowledge.disk_connection_broke(disk));
@@ -149,6 +152,14 @@ impl Agent {
             }
             None => (client.header().await?, None),
         };
+        // It has answered on a connection from before the level rose.
+        if self.record.read(|it| it.as_ref().is_some_and(|it| it.view.level > header.newest_level))
+        {
+            self.runtime.probe("cluster: a disk server is too old for the level");
+            return Err(Error::Unreachable(
+                "its program is too old for the cluster's level".into(),
+            ));
+        }
         let exchange = Exchange { asked, ended: self.runtime.now() };
         if !self.know(|knowledge| knowledge.has_met(&header)) {
             // A disk counts as heard out only once its record has been read.

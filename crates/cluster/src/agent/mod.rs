@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use conclave_mesh::Mesh;
 use conclave_runtime::{Instant, Listener, Runtime, Scope, Watched};
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use parking_lot::Mutex;
 
 use crate::knowledge::Knowledge;
@@ -154,6 +154,12 @@ impl Agent {
         knowledge.advance(now);
         let result = visit(&mut knowledge);
         if std::mem::take(&mut knowledge.alarmed) {
+            let level = knowledge.record.as_ref().map(|record| record.view.level);
+            if let Err(outdated) = self.config.credentials.follow(level.unwrap_or_default()) {
+                drop(knowledge);
+                self.fail(outdated.into());
+                return result;
+            }
             self.record.set(knowledge.record.clone());
             self.settled.set(knowledge.settled.clone());
             let hurry_until = now + self.settings().beat_period * HURRIED_BEATS;
@@ -176,14 +182,16 @@ impl Agent {
 
     /// A node that cannot read a record must not act on older ones.
     fn decode(&self, bytes: &[u8]) -> Option<Record> {
-        Record::decode(bytes).map_err(|error| self.fail(error)).ok()
+        let followed = self.config.credentials.follow(Level::of_record(bytes).unwrap_or_default());
+        let record = followed.map_err(Error::from).and_then(|()| Record::decode(bytes));
+        record.map_err(|error| self.fail(error)).ok()
     }
 
     /// Ends this incarnation, for a reason that would end the next one too.
     fn fail(&self, error: Error) {
-        tracing::error!(%error, "cannot use the epoch record");
+        tracing::error!(%error, "cannot be a member");
         *self.failure.lock() = Some(error);
-        self.end("it cannot use the epoch record");
+        self.end("its program does not suit the disks");
     }
 
     /// Ends this incarnation. Its sockets close, so the others evict it at once if they have not.

@@ -1,8 +1,9 @@
 //! Keeping out the disks that hold another history (invariant 11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use conclave_disk::{ControlClient, Error, Header};
+use conclave_transport::OtherRelease;
 use conclave_types::DiskId;
 
 use super::Agent;
@@ -14,6 +15,8 @@ use crate::record::{FORMAT_VERSION, Record};
 #[derive(Default)]
 pub(crate) struct Strangers {
     held: BTreeMap<DiskId, Record>,
+    /// Those whose servers have turned this program away as too old.
+    upgraded: BTreeSet<DiskId>,
     /// Set if it was this node that had begun with the wrong history.
     pub right_record: Option<Record>,
 }
@@ -50,6 +53,17 @@ impl Agent {
         self.runtime.probe("cluster: a disk of another history is refused");
         self.note_stranger(header.disk, record);
         Err(Error::OtherHistory)
+    }
+
+    /// A newcomer that most disks turn away as too old gives up. Disks that are too old may yet be upgraded.
+    pub(super) fn note_other_release(&self, disk: DiskId, other: OtherRelease) {
+        let mut strangers = self.strangers.lock();
+        strangers.upgraded.extend(other.is_later().then_some(disk));
+        let is_hopeless = 2 * strangers.upgraded.len() > self.config.disks.len();
+        drop(strangers);
+        if is_hopeless && self.settled.get().is_none() {
+            self.fail(crate::Error::OtherRelease(disk, other));
+        }
     }
 
     /// A newcomer believes the first disk that answers, which may have been the odd one out.

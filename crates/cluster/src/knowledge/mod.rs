@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use conclave_disk::{Header, Slot, Stamp};
 use conclave_runtime::{Instant, ThreadUsage};
-use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
+use conclave_types::{DiskId, Epoch, Level, Member, NodeId, codec};
 
 use crate::evidence::Shown;
 use crate::record::{Record, Seat, Token};
@@ -37,6 +37,7 @@ pub(crate) struct Knowledge {
     settings: Settings,
     pub node: NodeId,
     token: Token,
+    newest_level: Level,
     configured_nodes: BTreeMap<NodeId, NodeAddresses>,
     /// The time of the latest [`Knowledge::advance`].
     now: Instant,
@@ -121,6 +122,7 @@ impl Knowledge {
             settings: config.settings.clone(),
             node,
             token,
+            newest_level: config.credentials.newest_level(),
             configured_nodes: config.nodes.clone(),
             now,
             awake_since: now,
@@ -459,6 +461,7 @@ impl From<&Header> for Shown {
             recorded: header.recorded,
             device_failed: header.counters.device_errors > 0,
             stalled_for: header.stalled_for,
+            newest_level: header.newest_level,
         }
     }
 }

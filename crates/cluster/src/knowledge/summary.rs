@@ -208,7 +208,7 @@ impl Knowledge {
             member: admitted.unwrap_or_else(|| record.next_life(self.node)),
             token: self.token,
             addresses: self.configured_nodes.get(&self.node).cloned(),
-            newest_level: conclave_types::Level::CURRENT,
+            newest_level: self.newest_level,
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use conclave_disk::{FenceRecord, RECORD_BYTES_MAX, Stamp};
+use conclave_runtime::Bug;
 use conclave_types::{DiskId, Epoch, Incarnation, Level, Member, NodeId, codec, number_type};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,15 @@ use legacy::LegacyRecord;
 
 /// That of the record alone. The formats of the layers above follow [`View::level`].
 pub(crate) const FORMAT_VERSION: u8 = 8;
+
+/// A test build can pose as the next release, whose records this one could not read.
+fn format_at(level: Level) -> Option<u8> {
+    match level {
+        Level::LEGACY => Some(legacy::FORMAT_VERSION),
+        Level::CURRENT => Some(FORMAT_VERSION),
+        _ => (Bug::CAN_BE_PLANTED && level == Level::CURRENT.next()).then_some(FORMAT_VERSION + 1),
+    }
+}
 
 /// The most bytes that earlier epochs take in a record.
 const HISTORY_BYTES: usize = 8 << 10;
@@ -127,25 +137,23 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
+        let format =
+            format_at(self.view.level).expect("invariant 14: a level that this program has");
         Bytes::from(match self.view.level {
-            Level::LEGACY => {
-                codec::encode(&(legacy::FORMAT_VERSION, LegacyRecord::from(self.clone())))
-            }
-            _ => codec::encode(&(FORMAT_VERSION, self)),
+            Level::LEGACY => codec::encode(&(format, LegacyRecord::from(self.clone()))),
+            _ => codec::encode(&(format, self)),
         })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let level_of = |rest| codec::decode_prefix::<Level>(rest).ok().map(|(level, _)| level);
-        match bytes.split_first() {
-            Some((&FORMAT_VERSION, rest)) if level_of(rest) > Some(Level::LEGACY) => {
-                codec::decode(rest).map_err(Error::DamagedRecord)
-            }
-            Some((&legacy::FORMAT_VERSION, rest)) => {
-                codec::decode::<LegacyRecord>(rest).map(Self::from).map_err(Error::DamagedRecord)
-            }
-            other => Err(Error::UnknownFormat(other.map_or(0, |(&version, _)| version))),
-        }
+        let (&format, rest) = bytes.split_first().unwrap_or((&0, &[]));
+        let decoded =
+            match Level::of_record(bytes).filter(|&level| format_at(level) == Some(format)) {
+                Some(Level::LEGACY) => codec::decode::<LegacyRecord>(rest).map(Self::from),
+                Some(_) => codec::decode(rest),
+                None => return Err(Error::UnknownFormat(format)),
+            };
+        decoded.map_err(Error::DamagedRecord)
     }
 
     pub fn to_fence(&self) -> FenceRecord {

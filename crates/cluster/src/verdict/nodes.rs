@@ -442,6 +442,7 @@ impl Court<'_> {
         };
         member == self.base.next_life(member.node)
             && is_its_time
+            && node.seat.newest_level >= self.base.view.level
             && !report.leaving
             && node.contact.prompt
             && votes.count() >= self.base.view.vote_majority()

@@ -26,6 +26,12 @@ const RECENT: Duration = Duration::from_secs(3600);
 /// One line for a glance.
 pub fn headline(status: &Status) -> String {
     if status.disks.iter().all(|disk| disk.unreachable.is_some()) {
+        if let Some(release) = status.disks.iter().find_map(|disk| disk.other_release.as_ref()) {
+            return format!(
+                "Not known: the disk servers run {release}, which this program cannot talk to. Ask \
+                 with that release, and see docs/upgrading.md."
+            );
+        }
         return match status.serving {
             None => "Not known: no disk server has answered this host in time.".into(),
             _ => "No disk server answers. Start them: `conclave up`, or `conclave disk ID`.".into(),
@@ -76,6 +82,7 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     lines.extend(status.disks.iter().filter_map(|it| about_disk(status, it)));
     lines.extend(lasting_troubles(status));
     lines.extend(status.scrub.iter().flat_map(crate::scrub::advice));
+    lines.extend(about_upgrade(status));
     lines.extend(about_certificates(status, now));
     lines.extend(about_engines(status));
     lines.extend(about_evictions(status, now));
@@ -212,6 +219,7 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
         return Some(about_slow_instance(instance, slowness));
     }
     let trouble = match (instance.state, pages) {
+        _ if let Some(release) = &instance.other_release => runs_other_release(release),
         (InstanceState::Down, _) => {
             format!("is down: {}.", how_to_start(status, "instance", id.0, &instance.sql.host))
         }
@@ -243,6 +251,26 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
     Some(format!("Instance {id} {trouble}"))
 }
 
+fn runs_other_release(release: &str) -> String {
+    format!(
+        "runs {release}, which this program cannot talk to. Start it with the cluster's release."
+    )
+}
+
+fn about_upgrade(status: &Status) -> Option<String> {
+    let of_instances = status.instances.iter().map(|it| it.newest_level);
+    let levels = Vec::from_iter(of_instances.chain(status.disks.iter().map(|it| it.newest_level)));
+    let (level, all) = (status.level?, levels.len());
+    let ahead = levels.iter().filter(|&&newest| newest > Some(level)).count();
+    let next = if ahead == all { "End it with `conclave upgrade finalize`" } else { "Go on" };
+    (ahead > 0).then(|| {
+        format!(
+            "An upgrade from level {level} is under way: {ahead} of {all} processes run a later release. \
+             {next}, or go back."
+        )
+    })
+}
+
 fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String {
     let fate = match instance.member {
         true => "It is not evicted while all others are slow, or one has just been.",
@@ -259,6 +287,7 @@ fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String 
 fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
     let id = disk.id;
     let trouble = match (&disk.unreachable, disk.state) {
+        _ if let Some(release) = &disk.other_release => runs_other_release(release),
         (Some(why), _) if *why == conclave_disk::Error::OtherHistory.to_string() => {
             format!("is kept out, since {why}. Start it on the right device, or on a blank one.")
         }

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, DeviceTraits, Instant, Runtime};
-use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
+use conclave_transport::{Connection, Credentials, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::codec::encode;
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -39,6 +39,7 @@ const PLANTED_BEAT_DELAY: Duration = Duration::from_secs(5);
 pub(super) struct ControlLane {
     runtime: Runtime,
     settings: Settings,
+    credentials: Credentials,
     gate: Gate,
     /// The device's separate queue.
     device: Device,
@@ -73,6 +74,7 @@ impl ControlLane {
     pub fn new(
         runtime: Runtime,
         settings: Settings,
+        credentials: Credentials,
         gate: Gate,
         device: Device,
         superblock: Superblock,
@@ -88,6 +90,7 @@ impl ControlLane {
         Self {
             runtime,
             settings,
+            credentials,
             gate,
             traits: device.traits(),
             device,
@@ -256,6 +259,7 @@ impl ControlLane {
             stalled_for: self.gate.stalled_for().max(storing_for.unwrap_or_default()),
             sector_bytes: self.traits.sector_bytes,
             uses_io_uring: self.traits.engine == "io_uring",
+            newest_level: self.credentials.newest_level(),
             counters: status.counters,
         }
     }
@@ -309,6 +313,8 @@ impl ControlLane {
     }
 
     async fn fence(&self, boot: BootId, record: FenceRecord) -> Result<(), Error> {
+        let level = Level::of_record(&record.payload).unwrap_or_default();
+        self.credentials.follow(level).map_err(|error| Error::Invalid(error.to_string()))?;
         let installed = self.change(boot, |state| state.install(record)).await;
         if !matches!(installed, Ok(()) | Err(Error::Superseded { .. })) {
             return installed;

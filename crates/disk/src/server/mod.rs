@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_runtime::{Listener, Runtime, Scope, Stream};
 use conclave_transport::{Credentials, Lobby, Purpose, Seat};
-use conclave_types::{BLOCK_SIZE, DiskId, Member};
+use conclave_types::{BLOCK_SIZE, DiskId, Level, Member};
 
 use self::control::ControlLane;
 use self::data::DataLane;
@@ -84,6 +84,8 @@ impl DiskServer {
         };
         let control_queue = device.separate_queue().unwrap_or_else(|| device.clone());
         let (superblock, state) = Superblock::open(control_queue.clone(), blank).await?;
+        let level = state.record.as_ref().and_then(|record| Level::of_record(&record.payload));
+        credentials.follow(level.unwrap_or_default())?;
         let pulse =
             Arc::new(Pulse::new(control_queue.clone(), superblock.sentry(), runtime.random()));
 
@@ -103,6 +105,7 @@ impl DiskServer {
         let control = ControlLane::new(
             control_runtime.clone(),
             settings.clone(),
+            credentials.clone(),
             gate,
             control_queue,
             superblock,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use conclave_runtime::Runtime;
 use conclave_storage::{Rebalancing, Reshape};
 use conclave_transport::{Connection, Purpose};
-use conclave_types::{NodeId, codec};
+use conclave_types::{Level, NodeId, codec};
 use futures::future::select_ok;
 use serde::de::DeserializeOwned;
 
@@ -178,6 +178,14 @@ impl Session {
     /// Begins to add or remove a disk, or to rebalance. Returns about how many bytes are to move.
     pub async fn reshape(&mut self, request: Reshape) -> Result<u64, Error> {
         self.call(Request::Reshape(request), REPEATABLE_PATIENCE).await
+    }
+
+    /// Ends a rolling upgrade: raises the cluster to the level of this program, which every instance of
+    /// `deployment` and every disk must be running. Returns the cluster's level.
+    pub async fn finalize(&mut self, deployment: &Deployment) -> Result<Level, Error> {
+        let level = deployment.credentials.newest_level();
+        let instances = deployment.config.instances.iter().map(|it| it.id).collect();
+        self.call(Request::RaiseLevel { level, instances }, REPEATABLE_PATIENCE).await
     }
 
     /// The rebalancing that is under way, if any.

@@ -6,12 +6,13 @@
 mod client;
 mod server;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_storage::FileMap;
-use conclave_types::{Epoch, Member, NodeId};
+use conclave_types::{Epoch, Level, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::ask_for_report;
@@ -40,6 +41,15 @@ impl From<conclave_storage::Error> for Error {
         match error {
             conclave_storage::Error::Evicted => Self::Unknown(error.to_string()),
             _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+impl From<conclave_cluster::ProposeError> for Error {
+    fn from(error: conclave_cluster::ProposeError) -> Self {
+        match error {
+            conclave_cluster::ProposeError::Evicted(_) => Self::Unknown(error.to_string()),
+            conclave_cluster::ProposeError::Refused(_) => Self::Failed(error.to_string()),
         }
     }
 }
@@ -101,6 +111,7 @@ enum Request {
     Reshape(conclave_storage::Reshape),
     Rebalancing,
     Scrub(Order),
+    RaiseLevel { level: Level, instances: BTreeSet<NodeId> },
 }
 
 /// Holds the encoding of the request's own kind of answer.

@@ -171,6 +171,10 @@ impl Attachment {
             Request::Reshape(request) => done(group.reshape(request).await?),
             Request::Rebalancing => done(group.status().await?.rebalancing),
             Request::Scrub(order) => done(self.stack.scrubber.order(order)),
+            Request::RaiseLevel { level, instances } => {
+                let change = conclave_cluster::Change::RaiseLevel { level, instances };
+                done(self.stack.membership.propose(change).await?.level)
+            }
             Request::List => done(group.list_all().await?),
             Request::Create { name, size, copies } => {
                 group.create(&name, size, Options { copies, ..Options::plain() }).await?;

@@ -33,6 +33,7 @@ mod lamps;
 mod lanes;
 mod lasting;
 mod ledger;
+mod levels;
 mod migrations;
 mod office;
 mod one_bad_disk;

@@ -18,6 +18,7 @@ mod reshaping;
 mod runs;
 mod slow;
 mod storms;
+mod upgrades;
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -87,6 +88,8 @@ pub enum Fault {
     RollingRestart,
     /// Each disk and then each instance is stopped, and started from the program of --upgrade-to
     RollingUpgrade,
+    /// Every process is killed into the next release, back, and forward again. One dies as that is finalized
+    UpgradeBackAndFinalize,
     /// The hub dies while it drains
     KillWhileDraining,
     /// Another instance dies while the hub drains
@@ -366,6 +369,7 @@ impl Fault {
             Self::InterruptHub => drains::interrupt(stage, hub),
             Self::RollingRestart => drains::restart_in_turn(stage),
             Self::RollingUpgrade => drains::upgrade_in_turn(stage),
+            Self::UpgradeBackAndFinalize => upgrades::roll_and_finalize(stage),
             Self::KillWhileDraining => drains::kill_leaver(stage, hub),
             Self::KillHeirWhileDraining => drains::kill_heir(stage, hub),
             Self::RemoveInstance => drains::remove(stage, hub),

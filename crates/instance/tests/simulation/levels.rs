@@ -1,0 +1,140 @@
+//! Rolling upgrades between this release and one that poses as the next, under load and kills.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use conclave_instance::admin::{Error, Session};
+use conclave_instance::status::Status;
+use conclave_instance::testing::SimulatedCluster;
+use conclave_runtime::Bug;
+use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
+use conclave_types::{DiskId, Level, NodeId};
+
+use crate::drains::{Clients, start_on};
+use crate::run::{PATIENCE, SECOND};
+
+const OLD: Level = Level::CURRENT;
+const NEW: Level = OLD.next();
+const REFUSED: &str = "instance: refused as too old";
+
+/// Each process runs the old release, and knows only what it has learnt itself. Commands use the new one.
+async fn start(world: &World) -> SimulatedCluster {
+    let mut cluster = start_on(world, (3, 6), |_| {}).await;
+    processes(&cluster).iter().for_each(|process| cluster.install(process, OLD));
+    settle(&cluster).await;
+    cluster.deployment.credentials = cluster.deployment.credentials.posing_as(NEW);
+    cluster
+}
+
+fn processes(cluster: &SimulatedCluster) -> Vec<Process> {
+    [cluster.disks(), cluster.nodes()].concat()
+}
+
+/// Returns the cluster's level.
+async fn settle(cluster: &SimulatedCluster) -> Level {
+    cluster.world.sleep(SECOND).await;
+    cluster.world.within(PATIENCE, cluster.whole()).await;
+    cluster.stack(1).unwrap().membership.view().level
+}
+
+/// Beside each step some instance may die.
+async fn roll(cluster: &SimulatedCluster, processes: &[Process], level: Level) {
+    let world = &cluster.world;
+    for process in processes {
+        cluster.install(process, level);
+        world.sleep(world.random_duration(Duration::ZERO..SECOND / 4)).await;
+        if world.chance(0.3) {
+            world.choose(&cluster.nodes()).restart();
+        }
+        assert_eq!(settle(cluster).await, OLD);
+    }
+}
+
+async fn finalize(cluster: &SimulatedCluster) -> Result<Level, Error> {
+    let (runtime, deployment) = (cluster.world.runtime(), &cluster.deployment);
+    Session::attach(&runtime, deployment, Some(NodeId(1))).await?.finalize(deployment).await
+}
+
+/// Kills instance 1 at `step` of its next epoch, and says whether it has.
+fn kill_at(cluster: &SimulatedCluster, step: &'static str) -> Arc<AtomicBool> {
+    let (victim, is_reached) = (cluster.node(1), Arc::new(AtomicBool::new(false)));
+    let noted = is_reached.clone();
+    cluster.world.observe(move |origin, Probe(name)| {
+        if origin.process == victim && *name == step && !noted.swap(true, Ordering::Relaxed) {
+            victim.kill();
+        }
+    });
+    is_reached
+}
+
+#[test]
+fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
+    simulate(0..6, |world| async move {
+        let cluster = start(&world).await;
+        let clients = Clients::start(&cluster);
+        for level in [NEW, OLD, NEW] {
+            roll(&cluster, &processes(&cluster), level).await;
+        }
+        let steps = ["cluster: step prepared", "cluster: step decided", "cluster: step fenced"];
+        let is_reached = kill_at(&cluster, steps[world.seed() as usize % steps.len()]);
+        assert!(matches!(finalize(&cluster).await, Err(Error::Unknown(_))));
+        assert!(is_reached.load(Ordering::Relaxed));
+        if world.seed() % 2 == 0 {
+            processes(&cluster).iter().for_each(Process::kill);
+        }
+        world.heal();
+        settle(&cluster).await;
+        assert_eq!(finalize(&cluster).await, Ok(NEW));
+
+        let mut old = cluster.deployment.clone();
+        old.credentials = old.credentials.posing_as(OLD);
+        let status = Status::collect(&world.runtime(), &old, &Default::default()).await.unwrap();
+        let is_named = |it: &Option<String>| it.as_deref() == Some("a later release (level 3)");
+        assert!(status.disks.iter().all(|it| is_named(&it.other_release)));
+        assert!(status.serving.is_none() && is_named(&status.instances[0].other_release));
+
+        // A blank disk cannot know the level, so there it is the instances that refuse.
+        cluster.disk(2).kill();
+        if world.seed() < 3 {
+            cluster.drive(2).wipe();
+        }
+        let stragglers = [cluster.disk(2), cluster.node(3)];
+        stragglers.iter().for_each(|process| cluster.install(process, OLD));
+        world.sleep(10 * SECOND).await;
+        let view = cluster.stack(1).unwrap().membership.view();
+        assert!(view.members.len() == 2 && !view.disks[&DiskId(2)].in_group());
+        assert_eq!(world.probe_count(REFUSED), 1);
+        stragglers.iter().for_each(|process| cluster.install(process, NEW));
+        assert_eq!(settle(&cluster).await, NEW);
+        clients.finish(&cluster).await;
+    });
+}
+
+async fn finalize_too_soon(world: World) {
+    let cluster = start(&world).await;
+    let (last, name) = match world.seed() % 2 {
+        0 => (cluster.disk(6), "disk 6"),
+        _ => (cluster.node(3), "instance 3"),
+    };
+    let others = Vec::from_iter(processes(&cluster).into_iter().filter(|it| *it != last));
+    roll(&cluster, &others, NEW).await;
+    for is_down in [false, true] {
+        if is_down {
+            last.kill();
+            world.sleep(3 * SECOND).await;
+        }
+        let outcome = finalize(&cluster).await;
+        let is_refused = matches!(&outcome, Err(Error::Failed(why)) if why.starts_with(name));
+        assert!(is_refused, "finalized too soon: {outcome:?}");
+    }
+    world.heal();
+    roll(&cluster, &others, OLD).await;
+}
+
+#[test]
+fn one_process_that_is_old_or_down_keeps_the_way_back_open() {
+    simulate(0..2, finalize_too_soon);
+    let failure = catch_bug(Bug::FinalizeIgnoresDisks, 0..1, finalize_too_soon);
+    assert!(failure.contains("finalized too soon"), "{failure}");
+}
