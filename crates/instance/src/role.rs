@@ -1,6 +1,6 @@
 //! What each file of the disk group is for, and so which layer can judge its blocks.
 
-use conclave_pages::{DATA_FILE, STRANDED_PREFIX, WITNESS_FILE, is_hedge_file, ring_of_file};
+use conclave_pages::{DATA_FILE, STRANDED_PREFIX, WITNESS_FILE, ring_of_file};
 use conclave_runs::RunId;
 use conclave_storage::{FileMap, Kind};
 use conclave_types::NodeId;
@@ -15,7 +15,6 @@ pub(crate) enum Role {
     Witness,
     StrandedRedo,
     Redo(NodeId),
-    HedgeLogs,
     Run(RunId),
     ScrubBookmark,
 }
@@ -30,7 +29,6 @@ impl Role {
             (Kind::Database, WITNESS_FILE) => Some(Self::Witness),
             (Kind::Database, BOOKMARK_FILE) => Some(Self::ScrubBookmark),
             (Kind::Database, _) if name.starts_with(STRANDED_PREFIX) => Some(Self::StrandedRedo),
-            (Kind::Database, _) if is_hedge_file(name) => Some(Self::HedgeLogs),
             (Kind::Database, _) => {
                 ring_of_file(name).map(Self::Redo).or(RunId::of_file(name).map(Self::Run))
             }

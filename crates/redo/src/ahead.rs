@@ -1,83 +1,99 @@
-//! Writing fillers ahead of a ring's first lap.
+//! Seeing to it that the places ahead of a log can deny its blocks, on one seat.
 //!
-//! The place after a log's last block always holds something sound: a block of an earlier lap, or a
-//! filler. So zeros there are damage, and a log that has lost its last blocks does not pass for a
-//! shorter one.
-//!
-//! A filler that went to a single copy is not enough, as that one disk could drop it and so stop recovery.
-//! Until they have all been written again, the writer's notes show where the log ends (`witness`).
+//! The place after a log's last block must hold something sound: a block of an earlier lap, or a
+//! filler. Zeros say nothing, or a log that has lost its last blocks would pass for a shorter one. Nothing
+//! is known of a seat when a life begins or the seat comes online, so for one lap its places are looked at
+//! ahead of the log, and filled if need be.
 //!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
 //! for the file system to journal the allocation. Fillers take that wait off the commits.
 
 use std::ops::Range;
 
-/// A stretch is begun once it would have this many blocks, and has at most so many.
+use conclave_cluster::VoteSeat;
+use conclave_storage::Priority;
+use conclave_types::Member;
+
+use crate::Error;
+use crate::block::{Label, Testimony};
+use crate::ring::{Places, Ring, block_at};
+
+/// A stretch is begun once it would have this many blocks, and has at most so many. Commits wait for the
+/// first, so that is short.
 const STRETCH_DUE: u64 = 256;
 const STRETCH_MAX: u64 = 1024;
+const FIRST_STRETCH: u64 = 32;
 
-/// The lead starts at this many blocks and grows with the log, so an idle one writes little.
-const FIRST_LEAD: u64 = 64;
+/// The lead starts at about a second's blocks and grows with the log, so an idle one writes little.
+const FIRST_LEAD: u64 = 1024;
 
 pub(crate) struct Ahead {
     first: u64,
-    /// How far ahead of the log the fillers go at the most, in blocks.
+    /// How far ahead of the log it goes at the most, in blocks.
     lead: u64,
     lap_end: u64,
-    /// The places before this one hold something sound.
-    filled: u64,
-    under_way_to: Option<u64>,
-    /// The fillers that the log has yet to reach are to be written again.
-    is_doubted: bool,
+    /// The places before this one have been seen to, so the seat may be sent their blocks.
+    pub(crate) filled: u64,
+    is_under_way: bool,
+    /// Whether the log waits for it. For a seat that has returned, it does so only once that is well ahead.
+    is_awaited: bool,
 }
 
 impl Ahead {
-    /// For a log that begins at block `first` of a ring of `blocks`. Whoever sealed the last log, or
-    /// made the ring, has seen to that place.
-    pub(crate) fn new(first: u64, blocks: u64, lead: u64) -> Self {
-        let lead = lead.min(blocks / 4).max(4);
-        Self {
-            first,
-            lead,
-            lap_end: blocks,
-            filled: first + 1,
-            under_way_to: None,
-            is_doubted: false,
+    /// For a log whose next block is `first`, in a ring of `blocks`.
+    pub(crate) fn new(first: u64, blocks: u64, lead: u64, is_awaited: bool) -> Self {
+        let (lead, lap_end) = (lead.min(blocks / 4).max(4), first + blocks);
+        Self { first, lead, lap_end, filled: first, is_under_way: false, is_awaited }
+    }
+
+    /// The stretch to fill now, if any, given the log's `next` block and the end of the `free` places.
+    pub(crate) fn begin(&mut self, next: u64, free: u64) -> Option<Range<u64>> {
+        let lead = self.lead.min(FIRST_LEAD + 2 * (next - self.first));
+        if self.is_under_way || self.filled > next + lead - STRETCH_DUE.min(lead / 4) {
+            return None;
         }
+        let most = STRETCH_MAX.min(FIRST_STRETCH + 4 * (self.filled - self.first));
+        let blocks = self.filled..(next + lead).min(self.filled + most).min(self.lap_end).min(free);
+        self.is_under_way = !blocks.is_empty();
+        self.is_under_way.then_some(blocks)
     }
 
-    /// Notes that the fillers so far may have gone to a single copy.
-    pub(crate) fn doubt(&mut self) {
-        self.is_doubted = true;
+    /// Notes that the stretch before block `end` has been filled.
+    pub(crate) fn finish(&mut self, end: u64, next: u64) {
+        self.filled = if end == self.lap_end { u64::MAX } else { end };
+        self.is_under_way = false;
+        self.is_awaited |= self.filled > next + self.lead.min(FIRST_LEAD) / 2;
     }
 
-    /// Whether the place of block `untaken` has been filled since the last doubt, or needs no filler.
-    pub(crate) fn covers(&self, untaken: u64) -> bool {
-        !self.is_doubted && self.filled > untaken.min(self.lap_end - 1)
-    }
-
-    /// The stretch to fill now, if any, given the first block that no write has taken.
-    pub(crate) fn begin(&mut self, untaken: u64) -> Option<Range<u64>> {
-        if self.is_doubted && self.under_way_to.is_none() {
-            (self.first, self.filled, self.is_doubted) = (untaken, untaken, false);
-        }
-        let lead = self.lead.min(FIRST_LEAD + 2 * (untaken - self.first));
-        let is_due = self.filled + STRETCH_DUE.min(lead / 4) <= untaken + lead;
-        let blocks = self.filled..self.lap_end.min(untaken + lead).min(self.filled + STRETCH_MAX);
-        (is_due && self.under_way_to.is_none() && !blocks.is_empty()).then(|| {
-            self.under_way_to = Some(blocks.end);
-            blocks
-        })
-    }
-
-    pub(crate) fn finish(&mut self) {
-        self.filled = self.under_way_to.take().expect("a stretch was begun");
-    }
-
-    /// The log may write the blocks before this one.
+    /// The log may make the blocks before this one.
     pub(crate) fn limit(&self) -> u64 {
-        if self.filled < self.lap_end { self.filled.saturating_sub(1) } else { u64::MAX }
+        if self.is_awaited { self.filled.saturating_sub(1) } else { u64::MAX }
     }
+}
+
+/// Fills those places of `member`'s blocks with these `numbers` that cannot deny them. What was cut there is
+/// left alone, since it may still be read. Returns false if the seat has changed.
+pub(crate) async fn fill(
+    ring: &Ring,
+    (member, seat): (Member, VoteSeat),
+    numbers: Range<u64>,
+) -> Result<bool, Error> {
+    let copy = match numbers.end <= ring.blocks {
+        true => None,
+        false => ring.read(seat.disk, Places::Log(numbers.clone()), Priority::Read).await?,
+    };
+    let denies = |number: u64| {
+        let block = copy.as_ref().map(|copy| block_at(copy, number - numbers.start));
+        let label = Label::of_log(member, number);
+        block.is_some_and(|block| ring.format.testimony(&block, label) == Testimony::Denies)
+    };
+    let filler = ring.filler();
+    let silent = numbers.clone().filter(|&number| !denies(number));
+    let fillers = Vec::from_iter(silent.map(|number| (number, filler.clone())));
+    if !fillers.is_empty() {
+        ring.runtime.probe("redo: fillers are written ahead of the log");
+    }
+    ring.write_each(seat, &fillers, Priority::Redo).await
 }
 
 #[cfg(test)]
@@ -85,27 +101,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_place_after_the_last_block_that_may_be_written_has_been_filled() {
-        let mut ahead = Ahead::new(10, 1000, 100);
-        let stretch = ahead.begin(10).unwrap();
-        assert_eq!((stretch.start, ahead.limit()), (11, 10));
-        ahead.finish();
-        assert_eq!(ahead.limit(), stretch.end - 1);
+    fn the_place_after_the_last_block_that_may_be_made_has_been_filled_and_was_free() {
+        let (mut ahead, mut filled) = (Ahead::new(10, 1000, 100, true), 10);
+        for free in [500, 1500] {
+            while let Some(stretch) = ahead.begin(ahead.limit().clamp(10, free - 1), free) {
+                assert!(stretch.start == filled && stretch.end <= free && ahead.limit() < filled);
+                assert_eq!(ahead.begin(10, free), None);
+                filled = stretch.end;
+                ahead.finish(filled, 10);
+            }
+            assert_eq!(filled, free.min(1010));
+        }
+        assert!(ahead.limit() > 1 << 60);
     }
 
     #[test]
-    fn after_a_doubt_the_log_waits_for_new_fillers_but_only_on_its_first_lap() {
-        let mut ahead = Ahead::new(10, 1000, 100);
-        ahead.begin(10).unwrap();
-        ahead.doubt();
-        assert!(ahead.begin(10).is_none() && !ahead.covers(10));
-        ahead.finish();
-        assert_eq!(ahead.begin(20).unwrap().start, 20);
-        assert!(ahead.limit() <= 20 && !ahead.covers(20));
-        ahead.finish();
-        assert!(ahead.covers(20));
-        ahead.doubt();
-        assert!(ahead.begin(1000).is_none() && ahead.covers(1000));
+    fn the_log_waits_for_a_seat_that_has_returned_only_once_that_is_ahead() {
+        let mut ahead = Ahead::new(10, 1000, 100, false);
+        let stretch = ahead.begin(10, 1010).unwrap();
+        ahead.finish(stretch.end, stretch.end);
         assert_eq!(ahead.limit(), u64::MAX);
+        let stretch = ahead.begin(stretch.end, 1010).unwrap();
+        ahead.finish(stretch.end, stretch.start);
+        assert_eq!(ahead.limit(), stretch.end - 1);
     }
 }

@@ -1,122 +1,62 @@
-//! The blocks that have left the tail and are not yet in the ring.
-//!
-//! A block is *durable* once every copy of the ring or of one hedge log has it, and *settled* once
-//! every copy of the ring has. Both marks move in order, whatever the order in which writes end.
+//! The frames that have left the tail, and that some online seat still lacks.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_runtime::Instant;
+use conclave_types::BLOCK_SIZE;
 
-use crate::Lsn;
-use crate::ring::Track;
+use crate::frame::Frame;
 
 pub(crate) struct Backlog {
-    /// Consecutive, from `settled` on.
-    groups: VecDeque<Group>,
-    /// The blocks before these are settled, and durable.
-    pub(crate) settled: u64,
+    frames: VecDeque<(Frame, Bytes)>,
+    /// So many of them are durable.
+    durable_frames: usize,
+    /// The blocks before this one are durable.
     pub(crate) durable: u64,
-}
-
-/// The blocks that were taken from the tail together. No write holds only a part of them.
-struct Group {
-    blocks: Range<u64>,
-    bytes: Bytes,
-    last_end: Option<Lsn>,
-    taken_at: Instant,
-    is_durable: bool,
-    is_settled: bool,
+    /// The number of the next frame's first block.
+    pub(crate) end: u64,
 }
 
 impl Backlog {
     pub(crate) fn new(first: u64) -> Self {
-        Self { groups: VecDeque::new(), settled: first, durable: first }
+        Self { frames: VecDeque::new(), durable_frames: 0, durable: first, end: first }
     }
 
-    /// The first block that is still in the tail.
-    pub(crate) fn end(&self) -> u64 {
-        self.groups.back().map_or(self.settled, |group| group.blocks.end)
+    pub(crate) fn push(&mut self, frame: Frame, blocks: Bytes) {
+        assert_eq!(frame.start.block, self.end, "redo invariant 2: blocks are made once, in order");
+        self.end = frame.end().block;
+        self.frames.push_back((frame, blocks));
     }
 
-    /// Adds the blocks from [`Backlog::end`] up to `next`.
-    pub(crate) fn push(&mut self, next: u64, bytes: Bytes, last_end: Option<Lsn>, now: Instant) {
-        assert!(self.end() < next, "redo invariant 2: a block leaves the tail once");
-        let (blocks, is_durable, is_settled) = (self.end()..next, false, false);
-        self.groups.push_back(Group {
-            blocks,
-            bytes,
-            last_end,
-            taken_at: now,
-            is_durable,
-            is_settled,
-        });
-    }
-
-    /// How many groups commits are waiting for.
+    /// How many frames are not yet durable.
     pub(crate) fn awaited(&self) -> usize {
-        self.groups.len() - self.index_of(self.durable)
+        self.frames.len() - self.durable_frames
     }
 
-    /// When the oldest of those was taken.
-    pub(crate) fn awaited_since(&self) -> Option<Instant> {
-        self.groups.get(self.index_of(self.durable)).map(|group| group.taken_at)
+    /// Counts the oldest of those as durable, if it `is_durable`.
+    pub(crate) fn advance(&mut self, is_durable: impl FnOnce(&Frame) -> bool) -> Option<Frame> {
+        let frame = self.frames.get(self.durable_frames).map(|it| it.0).filter(is_durable)?;
+        (self.durable_frames, self.durable) = (self.durable_frames + 1, frame.end().block);
+        Some(frame)
     }
 
-    /// The group that begins at `first`, and as many more as make no more than `most` blocks.
-    pub(crate) fn batch(&self, first: u64, most: usize) -> Option<(Range<u64>, Bytes)> {
-        let mut groups = self.groups.range(self.index_of(first)..).peekable();
-        let head = groups.next()?;
-        let fits = |group: &&Group| group.blocks.end - first <= most as u64;
-        if !groups.peek().is_some_and(fits) {
-            return Some((head.blocks.clone(), head.bytes.clone()));
+    /// Forgets the durable frames that lie before block `settled`.
+    pub(crate) fn trim(&mut self, settled: u64) {
+        while self.durable_frames > 0 && self.frames[0].0.end().block <= settled {
+            self.frames.pop_front();
+            self.durable_frames -= 1;
         }
-        let groups: Vec<&Group> = std::iter::once(head).chain(groups.take_while(fits)).collect();
-        let bytes = groups.iter().map(|group| &group.bytes[..]).collect::<Vec<_>>().concat();
-        Some((first..groups[groups.len() - 1].blocks.end, bytes.into()))
     }
 
-    /// Notes the end of a write. Returns the end of the last record that this has made durable.
-    pub(crate) fn note_written(&mut self, track: Track, blocks: &Range<u64>) -> Option<Lsn> {
-        let written = self.index_of(blocks.start)..self.index_of(blocks.end);
-        for group in self.groups.range_mut(written) {
-            group.is_durable = true;
-            group.is_settled |= track == Track::Ring;
-        }
-        let mut last_end = None;
-        let awaited = self.groups.range(self.index_of(self.durable)..);
-        for group in awaited.take_while(|group| group.is_durable) {
-            (self.durable, last_end) = (group.blocks.end, group.last_end.or(last_end));
-        }
-        while let Some(group) = self.groups.pop_front_if(|group| group.is_settled) {
-            self.settled = group.blocks.end;
-        }
-        assert!(self.settled <= self.durable, "redo invariant 1: writes are acknowledged in order");
-        last_end
-    }
-
-    fn index_of(&self, block: u64) -> usize {
-        self.groups.partition_point(|group| group.blocks.end <= block)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn both_marks_move_in_order_and_only_the_ring_settles() {
-        let mut backlog = Backlog::new(0);
-        for next in 1..=3 {
-            backlog.push(next, vec![next as u8].into(), Some(Lsn(next)), Instant::default());
-        }
-        assert_eq!(backlog.batch(0, 2), Some((0..2, vec![1, 2].into())));
-        assert_eq!(backlog.note_written(Track::Ring, &(1..2)), None);
-        assert_eq!(backlog.note_written(Track::HedgeLog(0), &(0..1)), Some(Lsn(2)));
-        assert_eq!((backlog.settled, backlog.durable, backlog.awaited()), (0, 2, 1));
-        assert_eq!(backlog.note_written(Track::Ring, &(0..1)), None);
-        assert_eq!(backlog.note_written(Track::HedgeLog(1), &(0..3)), Some(Lsn(3)));
-        assert_eq!((backlog.settled, backlog.durable, backlog.awaited()), (2, 3, 0));
+    pub(crate) fn blocks(&self, numbers: Range<u64>) -> Bytes {
+        let first = self.frames.partition_point(|(frame, _)| frame.end().block <= numbers.start);
+        let frames = self.frames.range(first..).take_while(|(it, _)| it.start.block < numbers.end);
+        let mut pieces = Vec::from_iter(frames.map(|(frame, blocks)| {
+            let offset =
+                |number: u64| number.saturating_sub(frame.start.block) as usize * BLOCK_SIZE;
+            blocks.slice(offset(numbers.start)..offset(numbers.end).min(blocks.len()))
+        }));
+        if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
     }
 }

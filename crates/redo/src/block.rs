@@ -1,36 +1,25 @@
-//! The bytes of a ring. Every block is 4 KiB, so it cannot tear, and numbers are little-endian.
+//! The blocks of a ring. A write may tear between any two sectors of 512 bytes, so each sector has its
+//! own checksum and names the block that it is a part of. Numbers are little-endian.
 //!
 //! ```text
-//! ring:      directory  cut-mark  (log-block | filler)*
-//! hedge logs: (log-block | zeros)*, one after the other
-//! any block: checksum:u32 kind:u8 version:u8 node:u16 ...
-//! directory: ... epoch:u64 writes:u64 a postcard `Directory`, written by the control node
-//! cut mark:  ... incarnation:u64 position:u64 a postcard `CutMark`, written by the node itself
-//! filler:    ... zeros, in a place that the first lap has yet to reach
-//! log block: ... incarnation:u64 number:u64 lag:u16 used:u16 first_start:u16 last_end:u16 payload
+//! block:  sector × 8
+//! sector: checksum:u32 kind:u8 version:u8 node:u16 order:[u64; 2] part of the body
 //! ```
 //!
-//! That is the label of [`conclave_storage::BlockFormat::Log`], by which a resync tells the newer copy.
-//! The checksum is CRC-32C of the rest of the block. A log block's number counts on across laps and
-//! lives; it lies at that number modulo the size of the ring, or of a hedge log. The payloads, joined, are a series of
-//! records, each a `u32` length and that many bytes.
+//! The checksum is CRC-32C of the rest of the sector, begun with the identity of the ring's file. So nothing
+//! that an earlier file left on a disk passes.
 
-use bytes::{Buf, BufMut, Bytes};
-use conclave_storage::{invert_checksum, is_set_aside};
-use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId, codec};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use crate::Lsn;
+use bytes::{Buf, BufMut};
+use conclave_types::{BLOCK_SIZE, Incarnation, Member, NodeId};
 
 /// It covers the records too, so it rises when the layers above change theirs.
-pub(crate) const VERSION: u8 = 5;
+pub(crate) const VERSION: u8 = 6;
+
+const SECTOR_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
-const COMMON_BYTES: usize = 8;
-const ORDER_BYTES: usize = 16;
-pub(crate) const HEADER_BYTES: usize = 32;
-pub(crate) const PAYLOAD_BYTES: usize = BLOCK_SIZE - HEADER_BYTES;
-pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
+const LABEL_END: usize = 24;
+const PART_BYTES: usize = SECTOR_BYTES - LABEL_END;
+pub(crate) const BODY_BYTES: usize = BLOCK_SIZE / SECTOR_BYTES * PART_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -38,169 +27,198 @@ pub(crate) enum Kind {
     Directory = b'D',
     CutMark = b'C',
     Log = b'L',
+    /// Shows that the log has yet to reach its place.
     Filler = b'F',
 }
 
-impl Lsn {
-    pub(crate) const fn at(block: u64, offset: usize) -> Self {
-        Self(block * BLOCK_SIZE as u64 + offset as u64)
-    }
-
-    /// The block that holds the byte after this position.
-    pub(crate) const fn block(self) -> u64 {
-        self.0 / BLOCK_SIZE as u64
-    }
-
-    /// The first block that holds nothing before this position.
-    pub(crate) const fn next_block(self) -> u64 {
-        self.0.div_ceil(BLOCK_SIZE as u64)
-    }
-}
-
-/// Offsets within a log block. Zero means that there is no such place.
+/// Which block a sector is a part of. Only one content is ever written with each label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Marks {
-    /// Where the payload ends. Only the end of a record can leave a block less than full.
-    pub(crate) used: usize,
-    /// Where the first record to start here does, so that a reader can begin at any block.
-    pub(crate) first_start: usize,
-    /// Where the last record to end here does.
-    pub(crate) last_end: usize,
+pub(crate) struct Label {
+    pub(crate) kind: Kind,
+    /// Of two blocks for one place, the later has the higher.
+    pub(crate) order: [u64; 2],
 }
 
+impl Label {
+    pub(crate) const FILLER: Self = Self { kind: Kind::Filler, order: [0, 0] };
+
+    /// A log block's number counts on across laps and lives.
+    pub(crate) fn of_log(member: Member, number: u64) -> Self {
+        Self { kind: Kind::Log, order: [member.incarnation.0, number] }
+    }
+}
+
+/// What one copy of a place says of the log block that belongs there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Header {
-    pub(crate) member: Member,
-    pub(crate) number: u64,
-    /// The blocks before this number were in the ring when this one was written.
-    pub(crate) settled: u64,
-    pub(crate) marks: Marks,
+pub(crate) enum Testimony {
+    Has,
+    /// Some sector is a sound one from before, so no write of the block ever ended there.
+    Denies,
+    /// Some sector is of a later lap or life.
+    Overwritten,
+    CannotTell,
 }
 
-impl Header {
-    /// Completes a block whose payload is in place.
-    pub(crate) fn write(&self, block: &mut [u8]) {
-        let lag = u16::try_from(self.number - self.settled).expect("few blocks are in flight");
-        let mut fields = &mut block[COMMON_BYTES..HEADER_BYTES];
-        fields.put_u64_le(self.member.incarnation.0);
-        fields.put_u64_le(self.number);
-        fields.put_u16_le(lag);
-        for offset in [self.marks.used, self.marks.first_start, self.marks.last_end] {
-            fields.put_u16_le(offset as u16);
+/// What sets the blocks of one ring apart from all others.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Format {
+    pub(crate) salt: u32,
+    pub(crate) node: NodeId,
+}
+
+impl Format {
+    /// Adds a block to `blocks`. Its body is `body` and then zeros.
+    pub(crate) fn put(self, label: Label, body: &[u8], blocks: &mut Vec<u8>) {
+        assert!(body.len() <= BODY_BYTES, "a {:?} block has outgrown its place", label.kind);
+        let mut parts = body.chunks(PART_BYTES);
+        for _ in 0..BLOCK_SIZE / SECTOR_BYTES {
+            let start = blocks.len();
+            blocks.put_slice(&[0, 0, 0, 0, label.kind as u8, VERSION]);
+            blocks.put_u16_le(self.node.0);
+            label.order.iter().for_each(|number| blocks.put_u64_le(*number));
+            blocks.put_slice(parts.next().unwrap_or_default());
+            blocks.resize(start + SECTOR_BYTES, 0);
+            let (checksum, rest) = blocks[start..].split_at_mut(CHECKSUM_BYTES);
+            checksum.copy_from_slice(&self.checksum(rest));
         }
-        stamp(block, Kind::Log, self.member.node);
     }
 
-    /// The header of a sound log block of `node`'s ring.
-    pub(crate) fn read(block: &[u8], node: NodeId) -> Option<Self> {
-        let mut fields = contents(block, Kind::Log, node)?;
-        let member = Member { node, incarnation: Incarnation(fields.get_u64_le()) };
-        let number = fields.get_u64_le();
-        let settled = number.checked_sub(fields.get_u16_le().into())?;
-        let [used, first_start, last_end] = [(); 3].map(|()| usize::from(fields.get_u16_le()));
-        let in_bounds = (HEADER_BYTES..=BLOCK_SIZE).contains(&used)
-            && (first_start == 0 || (HEADER_BYTES..used).contains(&first_start));
-        in_bounds.then_some(Self {
-            member,
-            number,
-            settled,
-            marks: Marks { used, first_start, last_end },
-        })
+    pub(crate) fn encode(self, label: Label, body: &[u8]) -> Vec<u8> {
+        let mut block = Vec::with_capacity(BLOCK_SIZE);
+        self.put(label, body, &mut block);
+        block
+    }
+
+    /// The label of a block whose sectors are all sound, and of one write.
+    pub(crate) fn label(self, block: &[u8]) -> Option<Label> {
+        let mut labels = block.chunks(SECTOR_BYTES).map(|sector| self.label_of_sector(sector));
+        let first = labels.next()??;
+        labels.all(|label| label == Some(first)).then_some(first)
+    }
+
+    /// Whether no sector is damaged. The block may be torn.
+    pub(crate) fn is_intact(self, block: &[u8]) -> bool {
+        block.chunks(SECTOR_BYTES).all(|sector| self.label_of_sector(sector).is_some())
+    }
+
+    /// Whether some sector of these `blocks` is a sound one of the write with this `label`, or of an earlier one.
+    pub(crate) fn has_sector_up_to(self, blocks: &[u8], label: Label) -> bool {
+        let mut labels = blocks.chunks(SECTOR_BYTES).filter_map(|it| self.label_of_sector(it));
+        labels.any(|it| it.kind == label.kind && it.order <= label.order)
+    }
+
+    pub(crate) fn testimony(self, copy: &[u8], wanted: Label) -> Testimony {
+        let mut testimony = Testimony::Has;
+        for sector in copy.chunks(SECTOR_BYTES) {
+            let label = self.label_of_sector(sector);
+            match label.filter(|label| matches!(label.kind, Kind::Log | Kind::Filler)) {
+                Some(label) if label == wanted => {}
+                Some(label) if label.order > wanted.order => return Testimony::Overwritten,
+                Some(_) => testimony = Testimony::Denies,
+                None if testimony == Testimony::Has => testimony = Testimony::CannotTell,
+                None => {}
+            }
+        }
+        testimony
+    }
+
+    /// The version of a block that begins with a sound sector, but not in this program's format.
+    pub(crate) fn unknown_version(self, block: &[u8]) -> Option<u8> {
+        self.verified(&block[..SECTOR_BYTES]).map(|rest| rest[1]).filter(|&it| it != VERSION)
+    }
+
+    fn label_of_sector(self, sector: &[u8]) -> Option<Label> {
+        self.verified(sector)?;
+        claim_of(sector).filter(|(node, _)| *node == self.node).map(|(_, label)| label)
+    }
+
+    fn verified(self, sector: &[u8]) -> Option<&[u8]> {
+        let (checksum, rest) = sector.split_at(CHECKSUM_BYTES);
+        (rest[0] != 0 && checksum == self.checksum(rest)).then_some(rest)
+    }
+
+    fn checksum(self, rest: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        crc32c::crc32c_append(self.salt, rest).to_le_bytes()
     }
 }
 
-/// Of two blocks for one place, the later has the higher `order`.
-pub(crate) fn encode<T: Serialize>(
-    kind: Kind,
-    node: NodeId,
-    order: [u64; 2],
-    value: &T,
-) -> Vec<u8> {
-    let mut block = vec![0; COMMON_BYTES];
-    order.iter().for_each(|number| block.put_u64_le(*number));
-    codec::encode_into(value, &mut block);
-    assert!(block.len() <= BLOCK_SIZE, "a {kind:?} block has outgrown its place");
-    block.resize(BLOCK_SIZE, 0);
-    stamp(&mut block, kind, node);
-    block
+/// The parts of a block's body, in order.
+pub(crate) fn body(block: &[u8]) -> impl Iterator<Item = &[u8]> {
+    block.chunks(SECTOR_BYTES).map(|sector| &sector[LABEL_END..])
 }
 
-/// A block as it was before a resync set it aside. It may not be the latest in its place.
-pub(crate) fn revived(block: &Bytes) -> Bytes {
-    if is_set_aside(block) { invert_checksum(block).into() } else { block.clone() }
+fn claim_of(sector: &[u8]) -> Option<(NodeId, Label)> {
+    let mut fields = sector.get(CHECKSUM_BYTES..LABEL_END)?;
+    let (kind, version, node) = (fields.get_u8(), fields.get_u8(), NodeId(fields.get_u16_le()));
+    let kinds = [Kind::Directory, Kind::CutMark, Kind::Log, Kind::Filler];
+    let kind = kinds.into_iter().find(|it| *it as u8 == kind && version == VERSION)?;
+    Some((node, Label { kind, order: [fields.get_u64_le(), fields.get_u64_le()] }))
 }
 
-pub(crate) fn filler(node: NodeId) -> Vec<u8> {
-    encode(Kind::Filler, node, [0, 0], &())
-}
-
-pub(crate) fn is_filler(block: &[u8], node: NodeId) -> bool {
-    contents(block, Kind::Filler, node).is_some()
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(kind: Kind, node: NodeId, block: &[u8]) -> Option<T> {
-    Some(codec::decode_prefix(&contents(block, kind, node)?[ORDER_BYTES..]).ok()?.0)
-}
-
-/// The format of a block that is sound, but not in this program's.
-pub(crate) fn unknown_format(block: &[u8], kind: Kind) -> Option<u8> {
-    let (checksum, rest) = block.split_at(CHECKSUM_BYTES);
-    let is_foreign = rest[0] == kind as u8 && rest[1] != VERSION;
-    (is_foreign && checksum == crc32c::crc32c(rest).to_le_bytes()).then_some(rest[1])
-}
-
-fn stamp(block: &mut [u8], kind: Kind, node: NodeId) {
-    let (checksum, rest) = block.split_at_mut(CHECKSUM_BYTES);
-    rest[..COMMON_BYTES - CHECKSUM_BYTES].copy_from_slice(&identity(kind, node));
-    checksum.copy_from_slice(&crc32c::crc32c(rest).to_le_bytes());
-}
-
-fn contents(block: &[u8], kind: Kind, node: NodeId) -> Option<&[u8]> {
-    let (checksum, rest) = block.split_at(CHECKSUM_BYTES);
-    let contents = rest.strip_prefix(&identity(kind, node))?;
-    (checksum == crc32c::crc32c(rest).to_le_bytes()).then_some(contents)
-}
-
-fn identity(kind: Kind, node: NodeId) -> [u8; COMMON_BYTES - CHECKSUM_BYTES] {
-    let [low, high] = node.0.to_le_bytes();
-    [kind as u8, VERSION, low, high]
+/// Whose log a block says that it is of, and its number there. Nothing is verified: it is for tests, which
+/// aim faults with it.
+pub fn log_block_claim(block: &[u8]) -> Option<(Member, u64)> {
+    let (node, Label { kind, order: [life, number] }) = claim_of(block)?;
+    (kind == Kind::Log).then_some((Member { node, incarnation: Incarnation(life) }, number))
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
+    pub(crate) const FORMAT: Format = Format { salt: 0x0102_0304, node: NodeId(3) };
+    pub(crate) const MEMBER: Member = Member { node: NodeId(3), incarnation: Incarnation(9) };
+
+    pub(crate) fn hex(bytes: &[u8]) -> String {
+        bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
     #[test]
-    fn a_header_reads_back_unless_any_bit_of_its_block_has_changed() {
-        let member = Member { node: NodeId(3), incarnation: Incarnation(9) };
-        let marks = Marks { used: 100, first_start: 40, last_end: 100 };
-        let header = Header { member, number: 1 << 40, settled: (1 << 40) - 5, marks };
-        let mut block = [7; BLOCK_SIZE];
-        header.write(&mut block);
-        assert_eq!(Header::read(&block, member.node), Some(header));
-        assert_eq!(Header::read(&block, NodeId(4)), None);
+    fn a_block_with_any_bit_changed_neither_passes_nor_denies() {
+        let label = Label::of_log(MEMBER, 1 << 40);
+        let block = FORMAT.encode(label, &[7; BODY_BYTES]);
+        assert_eq!(FORMAT.label(&block), Some(label));
+        assert_eq!(FORMAT.testimony(&block, label), Testimony::Has);
         for bit in 0..8 * BLOCK_SIZE {
-            let mut damaged = block;
+            let mut damaged = block.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(Header::read(&damaged, member.node), None);
+            assert_eq!(FORMAT.label(&damaged), None);
+            assert_eq!(FORMAT.testimony(&damaged, label), Testimony::CannotTell);
         }
     }
 
     #[test]
-    fn fuzz_log_blocks() {
-        let member = Member { node: NodeId(3), incarnation: Incarnation(9) };
-        let marks = Marks { used: 100, first_start: 40, last_end: 100 };
-        let mut sound = [7; BLOCK_SIZE];
-        Header { member, number: 50, settled: 45, marks }.write(&mut sound);
-        conclave_simulator::fuzz("log blocks", &[&sound], |input| {
-            let mut block = input.to_vec();
-            block.resize(BLOCK_SIZE, 0);
-            // One change in 2^32 keeps its checksum, so this holds for these inputs, not for all.
-            assert_eq!(Header::read(&block, member.node).is_some(), block == sound);
-            stamp(&mut block, Kind::Log, member.node);
-            let Marks { used, first_start, .. } = Header::read(&block, member.node)?.marks;
-            assert!(first_start < used && used <= BLOCK_SIZE);
-            Some(block)
-        });
+    fn zeros_and_the_fillers_of_other_rings_tell_nothing() {
+        let others = [Format { salt: 5, ..FORMAT }, Format { node: NodeId(4), ..FORMAT }];
+        let fillers = others.map(|other| other.encode(Label::FILLER, &[]));
+        for block in fillers.iter().chain([&vec![0; BLOCK_SIZE]]) {
+            assert_eq!(FORMAT.testimony(block, Label::of_log(MEMBER, 1)), Testimony::CannotTell);
+        }
+    }
+
+    #[test]
+    fn a_write_that_is_torn_in_any_way_denies_its_block() {
+        let label = Label::of_log(MEMBER, 500);
+        let new = FORMAT.encode(label, &[7; BODY_BYTES]);
+        let earlier_life = Member { incarnation: Incarnation(8), ..MEMBER };
+        for old in [Label::FILLER, Label::of_log(MEMBER, 400), Label::of_log(earlier_life, 600)] {
+            let old = FORMAT.encode(old, &[]);
+            for landed in 0..u8::MAX {
+                let sector = |index: usize| {
+                    let source = if landed >> index & 1 == 1 { &new } else { &old };
+                    &source[index * SECTOR_BYTES..][..SECTOR_BYTES]
+                };
+                let torn = Vec::from_iter((0..8).map(sector)).concat();
+                assert_eq!(FORMAT.testimony(&torn, label), Testimony::Denies);
+                assert!(FORMAT.is_intact(&torn));
+            }
+        }
+    }
+
+    #[test]
+    fn golden_bytes_of_a_filler() {
+        let filler = FORMAT.encode(Label::FILLER, &[]);
+        assert_eq!(hex(&filler[..8]), "c30fdc7946060300");
+        assert_eq!(filler, [&filler[..8], &[0; SECTOR_BYTES - 8]].concat().repeat(8));
     }
 }

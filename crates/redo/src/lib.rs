@@ -1,86 +1,92 @@
 //! Each instance's redo log: group commit, sealing after a death, and parallel reading.
 //!
-//! Each node has one file, a *ring* of blocks. Each of the node's lives writes one *log* of opaque
-//! records there, beginning where the last life's ended, so a restart needs no new space. When a
-//! life ends, the control node *seals* its log: it finds the end and writes it down. The log is
-//! *retired* once recovery no longer needs it. `block` describes the bytes.
+//! Each node has one file, a *ring* of blocks, with a copy on each vote disk. Each of the node's lives writes
+//! one *log* of opaque records there, beginning where the last life's ended, so a restart needs no new space.
+//! When a life ends, the control node *seals* its log: it finds the end and writes it down. The log is
+//! *retired* once recovery no longer needs it.
 //!
 //! | module | idea |
 //! |---|---|
-//! | `log`, `tail`, `writer`, `pacing` | appending, and group commit |
-//! | `hedge`, `backlog` | writing round a slow disk |
-//! | `witness` | noting a log's end on the other disks |
-//! | `ring`, `block`, `ahead`, `check` | the file, and telling damage from the end of a log |
-//! | `registrar`, `seal`, `read` | starting, sealing, reading and retiring logs |
+//! | `quorum` | when a write counts, and when it can be shown that it never did |
+//! | `log`, `space`, `tail` | appending, and room in the ring |
+//! | `writer`, `pacing`, `backlog`, `queue`, `ahead` | group commit, to each vote disk at its own pace |
+//! | `ring`, `block`, `frame`, `register`, `directory` | the file and its bytes |
+//! | `registrar`, `seal` | starting, sealing and retiring logs |
+//! | `read`, `locate`, `source` | reading them |
+//! | `mend`, `check` | giving a vote disk what it lacks |
 //!
 //! # Invariants
 //!
-//! 1. **A position is reported durable only when every block up to it is durable on every current
-//!    copy** of the ring, or of a *hedge log*: a short stretch on other disks, which takes the blocks that
-//!    are late in reaching the ring (`hedge`). A hedge log keeps a block until the ring has it, and
-//!    readers and sealing look there. Writes are acknowledged in order. If just one copy is online, a
-//!    stamp follows the write first, so that its disk cannot go back unnoticed.
+//! They hold while at most one failure group *lies*, by showing sound but earlier contents. Any number may be
+//! away, blank or rotten.
+//!
+//! 1. **A position is reported durable only when a quorum has every block up to it:** all the online vote disks
+//!    but those of one failure group, and three if so many are online. That is four of five, three of four, three
+//!    of three, or two where there are only three seats. An answer is forgotten when its disk leaves.
 //! 2. **A block of a log only ever has one content.** A write closes its last block, however empty, and each
-//!    block names its life and its place. So a block that passes its checks is right, on whichever
+//!    sector names its life and its block. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
-//! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** Its
-//!    end is the first block that no copy has. If a later block shows that this one had been durable,
-//!    or its place is damaged on every copy, that is an error rather than a shorter log; see `ahead`.
+//! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** A copy *has* a
+//!    block, *denies* it by a sound sector from before, or *cannot tell*. The log ends only before a block that
+//!    so many deny that it cannot have had a quorum. Otherwise sealing waits for the disks that are away, or
+//!    fails. Each block names the view of its writer, which adds an empty one when the seats change.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
-//!    fenced. It makes the copies equal and records the end before it tells anyone, and its successor
-//!    begins only when it too has been fenced.
-//! 5. **Space is reused only after its release is durable,** by a cut or a retirement. A reader that
-//!    is overtaken gets [`Error::Cut`], never other records.
+//!    fenced. It writes the last blocks and the directory to every online vote disk before it tells anyone an end,
+//!    even one that it has only read. Its successor begins only when it too has been fenced.
+//! 5. **Space is reused only after its release is durable,** by a cut or a retirement, and all writes to it have
+//!    ended. A reader that is overtaken gets [`Error::Cut`], never other records.
 //! 6. **An append cannot fail or wait.** Its [`Reservation`] covers the most blocks that the record
 //!    could open. Sealing, reading, cutting and retiring take no space, so a full ring can be freed.
-//! 7. **No log is sealed from one copy that may have gone back.** A cold start keeps two copies. If
-//!    another is lost before the logs are sealed, sealing waits for its disk, or for the operator's word.
-//! 8. **One copy's word is not enough for the end of a log.** While a log may have a single copy online,
-//!    its end is noted on every disk before it is reported durable. A log that is shorter than its note
-//!    is an error. If its writer died before noting anything, the second word is that of the disk's server,
-//!    which keeps a receipt for each write. Sealing waits for a second copy only if the server took a block
-//!    that its device lacks, or has restarted since. A copy that has caught up from the lone one is no second
-//!    copy. A block that a server took, from the writer or from a resync or a move, and that no copy then has, is an
-//!    error: the disk that was waited for may have gone back, by too little to show. That is noted, so that it stays
-//!    one. A writer goes on noting until its fillers have two copies again, and notes that it stops. Until then,
-//!    damage after the noted end hides no commit.
-//! 9. **Every write of a directory is noted on every disk before it is used.** So a copy is current,
-//!    even one that is set aside, just if it is not older than the note.
+//! 7. **Only a log's owner writes its ring:** its writer, or its sealer. A filler goes only where that seat's answer
+//!    has yet to count. One that was copied from another seat would turn one denial into two.
+//! 8. **The directory and the cut mark go to every online vote disk,** and again when the seats change. They
+//!    are believed only if so many deny a later version that none can have reached them all.
 
 mod ahead;
 mod backlog;
 mod block;
 mod check;
-mod hedge;
+mod directory;
+mod frame;
+mod locate;
 mod log;
+mod mend;
 mod pacing;
+mod queue;
+mod quorum;
 mod read;
+mod register;
 mod registrar;
 mod ring;
 mod seal;
+mod source;
+mod space;
 mod tail;
-mod witness;
 mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Evicted, Membership};
+use conclave_cluster::{Evicted, Membership, View};
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
-use conclave_types::{HashMap, Member, NodeId, number_type};
+use conclave_types::{Epoch, HashMap, Member, NodeId, number_type};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
+pub use block::log_block_claim;
 pub use check::Flaws;
+use locate::Reader;
 use log::Log;
 pub use log::{Reservation, Usage};
 pub use read::{Chunk, Records};
 use ring::Ring;
-pub use ring::{is_hedge_file, node_of_file};
+pub use ring::node_of_file;
+use source::Source;
 
 number_type! {
-    /// A place in one node's logs, in bytes of the ring since its first log began. A record is known
+    /// A position in one node's logs, in unpacked bytes since its first log began. A record is known
     /// by the position of its end. The default comes before every record, and is always durable.
     Lsn(u64)
 }
@@ -141,21 +147,17 @@ impl From<conclave_storage::Error> for Error {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The size of a node's ring, fixed at its first start. At least 64 KiB. Hedge logs add an eighth,
-    /// or 64 MiB at the most.
+    /// The size of a node's ring, fixed at its first start. At least 80 KiB.
     pub capacity_bytes: u64,
     /// The most that may be reserved or appended and not yet durable.
     pub buffer_bytes: u64,
     /// A write takes at most this much, and does not wait for more once it has it.
     pub write_bytes: usize,
+    /// To each vote disk.
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
-    /// Whether writes that are late go to a hedge log too.
-    pub hedged_writes: bool,
-    /// No write is late sooner than this.
-    pub hedge_after: Duration,
-    /// How far ahead of a ring's first lap fillers are written.
+    /// How far ahead of the log fillers are written.
     pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
     pub retirement_poll: Duration,
@@ -169,8 +171,6 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 12,
             write_interval: Duration::from_millis(1),
-            hedged_writes: true,
-            hedge_after: Duration::from_millis(2),
             fillers_ahead_bytes: 32 << 20,
             retirement_poll: Duration::from_millis(100),
         }
@@ -187,7 +187,7 @@ struct Shared {
     group: DiskGroup,
     log: Arc<Log>,
     /// Those opened for reading so far. By life, since a node's ring may be discarded and made anew.
-    rings: Mutex<HashMap<Member, Ring>>,
+    readers: Mutex<HashMap<Member, Arc<OnceCell<Reader>>>>,
 }
 
 impl Redo {
@@ -200,26 +200,15 @@ impl Redo {
         settings: Settings,
     ) -> Result<Self, Error> {
         registrar::serve(&runtime, &membership, &group);
-        let me = membership.me();
-        let logs = loop {
-            match registrar::start(&membership, settings.capacity_bytes).await {
-                // A read error may pass, and an instance that gave up would stay down.
-                Err(error @ Error::Storage(conclave_storage::Error::Unreadable)) => {
-                    tracing::error!(%error, "cannot start the redo log; trying again");
-                    runtime.sleep(settings.retirement_poll).await;
-                }
-                logs => break logs?,
-            }
-        };
-        let (own, earlier) =
-            logs.split_last().filter(|(own, _)| own.member == me).expect("its log is the latest");
-        let ring = Ring::open(&group, me.node).await?;
-        let log = Log::start(&runtime, &membership, ring.clone(), own.start, earlier, settings);
-        let rings = Mutex::new([(me, ring)].into_iter().collect());
-        let redo = Self(Arc::new(Shared { runtime, membership, group, log, rings }));
+        let opening = registrar::start(&membership, settings.capacity_bytes).await?;
+        reach(&group, opening.0.seating.epoch).await?;
+        let ring = Ring::open(&group, membership.me().node).await?;
+        let log = Log::start(&membership, ring, opening, settings)?;
+        let readers = Mutex::default();
+        let redo = Self(Arc::new(Shared { runtime, membership, group, log, readers }));
         redo.serve_checks();
-        redo.0.runtime.spawn(redo.clone().mend_after_resyncs());
-        if !earlier.is_empty() {
+        redo.hold_seats_until_whole();
+        if redo.0.log.has_predecessors() {
             let redo = redo.clone();
             redo.0.runtime.clone().spawn(async move { redo.await_retirements().await });
         }
@@ -301,7 +290,7 @@ impl Redo {
         let view = self.0.membership.view();
         let is_readable =
             |member| view.contains(member) || logs.iter().any(|it| it.member == member);
-        self.0.rings.lock().retain(|&member, _| is_readable(member));
+        self.0.readers.lock().retain(|&member, _| is_readable(member));
         Ok(logs)
     }
 
@@ -330,9 +319,7 @@ impl Redo {
     /// Reads one chunk of any member's log. Many chunks may be read at once, by different members.
     pub async fn read(&self, chunk: Chunk) -> Result<Records, Error> {
         let member = chunk.member();
-        let records =
-            async { read::read(&self.0.runtime, &self.ring_of(member).await?, chunk).await };
-        match records.await {
+        match self.read_once_or_twice(chunk).await {
             // The log may have been retired meanwhile, and its ring discarded.
             Err(Error::Corrupt { .. } | Error::Storage(_)) if self.is_retired(member).await => {
                 Err(Error::Cut)
@@ -341,13 +328,26 @@ impl Redo {
         }
     }
 
-    async fn ring_of(&self, member: Member) -> Result<Ring, Error> {
-        if let Some(ring) = self.0.rings.lock().get(&member) {
-            return Ok(ring.clone());
+    /// A search that knows no end of the log can be misled by the node's next log.
+    async fn read_once_or_twice(&self, chunk: Chunk) -> Result<Records, Error> {
+        let (Shared { membership, group, readers, .. }, member) = (&*self.0, chunk.member());
+        let open = async || {
+            let bounds = registrar::locate(membership, member).await?;
+            let source = Source::new(Ring::open(group, member.node).await?, member);
+            Ok::<_, Error>(Reader::new(source, bounds))
+        };
+        let cell = readers.lock().entry(member).or_default().clone();
+        let reader = cell.get_or_try_init(open).await?;
+        match read::read(reader, chunk).await {
+            Err(Error::Cut) if reader.end.is_none() => {
+                let reader = open().await?;
+                reader.end.ok_or(Error::Cut)?;
+                let records = read::read(&reader, chunk).await;
+                readers.lock().insert(member, Arc::new(reader.into()));
+                records
+            }
+            outcome => outcome,
         }
-        let ring = Ring::open(&self.0.group, member.node).await?;
-        self.0.rings.lock().insert(member, ring.clone());
-        Ok(ring)
     }
 
     async fn is_retired(&self, member: Member) -> bool {
@@ -374,5 +374,10 @@ pub async fn provide_ring(
     node: NodeId,
     capacity_bytes: u64,
 ) -> Result<(), Error> {
-    registrar::create_ring(group, node, capacity_bytes).await.map(drop)
+    Ring::create(group, node, capacity_bytes).await.map(drop)
+}
+
+/// Waits until this member's I/O goes by `epoch` or a later one.
+async fn reach(group: &DiskGroup, epoch: Epoch) -> Result<Arc<View>, Error> {
+    Ok(group.view_after(Epoch(epoch.0.saturating_sub(1))).await?)
 }

@@ -3,18 +3,23 @@
 //! No two of the synchronous locks here are ever held together.
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 
 use conclave_cluster::{Evicted, Membership};
-use conclave_runtime::{Instant, Runtime};
-use conclave_types::{BLOCK_SIZE, Member};
+use conclave_runtime::{Instant, Runtime, Watched};
+use conclave_types::{BLOCK_SIZE, Epoch, Member};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::registrar::MOST_UNRETIRED;
-use crate::ring::{CutMark, Ring};
+use crate::directory::Sealed;
+use crate::frame::{FRAME_BLOCKS_MAX, Frame};
+use crate::quorum::Seating;
+use crate::register::{Cut, CutMark};
+use crate::ring::Ring;
+use crate::space::Space;
 use crate::tail::{Tail, blocks_for};
 use crate::{Error, LogSpan, Lsn, Settings, writer};
 
@@ -63,16 +68,37 @@ pub(crate) struct Log {
     /// `None` once the log is closed. `durable` changes only under this lock.
     waiters: Mutex<Option<Vec<(Lsn, Waker)>>>,
     reservers_waiting: AtomicUsize,
-    /// How many of the writer's writes, fillers included, are under way.
-    pub(crate) writes_under_way: AtomicUsize,
+    /// Whether the writer has a write under way, or lacks the vote disks for one.
+    pub(crate) waits_for_disks: AtomicBool,
     pressure: Notify,
-    settling: Notify,
-    /// Held while the cut mark is written, so that two such writes are never in flight.
-    cutting: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) progress: Watched<Progress>,
+    /// Every seat that was online in this seating has been given all that is needed.
+    pub(crate) refilled: Watched<Seating>,
+    /// Held while a piece of the ring is mended.
+    pub(crate) mending: tokio::sync::Mutex<()>,
+    /// As it was last written. It is held while it is written, so that two such writes are never in flight.
+    cut_mark: Arc<tokio::sync::Mutex<CutMark>>,
+}
+
+/// What the writer tells those who mend the ring.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    /// No block before this one is in the queue of any seat.
+    pub(crate) settled: u64,
+    /// On every online seat, the places of the blocks before this one have held something sound.
+    pub(crate) filled: u64,
+    /// Of the writer's view.
+    pub(crate) epoch: Epoch,
+    /// The seats that are online in that view are sent the blocks from this one on, at the least.
+    pub(crate) queued_from: u64,
 }
 
 pub(crate) struct Appended {
     pub(crate) tail: Tail,
+    /// The number of the next block to be opened, if this log had packed nothing.
+    pub(crate) opened: u64,
+    /// No frame has this block yet, or a later one.
+    pub(crate) untouched: u64,
     /// The writer wants waking by the first append from this time on, or by one that fills a write.
     pub(crate) wake_from: Option<Instant>,
     /// The place of this block is being mended, so the log must stop short of it.
@@ -81,74 +107,47 @@ pub(crate) struct Appended {
     pub is_hurried: bool,
 }
 
-struct Space {
-    /// The unretired logs of this node's earlier lives, oldest first.
-    predecessors: Vec<LogSpan>,
-    cut: Lsn,
-    /// The blocks before this one are in the ring.
-    settled: u64,
-    /// The blocks before this one may be written. It never falls.
-    limit: u64,
-    writes: u64,
-}
-
-impl Space {
-    /// The oldest block of the ring that must be kept.
-    fn floor(&self) -> u64 {
-        self.predecessors.first().map_or(self.cut, |log| log.start).block()
-    }
-
-    fn ring_limit(&self, ring: &Ring) -> u64 {
-        // Staying empty lets the directory forget this log, so that it never overflows.
-        if self.predecessors.len() >= MOST_UNRETIRED {
-            self.limit
-        } else {
-            self.floor() + ring.blocks
-        }
-    }
-}
-
 impl Log {
     pub(crate) fn start(
-        runtime: &Runtime,
         membership: &Membership,
         ring: Ring,
-        start: Lsn,
-        predecessors: &[LogSpan],
+        (opening, predecessors): (Cut, Vec<Sealed>),
         settings: Settings,
-    ) -> Arc<Self> {
-        let first = start.block();
+    ) -> Result<Arc<Self>, Error> {
+        let (first, quorum) = (opening.boundary.block, ring.quorum()?);
+        assert!(quorum.seating() >= opening.seating, "redo invariant 3: a writer's view goes back");
+        let me = membership.me();
+        let mark = CutMark { incarnation: me.incarnation, cut: opening, ..CutMark::default() };
         let log = Arc::new(Self {
-            runtime: runtime.clone(),
-            me: membership.me(),
+            runtime: ring.runtime.clone(),
+            me,
+            space: Mutex::new(Space::new(ring.blocks, opening, predecessors)),
             ring,
             settings,
             room: Arc::new(Semaphore::new(0)),
-            space: Mutex::new(Space {
-                predecessors: predecessors.to_vec(),
-                cut: start,
-                settled: first,
-                limit: first,
-                writes: 0,
-            }),
             appended: Mutex::new(Appended {
-                tail: Tail::new(start),
+                tail: Tail::new(opening.position),
+                opened: first,
+                untouched: first,
                 wake_from: None,
                 held_at: None,
                 is_hurried: false,
             }),
             work: Notify::new(),
-            durable: AtomicU64::new(start.0),
+            durable: AtomicU64::new(opening.position.0),
             waiters: Mutex::new(Some(Vec::new())),
             reservers_waiting: AtomicUsize::new(0),
-            writes_under_way: AtomicUsize::new(0),
+            waits_for_disks: AtomicBool::new(false),
             pressure: Notify::new(),
-            settling: Notify::new(),
-            cutting: Arc::default(),
+            progress: Watched::new(Progress { settled: first, ..Progress::default() }),
+            refilled: Watched::default(),
+            mending: tokio::sync::Mutex::default(),
+            cut_mark: Arc::new(mark.into()),
         });
         log.change_space(|_| {});
-        runtime.spawn(writer::run(log.clone(), membership.clone()));
-        log
+        log.runtime.spawn(writer::run(log.clone(), membership.clone(), opening, quorum));
+        log.runtime.spawn(log.clone().refill_after_changes());
+        Ok(log)
     }
 
     /// A quarter of the ring, so that a record fits beside what a checkpoint in progress must keep.
@@ -158,7 +157,7 @@ impl Log {
     }
 
     pub(crate) fn write_blocks(&self) -> usize {
-        (self.settings.write_bytes / BLOCK_SIZE).max(1)
+        (self.settings.write_bytes / BLOCK_SIZE).clamp(1, FRAME_BLOCKS_MAX)
     }
 
     fn buffer_blocks(&self) -> u64 {
@@ -194,6 +193,7 @@ impl Log {
         let before = appended.tail.blocks();
         let position = appended.tail.append(record);
         let after = appended.tail.blocks();
+        appended.opened += (after - before) as u64;
         let is_wanted =
             |from: &mut Instant| after > self.write_blocks() || *from <= self.runtime.now();
         let wake = appended.wake_from.take_if(is_wanted).is_some();
@@ -211,16 +211,20 @@ impl Log {
         position
     }
 
+    /// Takes the room for a frame without records, if there is any.
+    pub(crate) fn open_empty_block(&self, appended: &mut Appended) -> bool {
+        let has_room = self.room.try_acquire().map(|permit| permit.forget()).is_ok();
+        appended.opened += u64::from(has_room);
+        has_room
+    }
+
     pub(crate) fn end(&self) -> Lsn {
         self.appended.lock().tail.end()
     }
 
     pub(crate) fn hurry(&self, position: Lsn) {
         let mut appended = self.appended.lock();
-        if position > self.durable_position()
-            && position.block() >= appended.tail.first()
-            && appended.tail.blocks() > 0
-        {
+        if position > appended.tail.start() && appended.tail.blocks() > 0 {
             appended.is_hurried = true;
             drop(appended);
             self.work.notify_one();
@@ -261,72 +265,57 @@ impl Log {
         due.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
-    /// Notes the end of a write, after which the blocks before `next` are in the ring.
-    pub(crate) fn note_settled(&self, next: u64) {
-        let before = self.change_space(|space| {
-            space.writes += 1;
-            std::mem::replace(&mut space.settled, next)
-        });
-        assert!(before <= next, "redo invariant 1: block {next} was in the ring, and is not");
-        self.settling.notify_waiters();
+    /// Notes that the next `frame` is durable, and says so.
+    pub(crate) fn note_durable(&self, frame: &Frame) {
+        // A cut may follow the acknowledgement at once, and must find the frame.
+        let (before, after) = self.change_space(|space| space.note_durable(frame));
+        self.acknowledge(frame.end().lsn);
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
-        if before / step != next / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
+        if before / step != after / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
             self.pressure.notify_waiters();
-        }
-    }
-
-    async fn settled(&self, position: Lsn) -> Result<(), Evicted> {
-        loop {
-            let changed = self.settling.notified();
-            if position.next_block() <= self.space.lock().settled {
-                return Ok(());
-            } else if self.room.is_closed() {
-                return Err(Evicted);
-            }
-            changed.await;
         }
     }
 
     pub(crate) async fn cut(self: &Arc<Self>, position: Lsn) -> Result<(), Error> {
         assert!(position <= self.end(), "redo invariant 5: a log is cut beyond its end");
-        // Sealing takes the block that holds the cut to be in the ring.
-        self.settled(position).await?;
         self.durable(position).await?;
-        let (log, turn) = (self.clone(), self.cutting.clone().lock_owned().await);
+        let (log, mut mark) = (self.clone(), self.cut_mark.clone().lock_owned().await);
         let (done, outcome) = tokio::sync::oneshot::channel();
         // As a task, so that a caller who gives up cannot end the turn while the write may yet land.
         self.runtime.spawn(async move {
-            let _ = done.send(log.write_cut(position).await);
-            drop(turn);
+            let _ = done.send(log.write_cut(&mut mark, position).await);
         });
         outcome.await.unwrap_or(Err(Error::Evicted))
     }
 
-    async fn write_cut(&self, position: Lsn) -> Result<(), Error> {
-        if position > self.span().start {
-            self.ring
-                .write_register(&CutMark { incarnation: self.me.incarnation, position })
-                .await?;
-            self.change_space(|space| space.cut = position);
+    async fn write_cut(&self, mark: &mut CutMark, position: Lsn) -> Result<(), Error> {
+        let cut = self.space.lock().cut_at(position);
+        if std::mem::replace(&mut mark.cut, cut) != cut {
+            self.ring.write_register(mark).await?;
+            self.change_space(|space| space.release(cut));
+            self.work.notify_one();
         }
         Ok(())
     }
 
-    /// Returns whether some copy of the cut mark was damaged.
-    pub(crate) async fn check_cut_mark(&self, repair: bool) -> Result<bool, Error> {
-        let _turn = self.cutting.lock().await;
-        let mark = CutMark { incarnation: self.me.incarnation, position: self.span().start };
-        self.ring.check_register(&mark, repair).await
+    /// Writes the cut mark again, for the seats as they are now.
+    pub(crate) async fn renew_cut_mark(&self) -> Result<(), Error> {
+        self.ring.write_register(&mut *self.cut_mark.lock().await).await
     }
 
-    /// The blocks before this one are durable.
-    pub(crate) fn settled_blocks(&self) -> u64 {
-        self.space.lock().settled
+    pub(crate) async fn is_cut_mark_damaged(&self) -> Result<bool, Error> {
+        self.ring.is_register_damaged(&*self.cut_mark.lock().await).await
     }
 
-    /// The blocks from this one on would land on redo that has not been released.
-    pub(crate) fn ring_limit(&self) -> u64 {
-        self.space.lock().ring_limit(&self.ring)
+    /// See [`Space::free_end`].
+    pub(crate) fn free_end(&self) -> u64 {
+        self.space.lock().free_end()
+    }
+
+    /// [`Space::needed`] and [`Space::free_end`] of one moment.
+    pub(crate) fn needed(&self) -> (Vec<(Member, Range<u64>)>, u64) {
+        let space = self.space.lock();
+        (space.needed(self.me), space.free_end())
     }
 
     pub(crate) fn span(&self) -> LogSpan {
@@ -340,33 +329,33 @@ impl Log {
 
     /// Takes over the space of each earlier log that is missing from a list of the sealed ones.
     pub(crate) fn note_unretired(&self, sealed: &[LogSpan]) {
-        self.change_space(|space| space.predecessors.retain(|log| sealed.contains(log)));
+        self.change_space(|space| space.predecessors.retain(|log| sealed.contains(&log.span())));
+        self.work.notify_one();
     }
 
     pub(crate) fn usage(&self) -> Usage {
         let space = self.space.lock();
-        let (floor, ring_is_the_limit) =
-            (space.floor(), space.limit == space.ring_limit(&self.ring));
-        let writes = space.writes;
+        let (floor, is_ring_the_limit) = (space.floor(), space.is_ring_the_limit());
+        let (capacity, writes) = (space.capacity(), space.writes);
         drop(space);
         Usage {
-            used: (self.end().next_block() - floor) * BLOCK_SIZE as u64,
-            capacity: self.ring.blocks * BLOCK_SIZE as u64,
-            waiting: ring_is_the_limit && self.reservers_waiting.load(Ordering::SeqCst) > 0,
+            used: (self.appended.lock().opened - floor) * BLOCK_SIZE as u64,
+            capacity: capacity * BLOCK_SIZE as u64,
+            waiting: is_ring_the_limit && self.reservers_waiting.load(Ordering::SeqCst) > 0,
             writes,
         }
     }
 
     pub(crate) fn waits_for_a_task(&self) -> bool {
-        let (end, is_held) = {
+        let (end, opened, is_held) = {
             let appended = self.appended.lock();
-            (appended.tail.end(), appended.held_at.is_some())
+            (appended.tail.end(), appended.opened, appended.held_at.is_some())
         };
-        if is_held || self.writes_under_way.load(Ordering::SeqCst) > 0 {
+        if is_held || self.waits_for_disks.load(Ordering::SeqCst) {
             return false;
         }
         // The longest record would fit, if none of the room that is left were reserved.
-        let left = self.space.lock().limit.saturating_sub(end.next_block());
+        let left = self.space.lock().limit().saturating_sub(opened);
         let is_hoarded = self.reservers_waiting.load(Ordering::SeqCst) > 0
             && left >= blocks_for(self.record_limit()) as u64;
         is_hoarded || end > self.durable_position()
@@ -389,7 +378,6 @@ impl Log {
     /// Fails everything that waits, or will.
     pub(crate) fn close(&self) {
         self.room.close();
-        self.settling.notify_waiters();
         self.pressure.notify_waiters();
         let waiters = self.waiters.lock().take();
         waiters.into_iter().flatten().for_each(|(_, waker)| waker.wake());
@@ -399,9 +387,7 @@ impl Log {
     fn change_space<R>(&self, change: impl FnOnce(&mut Space) -> R) -> R {
         let mut space = self.space.lock();
         let result = change(&mut space);
-        let limit = space.ring_limit(&self.ring).min(space.settled + self.buffer_blocks());
-        let gained = limit.checked_sub(std::mem::replace(&mut space.limit, limit));
-        let gained = gained.expect("redo invariant 6: room that was given out is never taken back");
+        let gained = space.raise_limit(self.buffer_blocks());
         drop(space);
         self.room.add_permits(gained as usize);
         result
@@ -409,10 +395,10 @@ impl Log {
 }
 
 /// Adds one to a count for as long as it lives.
-pub(crate) struct Counted<'a>(&'a AtomicUsize);
+struct Counted<'a>(&'a AtomicUsize);
 
 impl<'a> Counted<'a> {
-    pub(crate) fn new(count: &'a AtomicUsize) -> Self {
+    fn new(count: &'a AtomicUsize) -> Self {
         count.fetch_add(1, Ordering::SeqCst);
         Self(count)
     }

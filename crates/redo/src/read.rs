@@ -1,14 +1,14 @@
 //! Reading a log in chunks that need nothing from each other.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_runtime::Runtime;
 use conclave_types::{BLOCK_SIZE, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{HEADER_BYTES, Header, LENGTH_BYTES, PAYLOAD_BYTES};
-use crate::ring::{Found, Ring, Track, fill_gaps};
+use crate::frame::{Boundary, Frame, LENGTH_BYTES, Unpacker};
+use crate::locate::Reader;
 use crate::{Error, LogSpan, Lsn};
 
 /// The records of a span that start in one stretch of it. The last may run on beyond the stretch.
@@ -32,21 +32,19 @@ impl Chunk {
 }
 
 impl LogSpan {
-    /// The space that it takes in its ring.
+    /// The length of its records, unpacked.
     pub fn bytes(&self) -> u64 {
         self.end.0.saturating_sub(self.start.0)
     }
 
     /// Divides it, in order, into chunks of about `bytes`. Each record is in exactly one.
     pub fn chunks(&self, bytes: usize) -> impl Iterator<Item = Chunk> + use<> {
-        let (span, blocks) = (*self, (bytes / BLOCK_SIZE).max(1));
-        let firsts = (span.start.block()..span.end.next_block()).step_by(blocks);
-        let chunks = firsts.map(move |first| Chunk {
+        let (span, bytes) = (*self, bytes.max(BLOCK_SIZE));
+        (span.start.0..span.end.0).step_by(bytes).map(move |from| Chunk {
             span,
-            from: span.start.max(Lsn::at(first, 0)),
-            to: span.end.min(Lsn::at(first + blocks as u64, 0)),
-        });
-        chunks.filter(|chunk| chunk.from < chunk.to)
+            from: Lsn(from),
+            to: span.end.min(Lsn(from.saturating_add(bytes as u64))),
+        })
     }
 }
 
@@ -69,126 +67,89 @@ impl Records {
     }
 }
 
-pub(crate) async fn read(runtime: &Runtime, ring: &Ring, chunk: Chunk) -> Result<Records, Error> {
-    let (first, limit) = (chunk.from.block(), chunk.span.end.next_block());
-    let mut payloads = Payloads::new(first);
-    // One block more than is sure to be needed usually saves a second round trip.
-    let mut wanted = limit.min(chunk.to.next_block() + 1);
-    let (mut index, mut cursor) = (Vec::new(), Cursor::default());
-    while payloads.next_block() < wanted {
-        let blocks = fetch(runtime, ring, chunk.member(), payloads.next_block()..wanted).await?;
-        payloads.bytes.reserve_exact(blocks.len() * PAYLOAD_BYTES);
-        for (header, block) in blocks {
-            payloads.push(&header, &block);
-        }
-        let missing = payloads.index(&chunk, &mut cursor, &mut index);
-        wanted = limit.min(payloads.next_block() + missing.div_ceil(PAYLOAD_BYTES) as u64);
+pub(crate) async fn read(reader: &Reader, chunk: Chunk) -> Result<Records, Error> {
+    let block = reader.locate(chunk.from).await?;
+    let mut frames = Frames::new(reader, Boundary { lsn: chunk.from, block });
+    let (mut index, mut wanted) = (Vec::new(), chunk.to);
+    while frames.next.lsn < wanted {
+        frames.unpack_next(wanted).await?;
+        wanted = frames.index(&chunk, &mut index);
     }
-    Ok(Records { bytes: payloads.bytes.into(), index })
+    Ok(Records { bytes: frames.bytes.into(), index })
 }
 
-/// Reads from one copy, and turns to the others only if that one fails.
-async fn fetch(
-    runtime: &Runtime,
-    ring: &Ring,
-    member: Member,
-    numbers: Range<u64>,
-) -> Result<Vec<(Header, Bytes)>, Error> {
-    if numbers.end - numbers.start > ring.blocks {
-        return Err(Error::Cut);
-    }
-    let mut found = ring.read(member, numbers.clone()).await?;
-    if !found.iter().all(|found| matches!(found, Found::Block(..))) {
-        runtime.probe("redo: a reader turns to the other copies");
-        found = ring.read_copies(Track::Ring, member, numbers.clone()).await?.0;
-    }
-    if found.iter().any(|found| matches!(found, Found::Nothing)) {
-        runtime.probe("redo: a reader turns to the hedge logs");
-        ring.look_in_hedge_logs(member, numbers.start, &mut found).await?;
-        // A block that has lost its place in a hedge log meanwhile has reached the ring.
-        fill_gaps(&mut found, ring.read_copies(Track::Ring, member, numbers.clone()).await?.0);
-    }
-    let blocks = numbers.zip(found).map(|(number, found)| match found {
-        Found::Block(header, block) => Ok((header, block)),
-        Found::Overwritten => Err(Error::Cut),
-        Found::Nothing => Err(ring.damage(format!("block {number} is sound on no copy"))),
-    });
-    blocks.collect()
-}
-
-/// The payloads of consecutive blocks, joined.
-struct Payloads {
-    first_block: u64,
+/// Consecutive frames of a log, unpacked and joined.
+struct Frames<'a> {
+    reader: &'a Reader,
+    unpacker: Unpacker,
     bytes: Vec<u8>,
-    /// For each block, where its payload ends in `bytes`.
-    ends: Vec<usize>,
-    /// Where in `bytes` the first record to start in them does.
-    first_start: Option<usize>,
+    /// Where they end.
+    next: Boundary,
+    /// The blocks that have been read from there on.
+    blocks: VecDeque<Bytes>,
+    /// The start of the first record that has not been looked at, once that is known.
+    cursor: Option<Lsn>,
+    /// How many reads there have been.
+    reads: u32,
 }
 
-/// How far the records have been indexed.
-#[derive(Default)]
-struct Cursor {
-    offset: usize,
-    /// The index of a block that is not beyond `offset`.
-    block: usize,
-}
-
-impl Payloads {
-    fn new(first_block: u64) -> Self {
-        Self { first_block, bytes: Vec::new(), ends: Vec::new(), first_start: None }
+impl<'a> Frames<'a> {
+    fn new(reader: &'a Reader, next: Boundary) -> Self {
+        let (unpacker, bytes, blocks) = Default::default();
+        Self { reader, unpacker, bytes, next, blocks, cursor: None, reads: 0 }
     }
 
-    fn next_block(&self) -> u64 {
-        self.first_block + self.ends.len() as u64
-    }
-
-    fn push(&mut self, header: &Header, block: &[u8]) {
-        if self.first_start.is_none() && header.marks.first_start != 0 {
-            self.first_start = Some(self.bytes.len() + header.marks.first_start - HEADER_BYTES);
+    /// Adds one frame. If it must read, it reads about as far as is `wanted`.
+    async fn unpack_next(&mut self, wanted: Lsn) -> Result<(), Error> {
+        let number = self.next.block;
+        let (ring, flaw) = (&self.reader.source.ring, "does not hold what its header says");
+        let damage = || ring.damage(format!("the frame at block {number} {flaw}"));
+        self.fetch(1, wanted).await?;
+        let follows = |frame: &Frame| match self.bytes.is_empty() {
+            true => frame.start.block == number && frame.start.lsn <= self.next.lsn,
+            false => frame.start == self.next,
+        };
+        let frame = Frame::of(number, &self.blocks[0]).filter(follows).ok_or_else(damage)?;
+        let count = (frame.end().block - number) as usize;
+        self.fetch(count, wanted).await?;
+        let blocks = self.blocks.drain(..count);
+        self.unpacker.unpack(&frame, blocks, &mut self.bytes).ok_or_else(damage)?;
+        self.cursor = self.cursor.or(frame.first_record());
+        self.next = frame.end();
+        if self.next.lsn >= wanted || self.blocks.is_empty() {
+            self.reader.remember(&frame);
         }
-        self.bytes.extend_from_slice(&block[HEADER_BYTES..header.marks.used]);
-        self.ends.push(self.bytes.len());
+        Ok(())
     }
 
-    /// Adds the chunk's records that are here in full. Returns how many bytes the next one lacks at
-    /// the least, or zero if the chunk has no more.
-    fn index(
-        &self,
-        chunk: &Chunk,
-        cursor: &mut Cursor,
-        index: &mut Vec<(Lsn, Range<usize>)>,
-    ) -> usize {
-        let Some(first_start) = self.first_start else { return 0 };
-        cursor.offset = cursor.offset.max(first_start);
-        while cursor.offset < self.bytes.len() {
-            let start = self.position_of(cursor.offset, &mut cursor.block);
-            if start >= chunk.to {
-                break;
-            }
-            let Some(length) = self.bytes[cursor.offset..].first_chunk() else {
-                return LENGTH_BYTES;
-            };
-            let contents = cursor.offset + LENGTH_BYTES;
-            let next = contents + u32::from_le_bytes(*length) as usize;
-            if next > self.bytes.len() {
-                return if start >= chunk.from { next - self.bytes.len() } else { 0 };
-            }
-            let end = self.position_of(next - 1, &mut cursor.block).next();
-            if start >= chunk.from && end <= chunk.span.end {
-                index.push((end, contents..next));
-            }
-            cursor.offset = next;
+    /// Reads until at least `count` blocks are here.
+    async fn fetch(&mut self, count: usize, wanted: Lsn) -> Result<(), Error> {
+        while self.blocks.len() < count {
+            let first = self.next.block + self.blocks.len() as u64;
+            // Each guess that falls short makes the next bolder.
+            let guess = self.reader.guess(wanted).max(self.next.block + count as u64) - first;
+            let length = guess + guess / 8 + (2 << self.reads.min(8));
+            self.blocks.extend(self.reader.source.read_some(first, length).await?);
+            self.reads += 1;
         }
-        0
+        Ok(())
     }
 
-    /// The position just before `bytes[offset]`. Moves `block` on to the block that holds it.
-    fn position_of(&self, offset: usize, block: &mut usize) -> Lsn {
-        while self.ends[*block] <= offset {
-            *block += 1;
+    /// Adds the chunk's records that are here in full. Returns how far the log is needed for the rest.
+    fn index(&mut self, chunk: &Chunk, index: &mut Vec<(Lsn, Range<usize>)>) -> Lsn {
+        let base = self.next.lsn.0 - self.bytes.len() as u64;
+        while let Some(start) = self.cursor.filter(|&start| start < chunk.to) {
+            let offset = (start.0 - base) as usize;
+            let length = self.bytes[offset..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+            let contents = offset + LENGTH_BYTES..offset + LENGTH_BYTES + length as usize;
+            let end = Lsn(base + contents.end as u64);
+            let is_wanted = start >= chunk.from && end <= chunk.span.end;
+            if end > self.next.lsn {
+                return if is_wanted { end.max(chunk.to) } else { chunk.to };
+            }
+            index.extend(is_wanted.then_some((end, contents)));
+            self.cursor = Some(end);
         }
-        let start = block.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-        Lsn::at(self.first_block + *block as u64, HEADER_BYTES + offset - start)
+        chunk.to
     }
 }

@@ -7,90 +7,27 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use conclave_cluster::{Membership, Need, Note, Notes, Topic, View};
+use conclave_cluster::{LogEnd, Membership, Need};
 use conclave_mesh::Channel;
-use conclave_runtime::Runtime;
-use conclave_storage::DiskGroup;
-use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
+use conclave_runtime::{Bug, Runtime};
+use conclave_storage::{DiskGroup, Priority};
+use conclave_types::{Epoch, Member, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
+use tokio::sync::{Mutex, OnceCell, OwnedMappedMutexGuard, OwnedMutexGuard};
 
-use crate::block::Kind;
-use crate::ring::{Register, Ring};
-use crate::seal::{self, GivenUp, Orphan};
-use crate::{Error, Life, LogSpan, Lsn};
-
-/// A log with this many unretired predecessors takes no records, and is forgotten when it ends. So a
-/// node that restarts over and over cannot outgrow its directory's one block.
-pub(crate) const MOST_UNRETIRED: usize = 64;
-
-/// So many ended logs are remembered, for a reader that follows the rings and was away for a while.
-const MOST_REMEMBERED: usize = 32;
-
-/// The logs of one ring.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Directory {
-    /// It sets this above whatever an earlier control node, or an earlier ring, left on a disk that is away.
-    /// Every log from before the last cold start up to this epoch is sealed.
-    written_in: Epoch,
-    writes: u64,
-    /// Sealed and not retired, oldest first.
-    sealed: Vec<LogSpan>,
-    /// The life whose log is not sealed, if there is one.
-    open: Option<Incarnation>,
-    /// The epoch in which that life asked for it.
-    opened_in: Epoch,
-    /// Where that log starts, or the next will.
-    next_start: Lsn,
-    /// The last logs to be sealed, retired or not, oldest first and with what was cut from them.
-    ended: Vec<LogSpan>,
-}
-
-impl Directory {
-    fn lives(&self, node: NodeId) -> impl Iterator<Item = Life> {
-        let oldest = self.ended.first().map(|log| log.member);
-        let forgotten = self.sealed.iter().filter(move |log| Some(log.member) < oldest);
-        let ended = forgotten.chain(&self.ended).map(|log| Life {
-            member: log.member,
-            start: log.start,
-            end: Some(log.end),
-            kept_from: self.sealed.iter().find(|it| it.member == log.member).map(|it| it.start),
-        });
-        let open = self.open.map(|incarnation| Life {
-            member: Member { node, incarnation },
-            start: self.next_start,
-            end: None,
-            kept_from: Some(self.next_start),
-        });
-        ended.chain(open)
-    }
-
-    /// The order of the last write of `node`'s directory that anybody can have relied on.
-    fn noted_order(node: NodeId, notes: &Notes) -> [u64; 2] {
-        let Note([epoch, writes, _]) = notes.on(Topic::Directory(node));
-        [epoch, writes]
-    }
-
-    async fn note(&self, node: NodeId, membership: &Membership) -> Result<(), Error> {
-        let [epoch, writes] = self.order();
-        let notes = Notes::of(Topic::Directory(node), Note([epoch, writes, 0]));
-        Ok(membership.raise_notes(&notes).await?)
-    }
-}
-
-impl Register for Directory {
-    const KIND: Kind = Kind::Directory;
-    const PLACE: u64 = 0;
-
-    fn order(&self) -> [u64; 2] {
-        [self.written_in.0, self.writes]
-    }
-}
+use crate::directory::{Directory, Sealed};
+use crate::frame::Boundary;
+use crate::quorum::{Quorum, Seating};
+use crate::register::{Cut, Heard, Register};
+use crate::ring::{Places, RETRY_PAUSE, Ring};
+use crate::seal::{self, Doubt};
+use crate::{Error, Life, LogSpan};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Request {
+    /// Answered with an [`Opening`].
     Start {
         capacity_bytes: u64,
     },
@@ -103,6 +40,8 @@ enum Request {
     Discard(NodeId),
     /// Answered with [`Life`]s in place of spans.
     ListLives,
+    /// Answered with the [`Bounds`] of that log, unless it is forgotten.
+    Locate(Member),
     /// Answered with whether the directory had a damaged copy, unless there is no such ring.
     Check {
         node: NodeId,
@@ -112,9 +51,19 @@ enum Request {
 
 type Reply<T = LogSpan> = Result<Vec<T>, Error>;
 
-/// Starts the caller's log. Returns its node's unretired logs, oldest first, ending with the new one.
-pub(crate) async fn start(membership: &Membership, capacity_bytes: u64) -> Reply {
-    ask(membership, Request::Start { capacity_bytes }).await
+/// Where a new log begins, and its node's unretired logs, oldest first.
+type Opening = (Cut, Vec<Sealed>);
+
+/// See [`Directory::bounds_of`].
+type Bounds = (Boundary, Option<Boundary>);
+
+/// Starts the caller's log.
+pub(crate) async fn start(membership: &Membership, capacity_bytes: u64) -> Result<Opening, Error> {
+    Ok(ask(membership, Request::Start { capacity_bytes }).await?.remove(0))
+}
+
+pub(crate) async fn locate(membership: &Membership, member: Member) -> Result<Bounds, Error> {
+    ask(membership, Request::Locate(member)).await?.pop().ok_or(Error::Cut)
 }
 
 pub(crate) async fn sealed_logs(membership: &Membership) -> Reply {
@@ -130,8 +79,8 @@ pub(crate) async fn provide(membership: &Membership, node: NodeId, capacity_byte
     ask(membership, Request::Provide { node, capacity_bytes }).await
 }
 
-/// Deletes a node's ring if it holds no log. Otherwise returns those that it holds.
-pub(crate) async fn discard(membership: &Membership, node: NodeId) -> Reply {
+/// Deletes a node's ring if it holds no log. Otherwise returns whose logs it holds.
+pub(crate) async fn discard(membership: &Membership, node: NodeId) -> Reply<Member> {
     ask(membership, Request::Discard(node)).await
 }
 
@@ -164,31 +113,15 @@ async fn ask<T: DeserializeOwned>(membership: &Membership, request: Request) -> 
     }
 }
 
-/// Only the control node may call this, under the lock of the node's shelf, or else the formatter.
-pub(crate) async fn create_ring(
-    group: &DiskGroup,
-    node: NodeId,
-    capacity_bytes: u64,
-) -> Result<Ring, Error> {
-    // The node's last ring may have been discarded in this very epoch.
-    let [_, writes] = Directory::noted_order(node, &group.notes().await?);
-    let directory =
-        Directory { written_in: group.epoch(), writes: writes + 1, ..Directory::default() };
-    Ring::create(group, node, capacity_bytes, &directory).await
-}
-
 /// Answers requests, should this member be or become the control node.
 pub(crate) fn serve(runtime: &Runtime, membership: &Membership, group: &DiskGroup) {
-    // The operator's word counts only for the takeover with which this member begins.
-    let gives_up = membership.settings().give_up_damaged_log_ends
-        && membership.view().control == membership.me();
     let registrar = Arc::new(Registrar {
-        accepts_old_directories: gives_up,
         runtime: runtime.clone(),
         membership: membership.clone(),
         group: group.clone(),
         shelves: OnceCell::new(),
     });
+    runtime.spawn(registrar.clone().renew_after_changes());
     membership.mesh().serve_calls(Channel::Redo, move |from, request| {
         let registrar = registrar.clone();
         let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
@@ -207,8 +140,6 @@ struct Registrar {
     runtime: Runtime,
     membership: Membership,
     group: DiskGroup,
-    /// One may lack a whole log, so only the operator can accept it.
-    accepts_old_directories: bool,
     shelves: OnceCell<parking_lot::Mutex<BTreeMap<NodeId, Shelf>>>,
 }
 
@@ -218,107 +149,142 @@ type Shelf = Arc<Mutex<Option<Kept>>>;
 
 struct Kept {
     ring: Ring,
-    /// As it is on every current copy.
+    /// As this member has last written it.
     directory: Directory,
 }
 
 impl Registrar {
-    /// What is damaged on the disks that are online may be whole on another. An error would stop every
-    /// instance, and with them the resync that brings that disk back.
+    /// What the disks that are online cannot tell, another may. An error would stop every instance, and with
+    /// them the resync that brings that disk back.
     async fn answer_or_wait(
         &self,
         from: Member,
         epoch: Epoch,
         request: Request,
     ) -> Result<Vec<u8>, Error> {
+        // It lasts through the next attempt, so that no seat moves in between.
+        let mut _waiting = None;
         loop {
-            let before = self.membership.view();
-            let answer = self.answer(from, epoch, request).await;
-            let lacks_a_disk = |view: &View| view.disks_away().next().is_some();
-            if !matches!(answer, Err(Error::Corrupt { .. }))
-                || matches!(request, Request::Check { .. })
-                || !lacks_a_disk(&before) && !lacks_a_disk(&self.membership.view())
-            {
-                return answer;
+            let before = self.quorum_from(epoch).await?;
+            let answer = self.answer(from, request).await;
+            let now = self.quorum_from(epoch).await?;
+            let away = Vec::from_iter(now.disks_away());
+            match answer {
+                _ if matches!(request, Request::Check { .. }) => return answer,
+                Err(Error::Storage(conclave_storage::Error::Unreadable)) => {
+                    _waiting = Some(self.membership.note_wait(Need::SoundLog, away));
+                    let _ = self
+                        .runtime
+                        .timeout(RETRY_PAUSE, self.group.view_after(before.epoch))
+                        .await;
+                }
+                Err(Error::Corrupt { .. }) if now.has_changed_since(before.seating()) => {}
+                Err(error @ Error::Corrupt { .. }) if !away.is_empty() => {
+                    self.runtime.probe("redo: sealing waits for a disk");
+                    tracing::warn!(%error, "waiting for the vote disks that are away");
+                    _waiting = Some(self.membership.note_wait(Need::SoundLog, away));
+                    self.group.view_after(before.epoch).await?;
+                }
+                _ => return answer,
             }
-            self.runtime.probe("redo: a damaged log waits for a disk");
-            tracing::warn!("waiting for the disks that are away, which may have the log whole");
-            let _waiting = self.membership.note_wait(Need::SoundLog, before.disks_away());
-            self.membership.view_after(before.epoch).await?;
         }
     }
 
-    async fn answer(&self, from: Member, epoch: Epoch, request: Request) -> Result<Vec<u8>, Error> {
-        let mut view = self.membership.view();
-        while view.epoch < epoch {
-            view = self.membership.view_after(view.epoch).await?;
-        }
+    /// Waits until this member's I/O goes by `epoch`, and by the latest view that it has seen.
+    async fn quorum_from(&self, epoch: Epoch) -> Result<Quorum, Error> {
+        let view = crate::reach(&self.group, epoch.max(self.membership.view().epoch)).await?;
+        Ok(Quorum::of(&view, &self.runtime))
+    }
+
+    async fn answer(&self, from: Member, request: Request) -> Result<Vec<u8>, Error> {
         assert_eq!(
-            view.control,
+            self.membership.view().control,
             self.membership.me(),
             "redo invariant 4: the control node changed while it was a member"
         );
-        let shelves = self.shelves.get_or_try_init(async || {
-            let nodes = Ring::list(&self.group).await?;
-            Ok::<_, Error>(parking_lot::Mutex::new(
-                nodes.into_iter().map(|node| (node, Shelf::default())).collect(),
-            ))
-        });
-        let shelves = shelves.await?;
         let tidy_all = async || {
-            let shelves = shelves.lock().clone();
-            let tidy = async |(node, shelf)| Ok((node, self.tidy(node, shelf, None).await?));
-            let directories = join_all(shelves.into_iter().map(tidy)).await;
-            directories.into_iter().collect::<Result<Vec<_>, Error>>()
+            let nodes = Vec::from_iter(self.shelves().await?.lock().keys().copied());
+            let tidy = async |node| Ok((node, self.tidy(node, None).await?));
+            join_all(nodes.into_iter().map(tidy))
+                .await
+                .into_iter()
+                .collect::<Result<Vec<_>, Error>>()
         };
         Ok(match request {
-            Request::Start { capacity_bytes } => {
-                let shelf = shelves.lock().entry(from.node).or_default().clone();
-                reply(self.start(shelf.lock_owned().await, (from, epoch), capacity_bytes).await?)
+            Request::Start { capacity_bytes } => reply([self.start(from, capacity_bytes).await?]),
+            Request::ListSealed => {
+                reply(tidy_all().await?.iter().flat_map(|(_, it)| &it.sealed).map(Sealed::span))
             }
-            Request::ListSealed => reply(tidy_all().await?.iter().flat_map(|(_, it)| &it.sealed)),
             Request::ListLives => {
                 reply(tidy_all().await?.iter().flat_map(|(node, it)| it.lives(*node)))
             }
-            Request::Check { node, repair } => {
-                let shelf = shelves.lock().entry(node).or_default().clone();
-                self.tidy(node, shelf.clone(), None).await?;
-                match &*shelf.lock().await {
-                    Some(Kept { ring, directory }) => {
-                        reply([ring.check_register(directory, repair).await?])
-                    }
-                    None => reply(None::<bool>),
-                }
+            Request::Locate(member) => {
+                reply(self.kept(member.node).await?.and_then(|it| it.directory.bounds_of(member)))
             }
+            Request::Check { node, repair } => reply(self.check(node, repair).await?),
             Request::Provide { node, capacity_bytes } => {
-                let shelf = shelves.lock().entry(node).or_default().clone();
-                let _alone = shelf.lock().await;
-                create_ring(&self.group, node, capacity_bytes).await?;
+                let _alone = self.shelf(node).await?;
+                Ring::create(&self.group, node, capacity_bytes).await?;
                 reply(None::<LogSpan>)
             }
-            Request::Discard(node) => {
-                let shelf = shelves.lock().entry(node).or_default().clone();
-                reply(self.discard(node, shelf).await?)
-            }
+            Request::Discard(node) => reply(self.discard(node).await?),
             Request::Retire(member) => {
-                let Some(shelf) = shelves.lock().get(&member.node).cloned() else {
-                    return Ok(reply(None::<LogSpan>));
-                };
-                reply(self.tidy(member.node, shelf, Some(member)).await?.sealed)
+                self.tidy(member.node, Some(member)).await?;
+                reply(None::<LogSpan>)
             }
         })
     }
 
-    async fn start(
+    /// Writes every directory again when the seats change. No resync does, and each change since a
+    /// directory was written leaves fewer seats that can vouch for it.
+    async fn renew_after_changes(self: Arc<Self>) {
+        let mut epoch = Epoch(0);
+        while let Ok(view) = self.group.view_after(epoch).await {
+            epoch = view.epoch;
+            // Only the control node has shelves. One that it has yet to load is renewed when it does.
+            let Some(shelves) = self.shelves.get().map(|it| it.lock().clone()) else { continue };
+            let renew = |shelf: Shelf| async move {
+                let Some(kept) = &mut *shelf.lock().await else { return Ok(()) };
+                kept.store(kept.directory.clone()).await
+            };
+            // Only an eviction fails a write.
+            join_all(shelves.into_values().map(renew)).await;
+        }
+    }
+
+    async fn shelves(&self) -> Result<&parking_lot::Mutex<BTreeMap<NodeId, Shelf>>, Error> {
+        let list = async || {
+            let nodes = Ring::list(&self.group).await?;
+            Ok(BTreeMap::from_iter(nodes.into_iter().map(|node| (node, Shelf::default()))).into())
+        };
+        self.shelves.get_or_try_init(list).await
+    }
+
+    async fn shelf(&self, node: NodeId) -> Result<OwnedMutexGuard<Option<Kept>>, Error> {
+        let shelf = self.shelves().await?.lock().entry(node).or_default().clone();
+        Ok(shelf.lock_owned().await)
+    }
+
+    /// `None` if the ring was never made whole, or has been discarded.
+    async fn kept(
         &self,
-        mut shelf: OwnedMutexGuard<Option<Kept>>,
-        (member, epoch): (Member, Epoch),
-        capacity_bytes: u64,
-    ) -> Reply {
+        node: NodeId,
+    ) -> Result<Option<OwnedMappedMutexGuard<Option<Kept>, Kept>>, Error> {
+        let mut shelf = self.shelf(node).await?;
+        if shelf.is_none()
+            && let Some(ring) = Ring::find(&self.group, node).await?
+        {
+            *shelf = Some(self.load(ring).await?);
+        }
+        Ok(OwnedMutexGuard::try_map(shelf, Option::as_mut).ok())
+    }
+
+    async fn start(&self, member: Member, capacity_bytes: u64) -> Result<Opening, Error> {
+        let mut shelf = self.shelf(member.node).await?;
         let kept = match &mut *shelf {
             Some(kept) => kept,
             None => shelf.insert(
-                self.load(create_ring(&self.group, member.node, capacity_bytes).await?).await?,
+                self.load(Ring::create(&self.group, member.node, capacity_bytes).await?).await?,
             ),
         };
         // A late request must not start a log that a list of the dead has already left out.
@@ -326,53 +292,53 @@ impl Registrar {
             return Err(Error::Evicted);
         }
         let mut directory = kept.directory.clone();
-        if directory.open != Some(member.incarnation) {
-            self.seal(&kept.ring, &mut directory, GivenUp::default()).await?;
-            (directory.open, directory.opened_in) = (Some(member.incarnation), epoch);
-            kept.store(directory, &self.membership).await?;
+        if directory.open.is_none_or(|(life, _)| life != member.incarnation) {
+            let ring = &kept.ring;
+            self.seal(ring, &mut directory).await?;
+            // The new log can then be sealed even if its writer never writes.
+            let first = Places::Log(directory.next_start.block..directory.next_start.block + 1);
+            ring.on_all_seats(|seat| {
+                ring.write(seat, first.clone(), ring.filler(), Priority::Redo)
+            })
+            .await?;
+            directory.open = Some((member.incarnation, ring.quorum()?.seating()));
+            kept.store(directory).await?;
         }
-        let start = kept.directory.next_start;
-        Ok([&kept.directory.sealed[..], &[LogSpan { member, start, end: start }]].concat())
+        let (_, opening) = kept.directory.open_log(member.node).expect("it has been opened");
+        Ok((opening, kept.directory.sealed.clone()))
     }
 
     /// Seals a node's log if its writer is gone, retires one if asked, and returns what remains.
-    async fn tidy(
-        &self,
-        node: NodeId,
-        shelf: Shelf,
-        retired: Option<Member>,
-    ) -> Result<Directory, Error> {
-        let mut shelf = shelf.lock().await;
-        let kept = match &mut *shelf {
-            Some(kept) => kept,
-            None => match Ring::find(&self.group, node).await? {
-                Some(ring) => shelf.insert(self.load(ring).await?),
-                // Its creation failed, or it was discarded.
-                None => return Ok(Directory::default()),
-            },
-        };
+    async fn tidy(&self, node: NodeId, retired: Option<Member>) -> Result<Directory, Error> {
+        let Some(mut kept) = self.kept(node).await? else { return Ok(Directory::default()) };
         let mut directory = kept.directory.clone();
         // Whoever opened it was in this or an earlier view, so absence from this one is eviction.
-        if directory.open.is_some_and(|incarnation| {
-            !self.membership.view().contains(Member { node, incarnation })
-        }) {
-            self.seal(&kept.ring, &mut directory, GivenUp::default()).await?;
+        if directory.open_log(node).is_some_and(|(it, _)| !self.membership.view().contains(it)) {
+            self.seal(&kept.ring, &mut directory).await?;
         }
         directory.sealed.retain(|log| Some(log.member) != retired);
-        kept.store(directory, &self.membership).await?;
+        kept.store(directory).await?;
         Ok(kept.directory.clone())
+    }
+
+    async fn check(&self, node: NodeId, repair: bool) -> Result<Option<bool>, Error> {
+        self.tidy(node, None).await?;
+        let Some(mut kept) = self.kept(node).await? else { return Ok(None) };
+        let Kept { ring, directory } = &mut *kept;
+        let is_damaged = ring.is_register_damaged(directory).await?;
+        if is_damaged && repair {
+            ring.write_register(directory).await?;
+        }
+        Ok(Some(is_damaged))
     }
 
     /// The shelf's lock keeps the node from starting a log meanwhile. If it starts one later, that
     /// is in a new ring.
-    async fn discard(&self, node: NodeId, shelf: Shelf) -> Reply {
-        self.tidy(node, shelf.clone(), None).await?;
-        let mut shelf = shelf.lock().await;
-        let directory = shelf.as_ref().map(|kept| kept.directory.clone()).unwrap_or_default();
-        let (start, mut logs) = (directory.next_start, directory.sealed);
-        let open =
-            |incarnation| LogSpan { member: Member { node, incarnation }, start, end: start };
-        logs.extend(directory.open.map(open));
+    async fn discard(&self, node: NodeId) -> Reply<Member> {
+        self.tidy(node, None).await?;
+        let mut shelf = self.shelf(node).await?;
+        let lives = shelf.iter().flat_map(|kept| kept.directory.lives(node));
+        let logs = Vec::from_iter(lives.filter(|it| it.kept_from.is_some()).map(|it| it.member));
         if logs.is_empty() {
             self.runtime.probe("redo: a ring is discarded");
             *shelf = None;
@@ -381,140 +347,55 @@ impl Registrar {
         Ok(logs)
     }
 
-    /// The last control node may have died while writing the directory. Whichever version is taken
-    /// now is put on every copy before it is used, so that no successor can take another.
+    /// The last control node may have died while writing the directory, and left a later version on a disk that
+    /// is away. So whichever is taken now is written above that before it is used (invariant 4).
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
-        loop {
-            let view = self.membership.view();
-            let noted = Directory::noted_order(ring.node, &self.membership.notes().await?);
-            let (mut directory, equal) = match ring.read_register::<Directory>(noted).await {
-                Err(Error::Corrupt { .. }) if self.accepts_old_directories => {
-                    (ring.read_register([0, 0]).await?.0, false)
-                }
-                found => found?,
-            };
-            let is_inherited = directory.written_in < view.founded;
-            if is_inherited && !self.seal_after_cold_start(&ring, &mut directory, &view).await? {
-                continue;
-            }
-            if !equal {
-                self.runtime.probe("redo: the copies of a directory are made equal");
-            }
-            if !equal || is_inherited {
-                (directory.written_in, directory.writes) =
-                    (self.group.epoch(), directory.writes.max(noted[1]) + 1);
-                ring.write_register(&directory).await?;
-            }
-            if directory.order() > noted {
-                directory.note(ring.node, &self.membership).await?;
-            }
-            return Ok(Kept { ring, directory });
-        }
-    }
-
-    /// For a `directory` that was read after `view`. Returns false if all has to be read again (invariant 7).
-    async fn seal_after_cold_start(
-        &self,
-        ring: &Ring,
-        directory: &mut Directory,
-        view: &View,
-    ) -> Result<bool, Error> {
-        let settings = self.membership.settings();
-        if let Some(disk) = view.missing_witness(directory.written_in)
-            && !settings.give_up_missing_disks
-        {
-            self.runtime.probe("redo: sealing waits for a disk");
-            tracing::warn!(%disk, node = %ring.node, "waiting for a disk that may hold the last commits");
-            let _waiting = self.membership.note_wait(Need::LogEnd, [disk]);
-            self.membership.view_after(view.epoch).await?;
-            return Ok(false);
-        }
-        let given_up = GivenUp {
-            damaged_ends: settings.give_up_damaged_log_ends,
-            missing_disks: settings.give_up_missing_disks,
+        let Heard { newest, is_certain, has_failed_seat } =
+            ring.read_register::<Directory>(Seating::default()).await?;
+        let mut directory = match newest {
+            Some(directory) => directory,
+            None if has_failed_seat => return Err(conclave_storage::Error::Unreadable.into()),
+            None => return Err(ring.damage("no copy of its directory is sound".into())),
         };
-        let sealed = self.seal(ring, directory, given_up).await;
-        if self.have_disks_changed_since(view) {
-            return Ok(false);
+        if !is_certain {
+            let [epoch, writes] = directory.label().order;
+            let name = LogEnd::new(format!("directory-{}-{epoch}", ring.format.node), writes);
+            let flaw = "too few vote disks can tell whether its directory lists every log".into();
+            Doubt { name, flaw, has_failed_seat }.overrule(&ring, self.given_up())?;
         }
-        sealed.map(|()| true)
-    }
-
-    fn have_disks_changed_since(&self, view: &View) -> bool {
-        self.membership.view().disks.values().any(|disk| disk.since > view.epoch)
-    }
-
-    /// Waits until the disks that are online can show where `member`'s log ends (invariant 8).
-    async fn find_span(
-        &self,
-        ring: &Ring,
-        (member, directory): (Member, &Directory),
-        given_up: GivenUp,
-    ) -> Result<LogSpan, Error> {
-        loop {
-            let (view, notes) = (self.membership.view(), self.membership.notes().await?);
-            let (start, opened_in) = (directory.next_start, directory.opened_in);
-            let is_receipted = opened_in >= self.membership.last_reopening();
-            let log = Orphan { member, start, opened_in, is_receipted };
-            let me = (&self.runtime, &self.membership);
-            match seal::find_span(me, ring, log, (&view, &notes), given_up).await? {
-                _ if self.have_disks_changed_since(&view) => {}
-                Some(span) => return Ok(span),
-                None => {
-                    self.runtime.probe("redo: sealing waits for a second copy");
-                    tracing::warn!(
-                        %member,
-                        "waiting for the disks that are away, which may hold the last commits; \
-                         see --give-up-missing-disks"
-                    );
-                    let _waiting = self.membership.note_wait(Need::LogEnd, view.disks_away());
-                    self.membership.view_after(view.epoch).await?;
-                }
-            }
+        if !self.runtime.planted(Bug::SealerTellsWhatItOnlyRead) {
+            ring.write_register(&mut directory).await?;
         }
+        Ok(Kept { ring, directory })
     }
 
-    async fn seal(
-        &self,
-        ring: &Ring,
-        directory: &mut Directory,
-        given_up: GivenUp,
-    ) -> Result<(), Error> {
-        let Some(incarnation) = directory.open.take() else { return Ok(()) };
-        let member = Member { node: ring.node, incarnation };
-        assert!(
-            !self.membership.view().contains(member),
-            "redo invariant 4: {member} is not fenced"
-        );
+    fn given_up(&self) -> &[LogEnd] {
+        &self.membership.settings().given_up_log_ends
+    }
+
+    async fn seal(&self, ring: &Ring, directory: &mut Directory) -> Result<(), Error> {
+        let Some(open @ (member, _)) = directory.open_log(ring.format.node) else { return Ok(()) };
+        // The seats are judged by a view that is later than any which the writer had.
+        let view = crate::reach(&self.group, self.membership.view().epoch).await?;
+        assert!(!view.contains(member), "redo invariant 4: {member} is not fenced");
         self.runtime.probe("redo: sealing begins");
-        let span = self.find_span(ring, (member, directory), given_up).await?;
-        tracing::info!(%member, start = %span.start, end = %span.end, "sealed a redo log");
-        if directory.ended.len() == MOST_REMEMBERED {
-            directory.ended.remove(0);
-        }
-        directory.ended.push(LogSpan { start: directory.next_start, ..span });
-        directory.next_start = span.end;
-        if directory.sealed.len() < MOST_UNRETIRED {
-            directory.sealed.push(span);
-        } else {
+        let log = seal::seal(ring, open, self.given_up()).await?;
+        tracing::info!(%member, start = %log.start, end = %log.end.lsn, "sealed a redo log");
+        self.runtime.probe("redo: an end is about to be recorded");
+        if !directory.seal(log) {
             self.runtime.probe("redo: an empty log is forgotten");
-            assert_eq!(span.start, span.end, "redo invariant 3: a log with records is forgotten");
         }
         Ok(())
     }
 }
 
 impl Kept {
-    async fn store(
-        &mut self,
-        mut directory: Directory,
-        membership: &Membership,
-    ) -> Result<(), Error> {
-        if directory != self.directory {
-            (directory.written_in, directory.writes) =
-                (membership.view().epoch, directory.writes + 1);
-            self.ring.write_register(&directory).await?;
-            directory.note(self.ring.node, membership).await?;
+    /// Writes `directory`, unless both it and the seats are as they were at the last write.
+    async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
+        let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().seating)
+            && !self.ring.runtime.planted(Bug::SealerTellsWhatItOnlyRead);
+        if directory != self.directory || is_reseated {
+            self.ring.write_register(&mut directory).await?;
             self.directory = directory;
         }
         Ok(())
@@ -526,7 +407,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fuzz_directories_and_messages() {
-        conclave_simulator::fuzz_codec!((Directory, crate::ring::CutMark), (Epoch, Request), Reply);
+    fn fuzz_messages() {
+        conclave_simulator::fuzz_codec!((Epoch, Request), Reply, Reply<Opening>);
     }
 }

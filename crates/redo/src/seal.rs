@@ -1,245 +1,216 @@
 //! Finding the end of a dead member's log, in a few round trips however long the log is.
 //!
-//! Every block says how far the log was settled when it was written. Any sound block is therefore a
+//! Every block says how far the log was durable when it was written. Any sound block is therefore a
 //! safe place to start from, and a search that need not be exact finds one near the end.
 
 use std::ops::Range;
 
-use conclave_cluster::{Membership, Notes, Topic, View};
-use conclave_runtime::Runtime;
-use conclave_types::{Epoch, Member};
+use bytes::Bytes;
+use conclave_cluster::{LogEnd, VoteSeat};
+use conclave_runtime::Bug;
+use conclave_storage::Priority;
+use conclave_types::Member;
 use futures::future::try_join_all;
 
-use crate::block::{self, Header};
-use crate::ring::{CutMark, Found, Gap, GapState, Ring, Track};
-use crate::witness::Progress;
-use crate::{Error, LogSpan, Lsn};
+use crate::Error;
+use crate::block::{Label, Testimony};
+use crate::directory::Sealed;
+use crate::frame::{Boundary, Frame};
+use crate::quorum::{Quorum, SeatSet, seat_set};
+use crate::register::{Cut, CutMark};
+use crate::ring::{Places, Ring, block_at};
 
-/// How many blocks each round of the search looks at. Three rounds cover 32 GiB.
+/// How many blocks each round of the search looks at. Three rounds cover 16 GiB.
 const PROBES: u64 = 32;
 
-/// A log that is to be sealed. Its writer has been fenced.
-pub(crate) struct Orphan {
-    pub(crate) member: Member,
-    pub(crate) start: Lsn,
-    /// The epoch that its writer had reached when it began.
-    pub(crate) opened_in: Epoch,
-    /// Whether the disks' servers have the receipts for all of it.
-    pub(crate) is_receipted: bool,
+/// The search ends within so many blocks of the end, and twice as many are then read at a time.
+const SCAN_BLOCKS: u64 = 128;
+
+/// Something that too few of the vote disks can vouch for.
+pub(crate) struct Doubt {
+    /// How the operator names it.
+    pub(crate) name: LogEnd,
+    pub(crate) flaw: String,
+    /// Whether a seat that is online gave no answer.
+    pub(crate) has_failed_seat: bool,
 }
 
-/// What the operator has given up.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct GivenUp {
-    /// Whatever may have followed the last sound block.
-    pub(crate) damaged_ends: bool,
-    pub(crate) missing_disks: bool,
+impl Doubt {
+    /// Fails, unless the operator has `given_up` whatever it may hide.
+    pub(crate) fn overrule(self, ring: &Ring, given_up: &[LogEnd]) -> Result<(), Error> {
+        let Self { name, flaw, has_failed_seat } = self;
+        if given_up.contains(&name) {
+            tracing::error!(node = %ring.format.node, "given up on the operator's word: {flaw}");
+            Ok(())
+        } else if has_failed_seat {
+            tracing::warn!("a vote disk cannot be read, and {flaw}; see `{}`", name.flag());
+            Err(conclave_storage::Error::Unreadable.into())
+        } else {
+            let advice = "bring back any that are away, or restore a backup, or see";
+            Err(ring.damage(format!("{flaw}; {advice} `{}`", name.flag())))
+        }
+    }
 }
 
-/// The extent of the log, unless only a disk that is not online in `view` could tell. On return every
-/// copy holds the blocks that were in flight and are part of it.
-pub(crate) async fn find_span(
-    (runtime, membership): (&Runtime, &Membership),
+/// The extent of the log that `member` began at `opening`. Its writer has been fenced. On return every online
+/// seat holds the blocks that were in flight and are part of it.
+pub(crate) async fn seal(
     ring: &Ring,
-    Orphan { member, start, opened_in, is_receipted }: Orphan,
-    (view, notes): (&View, &Notes),
-    given_up: GivenUp,
-) -> Result<Option<LogSpan>, Error> {
-    // An old mark gives a longer log, or else shows that its start has been overwritten.
-    let (mark, _) = ring.read_register::<CutMark>([0, 0]).await?;
-    let start =
-        if mark.incarnation == member.incarnation { start.max(mark.position) } else { start };
-    let search = Search { runtime, ring, member, lap: start.block()..start.block() + ring.blocks };
-    let known_settled = search.find_late_block().await?.map_or(0, |header| header.settled);
-    let end = search.scan(known_settled.max(start.next_block())).await?;
-    let noted = Progress::of(member, notes);
-    if end < noted.blocks {
-        runtime.probe("redo: a log is shorter than its note");
-        give_up_end(ring, end, "was acknowledged, and is on no copy", given_up)?;
+    (member, opening): (Member, Cut),
+    given_up: &[LogEnd],
+) -> Result<Sealed, Error> {
+    let heard = ring.read_register::<CutMark>(opening.seating).await?;
+    let mark = heard.newest.filter(|mark| mark.incarnation == member.incarnation);
+    let cut = mark.map_or(opening, |mark| mark.cut);
+    if !heard.is_certain {
+        let name = LogEnd::new(format!("{member}-cut"), cut.boundary.block);
+        let flaw = "too few vote disks can tell how far it was cut".into();
+        Doubt { name, flaw, has_failed_seat: heard.has_failed_seat }.overrule(ring, given_up)?;
     }
-    // Even a ring that is full may have gone on, if the cut mark is old too.
-    let gaps = ring.gaps(member, end).await?;
-    let (witnessed_in, old_copy_in) = (noted.epoch.max(opened_in), notes.on(Topic::OldCopy).0[0]);
-    // Unless its writer lived to note it, the time with a single copy leaves only that copy's word.
-    if view.last_single_copy() > witnessed_in && !given_up.missing_disks {
-        let doubt = Doubt {
-            is_receipted,
-            lacks_a_disk: view.lacks_a_disk_since_single_copy(witnessed_in),
-            has_old_copy: old_copy_in > witnessed_in.0,
-        };
-        match search.ask_servers(end, &gaps, doubt).await? {
-            Word::Whole => {}
-            Word::Unknown => return Ok(None),
-            Word::Dropped => {
-                // The receipts last only until their server restarts.
-                let note = Progress { blocks: end + 1, ..noted };
-                membership.raise_notes(&note.as_notes(member)).await?;
-                give_up_end(ring, end, "may have been acknowledged, and is on no copy", given_up)?;
-            }
-        }
-    }
-    if search.lap.contains(&end) {
-        // A copy that has gone back may lack a block that needed no note.
-        let has_gone_back = old_copy_in >= opened_in.0;
-        for gap in gaps.iter().filter(|gap| gap.state != GapState::Unwritten) {
-            if noted.is_binding {
-                runtime.probe("redo: a note shows that damage lies beyond the end");
-            } else if gap.state == GapState::Rotten || has_gone_back {
-                give_up_end(ring, end, "is damaged on every copy", given_up)?;
-            }
-            ring.write(gap.track, end, block::filler(ring.node).into()).await?;
-        }
-    }
-    Ok(Some(LogSpan { member, start, end: Lsn::at(end, 0) }))
+    let first_block = cut.boundary.block;
+    let search =
+        Search { ring, member, cut, given_up, lap: first_block..first_block + ring.blocks };
+    // The last block that was durable tells by which seats the next may have been.
+    let from = search.find_late_frame().await?.map_or(0, |it| it.durable.saturating_sub(1));
+    let (end, kept) = search.scan(from.max(first_block)).await?;
+    search.spread(&kept).await?;
+    Ok(Sealed { member, start: cut.position.min(end.lsn), first_block, end })
 }
 
-/// Fails, unless the operator lets the log end before block `end`, which has this `flaw`.
-fn give_up_end(ring: &Ring, end: u64, flaw: &str, given_up: GivenUp) -> Result<(), Error> {
-    if !given_up.damaged_ends {
-        return Err(ring.damage(format!(
-            "its last block, {end}, {flaw} that is online; bring the others back, or see \
-             --give-up-damaged-log-ends"
-        )));
+/// What the seats say of one block of the log.
+struct Poll {
+    number: u64,
+    found: Option<(Frame, Bytes)>,
+    holders: Vec<VoteSeat>,
+    deny: SeatSet,
+}
+
+struct Polls {
+    quorum: Quorum,
+    has_failed_seat: bool,
+    blocks: Vec<Poll>,
+}
+
+impl Polls {
+    fn frames(&self) -> impl DoubleEndedIterator<Item = (u64, Frame)> {
+        self.blocks.iter().filter_map(|poll| Some((poll.number, poll.found.as_ref()?.0)))
     }
-    tracing::error!(node = %ring.node, block = end, "the damaged end of a redo log is given up");
-    Ok(())
-}
-
-/// What is known of a log that may have had a single copy since its writer last noted its end.
-#[derive(Clone, Copy)]
-struct Doubt {
-    is_receipted: bool,
-    /// One that may have what that copy has dropped.
-    lacks_a_disk: bool,
-    /// A blank or old disk has come online since that note.
-    has_old_copy: bool,
-}
-
-/// What the disks' servers say of the place where such a log seems to end.
-enum Word {
-    Whole,
-    /// Only a disk that is away could tell.
-    Unknown,
-    /// A device has dropped a write, and no other copy can show that it was never acknowledged.
-    Dropped,
 }
 
 struct Search<'a> {
-    runtime: &'a Runtime,
     ring: &'a Ring,
     member: Member,
-    /// The only blocks that the log can have.
+    cut: Cut,
+    given_up: &'a [LogEnd],
+    /// The only blocks that the log can have, and one more.
     lap: Range<u64>,
 }
 
 impl Search<'_> {
-    async fn ask_servers(&self, end: u64, gaps: &[Gap], doubt: Doubt) -> Result<Word, Error> {
-        let mut word = Word::Whole;
-        for gap in gaps {
-            let log = (self.member, gap.track);
-            let taken = self.ring.taken_from(log, end).await?;
-            let is_alone = !gap.has_all_copies && (gap.online_copies < 2 || doubt.lacks_a_disk);
-            if (taken.is_any || gap.is_dropped) && !gap.has_all_copies
-                || is_alone && !doubt.is_receipted
-            {
-                return Ok(Word::Unknown);
-            } else if is_alone {
-                self.runtime.probe("redo: receipts vouch for a lone copy");
-            }
-            // Even a copy that seems current may have had it, and gone back by less than a stamp.
-            if gap.is_dropped {
-                word = Word::Dropped;
-            }
-            // A hole before the last receipt proves nothing by itself: a sound server may have refused a dying writer.
-            if let Some(taken) = taken.last_at_first_hand.filter(|_| doubt.has_old_copy) {
-                match self.ring.is_dropped(log, taken).await? {
-                    None => return Ok(Word::Unknown),
-                    Some(true) => word = Word::Dropped,
-                    Some(false) => {}
-                }
-            }
-        }
-        Ok(word)
-    }
-
-    async fn find_late_block(&self) -> Result<Option<Header>, Error> {
+    async fn find_late_frame(&self) -> Result<Option<Frame>, Error> {
         let (mut range, mut latest) = (self.lap.clone(), None);
-        while range.end - range.start > self.ring.window() {
+        while range.end - range.start > SCAN_BLOCKS {
             let stride = (range.end - range.start).div_ceil(PROBES);
             let probes =
-                range.clone().step_by(stride as usize).map(|number| self.read(number..number + 1));
-            let found = try_join_all(probes).await?;
-            let Some(header) = found.iter().flat_map(|(found, _)| headers(found)).next_back()
-            else {
+                range.clone().step_by(stride as usize).map(|number| self.poll(number..number + 1));
+            let polls = try_join_all(probes).await?;
+            let Some((number, frame)) = polls.iter().flat_map(Polls::frames).next_back() else {
                 break;
             };
-            range = header.number..range.end.min(header.number + stride);
-            latest = Some(header);
+            range = number..range.end.min(number + stride);
+            latest = Some(frame);
         }
         Ok(latest)
     }
 
-    /// Returns the first block from `from` on that no copy has, having made the copies equal so far.
-    async fn scan(&self, mut from: u64) -> Result<u64, Error> {
-        let window = self.ring.window();
-        loop {
-            // A hole in the first half is followed by all the blocks that could speak against it.
-            let (mut found, equal) = self.read(from..self.lap.end.min(from + 2 * window)).await?;
-            let equal = !self.rescue(from, &mut found).await? && equal;
-            let unbroken = found.iter().map_while(|found| match found {
-                Found::Block(_, bytes) => Some(&bytes[..]),
-                _ => None,
-            });
-            let unbroken: Vec<&[u8]> = unbroken.collect();
-            let end = from + unbroken.len() as u64;
-            if unbroken.len() < found.len() && headers(&found).any(|header| header.settled > end) {
-                return Err(self
-                    .ring
-                    .damage(format!("block {end} was durable, and is now on no copy")));
+    /// Returns the end of the last whole frame before the first block that no seat has, and the blocks from
+    /// `next` up to there.
+    async fn scan(&self, mut next: u64) -> Result<(Boundary, Vec<Poll>), Error> {
+        let (mut end, mut seating) = (self.cut.boundary, self.cut.seating);
+        let (first, mut kept) = (next, Vec::new());
+        let beyond = loop {
+            let mut polls = self.poll(next..self.lap.end.min(next + 2 * SCAN_BLOCKS)).await?;
+            let unbroken = polls.blocks.iter().take_while(|poll| poll.found.is_some()).count();
+            if let Some((number, frame)) = polls.frames().take(unbroken).last() {
+                (next, seating) = (number + 1, frame.seating);
+                end = if next == frame.end().block { frame.end() } else { frame.start };
             }
-            if !equal && !unbroken.is_empty() {
-                self.runtime.probe("redo: sealing makes the copies equal");
-                self.ring.write(Track::Ring, from, unbroken.concat().into()).await?;
+            kept.extend(polls.blocks.drain(..unbroken));
+            // Some of the blocks after a hole are looked at too, as they may speak against it.
+            if polls.blocks.len() as u64 >= SCAN_BLOCKS.min(self.lap.end - next) {
+                break polls;
             }
-            if end < from + window {
-                if headers(&found).count() > unbroken.len() {
-                    self.runtime.probe("redo: sealing drops blocks beyond a hole");
-                }
-                return Ok(end);
-            }
-            from = end;
-        }
-    }
-
-    /// Adds the blocks that had only reached a hedge log, and returns whether there were any.
-    async fn rescue(&self, first: u64, found: &mut [Found]) -> Result<bool, Error> {
-        let Some(gap) = found.iter().position(|it| matches!(it, Found::Nothing)) else {
-            return Ok(false);
         };
-        let (gap_number, rest) = (first + gap as u64, &mut found[gap..]);
-        // The gap is nearly always the end of the log, which one block is enough to show.
-        if !self.ring.look_in_hedge_logs(self.member, gap_number, &mut rest[..1]).await? {
-            return Ok(false);
-        }
-        self.runtime.probe("redo: sealing takes blocks from a hedge log");
-        self.ring.look_in_hedge_logs(self.member, gap_number, rest).await?;
-        Ok(true)
-    }
-
-    async fn read(&self, numbers: Range<u64>) -> Result<(Vec<Found>, bool), Error> {
-        let (found, equal) = self.ring.read_copies(Track::Ring, self.member, numbers).await?;
-        if found.iter().any(|found| matches!(found, Found::Overwritten)) {
+        let is_first_lost = next == first && first > self.lap.start;
+        if is_first_lost || beyond.frames().any(|(_, frame)| frame.durable > next) {
             return Err(self
                 .ring
-                .damage("it has been written beyond what its cut mark allows".into()));
+                .damage(format!("block {next} was durable, and is now on no copy")));
         }
-        Ok((found, equal))
+        let deny = beyond.blocks.first().map_or(0, |hole| hole.deny);
+        if beyond.quorum.may_have_been_durable(deny, seating) || end.lsn < self.cut.position {
+            self.ring.runtime.probe("redo: too few deny the block after a log's end");
+            let flaw = format!("block {next} may have been acknowledged, and no vote disk has it");
+            let name = LogEnd::new(self.member, next);
+            Doubt { name, flaw, has_failed_seat: beyond.has_failed_seat }
+                .overrule(self.ring, self.given_up)?;
+        }
+        if end.block < next || beyond.frames().next().is_some() {
+            self.ring.runtime.probe("redo: sealing drops blocks beyond a hole");
+        }
+        if beyond.quorum.disks_away().next().is_some() {
+            self.ring.runtime.probe("redo: a log is sealed without a vote disk");
+        }
+        kept.retain(|poll| poll.number < end.block);
+        Ok((end, kept))
     }
-}
 
-fn headers(found: &[Found]) -> impl DoubleEndedIterator<Item = Header> {
-    found.iter().filter_map(|found| match found {
-        Found::Block(header, _) => Some(*header),
-        _ => None,
-    })
+    /// Gives each online seat those of the blocks that it lacks.
+    async fn spread(&self, blocks: &[Poll]) -> Result<(), Error> {
+        if self.ring.runtime.planted(Bug::SealerLeavesLoneBlocks) {
+            return Ok(());
+        }
+        let give = |seat| async move {
+            let lacking = blocks.iter().filter(|poll| !poll.holders.contains(&seat));
+            let lacking = lacking.filter_map(|poll| Some((poll.number, poll.found.clone()?.1)));
+            let lacking = Vec::from_iter(lacking);
+            if !lacking.is_empty() {
+                self.ring.runtime.probe("redo: sealing makes the copies equal");
+            }
+            self.ring.write_each(seat, &lacking, Priority::Redo).await
+        };
+        self.ring.on_all_seats(give).await
+    }
+
+    async fn poll(&self, numbers: Range<u64>) -> Result<Polls, Error> {
+        let (ring, first) = (self.ring, numbers.start);
+        let (quorum, copies) = ring.read_all(Places::Log(numbers.clone()), Priority::Redo).await?;
+        let damage_denies = ring.runtime.planted(Bug::DamageDenies);
+        let poll = |number| {
+            let hear = |copy: &Bytes| {
+                let block = block_at(copy, number - first);
+                (ring.format.testimony(&block, Label::of_log(self.member, number)), block)
+            };
+            let words = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().map(hear)));
+            let who =
+                |word| seat_set(words.iter().map(|it| matches!(it, Some((it, _)) if *it == word)));
+            if who(Testimony::Overwritten) != 0 {
+                return Err(
+                    ring.damage("it has been written beyond what its cut mark allows".into())
+                );
+            }
+            let has = |word: &Option<_>| matches!(word, Some((Testimony::Has, _)));
+            let holders = quorum.seats.iter().zip(&words).filter(|(_, word)| has(word));
+            let block = words.iter().find(|word| has(word)).cloned().flatten();
+            Ok(Poll {
+                number,
+                found: block.and_then(|(_, block)| Some((Frame::of(number, &block)?, block))),
+                holders: holders.map(|(seat, _)| *seat).collect(),
+                deny: who(Testimony::Denies)
+                    | if damage_denies { who(Testimony::CannotTell) } else { 0 },
+            })
+        };
+        let blocks = numbers.map(poll).collect::<Result<_, _>>()?;
+        Ok(Polls { has_failed_seat: quorum.has_failed_seat(&copies), quorum, blocks })
+    }
 }

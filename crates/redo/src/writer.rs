@@ -1,41 +1,55 @@
-//! Group commit: the task that turns appended blocks into writes, and writes into acknowledgements.
+//! Group commit: the task that turns appended records into frames, and answers into acknowledgements.
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use conclave_cluster::Membership;
+use conclave_cluster::{Membership, VoteSeat};
 use conclave_runtime::{Bug, Instant};
+use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::ahead::Ahead;
+use crate::Error;
+use crate::ahead::{self, Ahead};
 use crate::backlog::Backlog;
-use crate::hedge::Hedge;
-use crate::log::{Counted, Log};
+use crate::frame::{self, Packer, Stretch};
+use crate::log::{Log, Progress};
 use crate::pacing::Pacer;
-use crate::ring::Track;
-use crate::tail::Batch;
-use crate::witness::{Progress, Witness};
-use crate::{Error, Lsn};
+use crate::queue::{LOOK_INTERVAL, Queue};
+use crate::quorum::{Quorum, Seating};
+use crate::register::Cut;
+use crate::ring::Places;
+
+/// The most blocks that may be on their way to being durable, and the most that one vote disk may lack. Neither
+/// is more than a quarter of the ring.
+const WINDOW_BLOCKS: u64 = 2048;
+const QUEUE_BLOCKS: u64 = 16384;
 
 /// Writes until the member is evicted. The log closes when this ends, or is dropped.
-pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output = ()> {
-    let (first, lead) = (log.durable_position().block(), log.settings.fillers_ahead_bytes);
+pub(crate) fn run(
+    log: Arc<Log>,
+    membership: Membership,
+    opening: Cut,
+    quorum: Quorum,
+) -> impl Future<Output = ()> {
     let mut writer = Writer {
         pacer: Pacer::new(log.settings.write_interval),
-        ahead: Ahead::new(first, log.ring.blocks, lead / BLOCK_SIZE as u64),
-        backlog: Backlog::new(first),
-        hedge: Hedge::new(log.ring.hedge_log_blocks, log.settings.hedge_after),
-        witness: Witness::default(),
-        membership: membership.clone(),
-        sent: first,
-        in_flight: 0,
+        packer: Packer::new(log.ring.format, log.me),
+        backlog: Backlog::new(opening.boundary.block),
+        quorum,
+        queues: Vec::new(),
+        busy: Vec::new(),
+        seating: opening.seating,
+        settled: opening.boundary.block,
         log,
     };
+    writer.make_queues(true);
     async move {
         tokio::select! {
             biased;
@@ -50,178 +64,229 @@ pub(crate) fn run(log: Arc<Log>, membership: Membership) -> impl Future<Output =
 struct Writer {
     log: Arc<Log>,
     pacer: Pacer,
-    ahead: Ahead,
+    packer: Packer,
     backlog: Backlog,
-    hedge: Hedge,
-    witness: Witness,
-    membership: Membership,
-    /// The blocks before this one have been sent to the ring, and so many writes have yet to end.
-    sent: u64,
-    in_flight: usize,
+    quorum: Quorum,
+    /// One for each seat that is online.
+    queues: Vec<Queue>,
+    /// For each job that is under way, its seat as it was at the beginning.
+    busy: Vec<VoteSeat>,
+    /// Of the last frame.
+    seating: Seating,
+    /// Every queue has had the blocks before this one answered.
+    settled: u64,
 }
 
 enum Next {
-    Take(Batch),
+    Take(Stretch),
     /// Something is waiting, and will be due then.
     WaitUntil(Instant),
     /// For an append, or for a write to end.
     Wait,
 }
 
-struct Write {
-    track: Track,
-    blocks: Range<u64>,
-    begun_at: Instant,
+/// A write to one seat.
+struct Job {
+    seat: VoteSeat,
+    numbers: Range<u64>,
+    /// `None` for fillers.
+    blocks: Option<Bytes>,
 }
 
 impl Writer {
     async fn write_for_ever(&mut self) -> Result<Infallible, Error> {
         let log = self.log.clone();
-        let (mut writes, mut filling) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (membership, mut noting) = (self.membership.clone(), FuturesUnordered::new());
-        let mut next_view = Box::pin(membership.view_after(membership.view().epoch));
+        let mut jobs = FuturesUnordered::new();
+        let mut next_quorum = pin!(log.ring.quorum_after(self.quorum.epoch));
+        let mut next_look = pin!(log.runtime.sleep(LOOK_INTERVAL));
         let mut timer_fired = false;
         loop {
-            if log.runtime.planted(Bug::WriterSleeps) && writes.is_empty() && filling.is_empty() {
+            if log.runtime.planted(Bug::WriterSleeps) && jobs.is_empty() {
+                log.waits_for_disks.store(false, Ordering::SeqCst);
                 return pending().await;
             }
-            self.acknowledge(None);
-            let progress =
-                self.witness.begin(self.backlog.durable, self.ahead.covers(self.backlog.end()));
-            noting.extend(progress.map(|progress| note(&log, &membership, progress)));
-            let now = log.runtime.now();
-            let take_at = self.take_from_tail(now, std::mem::take(&mut timer_fired));
-            let turn_at = self.watch_the_time(now);
-            while let Some((write, bytes)) = self.next_write(now) {
-                writes.push(perform(&log, write, bytes));
-            }
-            filling.extend(self.ahead.begin(self.backlog.end()).map(|blocks| fill(&log, blocks)));
+            let take_at = self.take_from_tail(log.runtime.now(), std::mem::take(&mut timer_fired));
+            self.begin_jobs(|job| jobs.push(perform(&log, job)));
+            log.waits_for_disks
+                .store(!jobs.is_empty() || self.backlog.awaited() > 0, Ordering::SeqCst);
             let timer = async {
-                match take_at.into_iter().chain(turn_at).min() {
+                match take_at {
                     Some(due) => log.runtime.sleep_until(due).await,
                     None => pending().await,
                 }
             };
             tokio::select! {
                 biased;
-                Some(write) = writes.next() => self.end_write(write?),
-                Some(filled) = filling.next() => filled.map(|()| self.ahead.finish())?,
-                Some(noted) = noting.next() => {
-                    noted?;
-                    self.witness.finish().inspect(|&position| log.acknowledge(position));
+                Some(job) = jobs.next() => self.end_job(job?),
+                quorum = &mut next_quorum => {
+                    self.quorum = quorum?;
+                    next_quorum.set(log.ring.quorum_after(self.quorum.epoch));
+                    self.make_queues(false);
+                    self.acknowledge();
                 }
-                view = &mut next_view => next_view.set(membership.view_after(view?.epoch)),
+                () = &mut next_look, if self.settled < self.backlog.durable => {
+                    next_look.set(log.runtime.sleep(LOOK_INTERVAL));
+                    self.give_up_laggards();
+                }
                 () = log.work.notified() => {}
                 () = timer => timer_fired = true,
             }
         }
     }
 
+    /// A seat that comes online is sent all that is not yet durable. It gets the rest from `mend`.
+    fn make_queues(&mut self, are_fillers_awaited: bool) {
+        let Self { log, quorum, queues, backlog, .. } = self;
+        let lead = log.settings.fillers_ahead_bytes / BLOCK_SIZE as u64;
+        queues.retain(|queue| quorum.seats.contains(&queue.seat));
+        for seat in quorum.online_seats() {
+            if queues.iter().all(|queue| queue.seat != seat) {
+                let ahead = Ahead::new(backlog.end, log.ring.blocks, lead, are_fillers_awaited);
+                queues.push(Queue::new(seat, backlog.durable, ahead));
+            }
+        }
+        self.tell_progress();
+    }
+
+    fn tell_progress(&self) {
+        let filled = self.queues.iter().map(|queue| queue.ahead.filled).min().unwrap_or(0);
+        let (epoch, queued_from) = (self.quorum.epoch, self.backlog.durable);
+        self.log.progress.set(Progress { settled: self.settled, filled, epoch, queued_from });
+    }
+
     /// Moves what is due to the backlog. Returns when more will be, if only time is wanting.
     fn take_from_tail(&mut self, now: Instant, timer_fired: bool) -> Option<Instant> {
         loop {
-            let batch = match self.next(now) {
-                Next::Take(batch) => batch,
+            let stretch = match self.next(now) {
+                Next::Take(stretch) => stretch,
                 Next::WaitUntil(due) => return Some(due),
                 Next::Wait => return None,
             };
             self.pacer.begin(now, timer_fired && self.backlog.awaited() == 0);
-            let (next, last_end) = (batch.next(), batch.last_end());
+            self.seating = self.quorum.seating();
+            let Backlog { end, durable, .. } = self.backlog;
+            let (frame, blocks) = self.packer.pack(&stretch, end, self.seating, durable);
+            assert!(
+                frame.end().block < self.log.free_end(),
+                "redo invariant 5: {frame:?} is not free"
+            );
             if self.log.runtime.planted(Bug::AcknowledgeBeforeDurable) {
-                self.log.acknowledge(last_end.unwrap_or_default());
+                self.log.acknowledge(frame.end().lsn);
             }
-            self.backlog.push(next, batch.finish(self.log.me, self.backlog.settled), last_end, now);
+            self.backlog.push(frame, blocks);
         }
     }
 
     fn next(&self, now: Instant) -> Next {
         let (log, awaited) = (&self.log, self.backlog.awaited());
+        let (limit, is_reseated) = (self.limit(), self.quorum.has_changed_since(self.seating));
         let mut appended = log.appended.lock();
-        let limit = self.limit().min(appended.held_at.unwrap_or(u64::MAX));
-        let room = limit.saturating_sub(appended.tail.first()) as usize;
+        appended.untouched = self.backlog.end;
+        let limit = limit.min(appended.held_at.unwrap_or(u64::MAX));
+        let room = limit.saturating_sub(self.backlog.end) as usize;
         if room == 0 || awaited >= self.writes_max() {
             appended.wake_from = None;
             return Next::Wait;
         }
         let (due, blocks) = (self.pacer.due(awaited), appended.tail.blocks());
-        if blocks > log.write_blocks() || (blocks > 0 && (now >= due || appended.is_hurried)) {
+        let is_due = match blocks {
+            // An empty frame tells a sealer that the seats are as they are now.
+            0 => is_reseated && log.open_empty_block(&mut appended),
+            _ => blocks > log.write_blocks() || now >= due || appended.is_hurried,
+        };
+        if is_due {
+            let stretch = appended.tail.take(room.min(log.write_blocks()));
             appended.is_hurried = false;
-            return Next::Take(appended.tail.take(room.min(log.write_blocks())));
+            appended.untouched += frame::blocks_of(stretch.bytes.len());
+            return Next::Take(stretch);
         }
         // With nothing waiting there is no timer, so even an early append must wake this task.
         appended.wake_from = Some(if blocks == 0 { Instant::default() } else { due });
         if blocks == 0 { Next::Wait } else { Next::WaitUntil(due) }
     }
 
-    /// The blocks before this one may leave the tail.
+    /// The blocks before this one may be made.
     fn limit(&self) -> u64 {
-        let (ring, Backlog { settled, durable, .. }) = (&self.log.ring, &self.backlog);
-        let unsettled_max = ring.window().max(ring.hedge_log_blocks);
-        self.ahead.limit().min(durable + ring.window()).min(settled + unsettled_max)
+        let window = self.backlog.durable + self.queue_blocks().min(WINDOW_BLOCKS);
+        let fillers = self.queues.iter().map(|queue| queue.ahead.limit());
+        fillers.fold(window.min(self.settled + self.queue_blocks()), u64::min)
+    }
+
+    fn queue_blocks(&self) -> u64 {
+        (self.log.ring.blocks / 4).min(QUEUE_BLOCKS)
     }
 
     fn writes_max(&self) -> usize {
         self.log.settings.writes_in_flight.max(1)
     }
 
-    /// Turns to a hedge log if what commits wait for is late. Returns when to look again.
-    fn watch_the_time(&mut self, now: Instant) -> Option<Instant> {
-        let since = self.backlog.awaited_since().filter(|_| self.log.settings.hedged_writes)?;
-        if now >= self.hedge.due(since)
-            || self.log.runtime.buggify("redo: turn to a hedge log early")
-        {
-            self.hedge.turn(now);
-        }
-        Some(self.hedge.due(since))
-    }
-
-    fn next_write(&mut self, begun_at: Instant) -> Option<(Write, Bytes)> {
-        let most = self.log.write_blocks();
-        if self.in_flight < self.writes_max()
-            && let Some((blocks, bytes)) = self.backlog.batch(self.sent, most)
-        {
-            assert_eq!(
-                blocks.start, self.sent,
-                "redo invariant 2: blocks go to the ring once, in order"
-            );
-            assert!(
-                blocks.end <= self.log.ring_limit(),
-                "redo invariant 5: {blocks:?} are not free"
-            );
-            (self.sent, self.in_flight) = (blocks.end, self.in_flight + 1);
-            return Some((Write { track: Track::Ring, blocks, begun_at }, bytes));
-        }
-        let first = self.hedge.wanted(self.backlog.durable, self.writes_max())?;
-        let (blocks, bytes) = self.backlog.batch(first, most)?;
-        self.hedge.may_write(blocks.end, self.backlog.settled).then(|| {
-            let track = Track::HedgeLog(self.hedge.begin_write(&blocks));
-            (Write { track, blocks, begun_at }, bytes)
-        })
-    }
-
-    /// Reports what is durable, perhaps up to a new `last_end`, unless that has to be noted first.
-    fn acknowledge(&mut self, last_end: Option<Lsn>) {
-        if self.witness.look(&self.membership.view(), self.backlog.end()) {
-            self.ahead.doubt();
-        }
-        let released = self.witness.release(self.backlog.durable, last_end);
-        released.inspect(|&position| self.log.acknowledge(position));
-    }
-
-    fn end_write(&mut self, Write { track, blocks, begun_at }: Write) {
-        let acknowledged = self.backlog.note_written(track, &blocks);
-        self.acknowledge(acknowledged);
-        match track {
-            Track::Ring => {
-                self.in_flight -= 1;
-                let has_caught_up = self.backlog.settled == self.backlog.durable;
-                self.hedge.ring_written(self.log.runtime.now() - begun_at, has_caught_up);
-                self.log.note_settled(self.backlog.settled);
+    fn begin_jobs(&mut self, mut begin: impl FnMut(Job)) {
+        let (end, free_end) = (self.backlog.end, self.log.free_end());
+        let (blocks_max, writes_max) = (self.log.write_blocks() as u64, self.writes_max());
+        for queue in &mut self.queues {
+            let seat = queue.seat;
+            // A write from before the disk left could land on top of a new one.
+            if self.busy.iter().any(|other| other.disk == seat.disk && *other != seat) {
+                continue;
             }
-            Track::HedgeLog(hedge_log) => {
-                acknowledged
-                    .inspect(|_| self.log.runtime.probe("redo: a hedge log overtook the ring"));
-                self.hedge.end_write(hedge_log, &blocks, acknowledged.is_some());
+            let mut begin = |numbers, blocks| {
+                self.busy.push(seat);
+                begin(Job { seat, numbers, blocks });
+            };
+            while let Some(numbers) = queue.begin(end, blocks_max, writes_max) {
+                begin(numbers.clone(), Some(self.backlog.blocks(numbers)));
+            }
+            if let Some(numbers) = queue.ahead.begin(end, free_end) {
+                begin(numbers, None);
+            }
+        }
+    }
+
+    fn end_job(&mut self, (Job { seat, numbers, blocks }, is_done): (Job, bool)) {
+        let index = self.busy.iter().position(|it| *it == seat).expect("it was begun");
+        self.busy.swap_remove(index);
+        // A job fails only if its seat has changed, and then its queue is about to go.
+        let Some(queue) = self.queues.iter_mut().find(|it| it.seat == seat && is_done) else {
+            return;
+        };
+        if blocks.is_some() {
+            queue.finish(numbers.end);
+            self.acknowledge();
+        } else {
+            queue.ahead.finish(numbers.end, self.backlog.end);
+            self.tell_progress();
+        }
+    }
+
+    /// Reports what is durable, and forgets what every seat has.
+    fn acknowledge(&mut self) {
+        let Self { log, quorum, queues, backlog, .. } = self;
+        let is_durable = |frame: &frame::Frame| {
+            let has = |queue: &&Queue| queue.answered >= frame.end().block;
+            quorum.is_durable(
+                quorum.those(|seat| queues.iter().filter(has).any(|it| it.seat == *seat)),
+            )
+        };
+        while let Some(frame) = backlog.advance(is_durable) {
+            log.note_durable(&frame);
+        }
+        let settled = queues.iter().map(|queue| queue.answered).fold(backlog.durable, u64::min);
+        if std::mem::replace(&mut self.settled, settled) != settled {
+            backlog.trim(settled);
+            self.tell_progress();
+        }
+    }
+
+    /// The log is durable without them, so enough others are online.
+    fn give_up_laggards(&mut self) {
+        let (Backlog { end, durable, .. }, most) = (&self.backlog, self.queue_blocks());
+        for queue in &mut self.queues {
+            if queue.answered + 1 < *durable {
+                self.log.runtime.probe("redo: a log has gone on without a vote disk");
+            }
+            if queue.look(*durable, queue.ahead.limit().min(queue.answered + most) <= *end) {
+                self.log.runtime.probe("redo: a vote disk lags too far");
+                self.log.ring.group.report_lagging(queue.seat.disk);
             }
         }
     }
@@ -233,19 +298,12 @@ impl Drop for Writer {
     }
 }
 
-async fn perform(log: &Log, write: Write, bytes: Bytes) -> Result<Write, Error> {
-    let _counted = Counted::new(&log.writes_under_way);
-    log.ring.append((log.me, write.track), write.blocks.start, bytes).await.map(|()| write)
-}
-
-async fn note(log: &Log, membership: &Membership, progress: Progress) -> Result<(), Error> {
-    log.runtime.probe("redo: the end of a log is noted on every disk");
-    let _counted = Counted::new(&log.writes_under_way);
-    Ok(membership.raise_notes(&progress.as_notes(log.me)).await?)
-}
-
-async fn fill(log: &Log, blocks: Range<u64>) -> Result<(), Error> {
-    log.runtime.probe("redo: fillers are written ahead of the first lap");
-    let _counted = Counted::new(&log.writes_under_way);
-    log.ring.fill(blocks).await
+/// Returns the job, and whether it was done.
+async fn perform(log: &Log, job: Job) -> Result<(Job, bool), Error> {
+    let (ring, numbers) = (&log.ring, job.numbers.clone());
+    let is_done = match job.blocks.clone() {
+        Some(blocks) => ring.write(job.seat, Places::Log(numbers), blocks, Priority::Redo).await?,
+        None => Box::pin(ahead::fill(ring, (log.me, job.seat), numbers)).await?,
+    };
+    Ok((job, is_done))
 }

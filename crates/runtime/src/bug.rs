@@ -77,6 +77,22 @@ bugs! {
     AcknowledgeBeforeDurable,
     /// The writer of a log waits for ever, as for another task. Its member must be evicted.
     WriterSleeps,
+    /// A log block counts as durable on any three vote disks, although five are online.
+    AnyThreeMakeAQuorum,
+    /// A sealer does not allow for a failure group that has dropped a write.
+    SealerTrustsEveryDisk,
+    /// A sealer takes the vote disks to have been online, or away, all along.
+    SealerForgetsAbsences,
+    /// A sealer takes a damaged copy for proof that the block was never written there.
+    DamageDenies,
+    /// A vote disk that has returned or taken a seat gets fillers in place of the blocks that it lacks.
+    RefillWritesFillers,
+    /// A sealer does not copy a log's last blocks to the vote disks that lack them.
+    SealerLeavesLoneBlocks,
+    /// A control node tells the ends in a directory that it has read, without writing it first.
+    SealerTellsWhatItOnlyRead,
+    /// One sound copy of a directory is believed.
+    DirectoryFromOneDisk,
 
     // Pages.
     /// A member's part of a checkpoint waits for ever, as for another task.

@@ -120,6 +120,10 @@ impl DiskGroup {
         &self.node
     }
 
+    pub fn runtime(&self) -> &Runtime {
+        &self.node.runtime
+    }
+
     /// The unit in which files are given space.
     pub fn extent_size(&self) -> u64 {
         self.node.root.extent_size

@@ -74,7 +74,7 @@ impl Worker {
             // It is read and mended with the pages.
             Ok(Role::Witness) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
-            Ok(Role::ScrubBookmark | Role::HedgeLogs) => Ok(Findings::default()),
+            Ok(Role::ScrubBookmark) => Ok(Findings::default()),
             Err(problem) if bytes.start == 0 => Ok(Findings::problem(problem)),
             Err(_) => Ok(Findings::default()),
         }

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::testing::Shape;
 use conclave_redo::{Error, LogSpan, Lsn, Settings};
 use conclave_runtime::Bug;
 use conclave_simulator::{Mayhem, Probe, World, catch_bug, simulate};
-use conclave_storage::Priority;
 use conclave_types::{BLOCK_SIZE, Member};
 use parking_lot::Mutex;
 
-use crate::{Cluster, Life, SECOND, read_all, start};
+use crate::{Cluster, Life, SECOND, read_all, start_as};
 
 const NODES: u16 = 3;
 
@@ -103,22 +103,6 @@ async fn check_records(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<Op
     Ok(Some(found.last().map_or(span.start, |(end, _)| *end)))
 }
 
-/// Whether the copies that can be read now are equal over a span.
-async fn copies_are_equal(life: &Life, span: LogSpan) -> Result<bool, Error> {
-    let file = life.layers.group.open_file(&format!("db/redo-{}", span.member.node)).await?;
-    let (block, ring) = (BLOCK_SIZE as u64, file.size() / BLOCK_SIZE as u64 - 2);
-    for number in (span.start.0 / block..span.end.0 / block).rev().take(20) {
-        let copies = file
-            .read_copies((2 + number % ring) * block, BLOCK_SIZE, Priority::Read)
-            .await?
-            .current;
-        if copies.iter().any(|copy| *copy != copies[0]) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
 async fn check_sealed(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<(), Error> {
     note(ledger, span.member, |history| {
         assert_eq!(*history.sealed.get_or_insert(span), span, "two recoveries disagree");
@@ -127,13 +111,7 @@ async fn check_sealed(life: &Life, ledger: &Ledger, span: LogSpan) -> Result<(),
         let first = history.appended.iter().find(|(end, _)| *end > history.cut_asked);
         assert!(first.is_none_or(|(end, _)| span.start < *end), "{span:?} starts too late");
     });
-    check_records(life, ledger, span).await?;
-    let equal = copies_are_equal(life, span).await?;
-    assert!(
-        equal || note(ledger, span.member, |history| history.retire_asked),
-        "the copies of {span:?} differ"
-    );
-    Ok(())
+    check_records(life, ledger, span).await.map(drop)
 }
 
 async fn recover(life: Life, ledger: Ledger) -> Result<(), Error> {
@@ -219,7 +197,9 @@ async fn logs_survive_faults(world: World) {
         write_interval: *world.choose(&[Duration::ZERO, Duration::from_millis(1)]),
         ..Settings::default()
     };
-    let cluster = start(&world, NODES, 4, settings).await;
+    let (disks, vote_disks) = *world.choose(&[(4, 3), (6, 5)]);
+    let cluster =
+        start_as(&world, Shape { vote_disks, ..Shape::new(NODES, disks) }, settings).await;
     let ledger = Ledger::default();
     world.runtime().spawn(employ(cluster.clone(), ledger.clone()));
     ambush(&cluster, world.elapsed() + 15 * SECOND);
@@ -253,8 +233,8 @@ fn a_sealed_log_holds_every_acknowledged_record_and_never_changes() {
     simulate(0..60, logs_survive_faults).assert_reached(&[
         "redo: a record waits for room",
         "redo: sealing makes the copies equal",
-        "redo: the copies of a directory are made equal",
-        "redo: a hedge log overtook the ring",
+        "redo: a reader turns to the other copies",
+        "redo: damaged copies are mended",
     ]);
 }
 

@@ -12,7 +12,9 @@ use conclave_cluster::{Membership, Published, View};
 use conclave_disk::RESERVED_BYTES;
 use conclave_redo::{Error, Lsn, Redo, Settings};
 use conclave_runtime::{Runtime, Watched};
-use conclave_simulator::{BlocksWritten, Drive, Lane, Process, Snapshot, World, simulate};
+use conclave_simulator::{
+    BlocksWritten, Budget, DiskFault, Drive, Lane, Outcome, Process, Snapshot, World, simulate,
+};
 use conclave_storage::{DiskGroup, NewDisk, Options, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId, Member};
 use futures::future::try_join_all;
@@ -164,13 +166,12 @@ fn storage_settings() -> conclave_storage::Settings {
 }
 
 async fn start(world: &World, clients: Clients) -> Cluster {
-    let shapes = [(2, 1, 2), (4, 3, 2), (5, 1, 5), (5, 5, 5), (6, 3, 3), (8, 3, 8)];
+    let shapes = [(3, 3, 3), (4, 3, 2), (8, 5, 4), (5, 5, 5), (6, 3, 3), (8, 5, 8)];
     let (disks, vote_disks, failure_groups) = shapes[world.seed() as usize % shapes.len()];
     let shape =
         Shape { vote_disks, failure_groups, disk_capacity: 64 << 20, ..Shape::new(2, disks) };
     let settings = Settings {
         capacity_bytes: *world.choose(&[128 << 10, 128 << 10, 300 << 10]),
-        hedge_after: *world.choose(&[Duration::from_micros(100), SECOND / 200]),
         ..Settings::default()
     };
     let format = |runtime, membership| async move {
@@ -199,13 +200,7 @@ struct Liar {
     pasts: Vec<Arc<Past>>,
     /// While it has this, no write sticks.
     frozen_at: Option<Arc<Past>>,
-    has_lied: bool,
     has_gone_back: bool,
-    /// It may have been the only online copy of some log.
-    was_alone: bool,
-    was_written_alone: bool,
-    /// The blocks that no other disk has taken so far, with their writers.
-    only_copies: BTreeMap<Bytes, Member>,
 }
 
 struct Play {
@@ -213,8 +208,9 @@ struct Play {
     clients: Clients,
     id: DiskId,
     liar: Arc<Mutex<Liar>>,
-    /// The disks that share an extent of some log with it.
+    /// One or two more of the vote disks.
     others: Vec<u16>,
+    budget: Arc<Mutex<Budget>>,
     newest: Watched<Arc<View>>,
 }
 
@@ -223,12 +219,13 @@ impl Play {
         let clients = Clients { ledger: Arc::default(), rounds: Watched::new(0) };
         let cluster = start(world, clients.clone()).await;
         let life = cluster.next_life(1).await;
-        let mut others = some_lane(&cluster, &life.layers.group).await;
-        // The lower disks have the votes, so the others can leave.
-        others.sort_unstable();
-        let id = DiskId(others.remove(usize::from(world.chance(0.2))));
         let newest = Watched::new(life.membership.view());
-        let play = Self { cluster, clients, id, liar: Arc::default(), others, newest };
+        let mut seats = life.membership.view().seats();
+        let groups = BTreeSet::from_iter(seats.iter().map(|seat| seat.group)).len();
+        let budget = Arc::new(Mutex::new(Budget::within_tolerance(groups)));
+        let mut draw = || seats.remove(world.random_in(0..seats.len() as u64) as usize).disk;
+        let (id, others) = (draw(), (0..world.random_in(1..3)).map(|_| draw().0).collect());
+        let play = Self { cluster, clients, id, liar: Arc::default(), others, budget, newest };
         play.watch();
         play.remember();
         if play.cluster.shape.disks >= 4 && world.chance(0.3) {
@@ -239,21 +236,15 @@ impl Play {
 
     fn watch(&self) {
         let (world, id) = (&self.cluster.world, self.id);
-        let is_alone = move |view: &View| view.single_copy_since().is_some() && view.is_online(id);
-        let (liar, newest) = (self.liar.clone(), self.newest.clone());
+        let (budget, newest) = (self.budget.clone(), self.newest.clone());
         world.observe(move |_, Published { view, .. }| {
-            if newest.read(|it| it.epoch < view.epoch) {
+            let before = newest.read(|it| it.epoch);
+            if before < view.epoch {
                 newest.set(view.clone());
-                liar.lock().was_alone |= is_alone(view);
+                let changed = view.seats().into_iter().filter(|seat| seat.changed > before);
+                changed.for_each(|seat| budget.lock().spend(DiskFault::Shows, seat.group));
             }
         });
-        let (liar, newest) = (self.liar.clone(), self.newest.clone());
-        world.observe(move |_, event: &conclave_disk::Event| {
-            if matches!(event, conclave_disk::Event::Written { disk, .. } if *disk == id) {
-                liar.lock().was_written_alone |= newest.read(|it| is_alone(it));
-            }
-        });
-        self.watch_for_writes_that_end_alone(is_alone);
         let (liar, drive) = (self.liar.clone(), self.cluster.drive(id.0));
         world.observe(move |_, BlocksWritten { path, offset, data, .. }| {
             let is_hit = path.ends_with(format!("disk{id}")) && *offset >= RESERVED_BYTES;
@@ -264,31 +255,13 @@ impl Play {
         });
     }
 
-    /// The liar may take a block while the view still shows its mirror, which is dead. That too is written alone,
-    /// if no other disk takes it and its writer lives to see the mirror given up.
-    fn watch_for_writes_that_end_alone(&self, is_alone: impl Fn(&View) -> bool + Send + 'static) {
-        let (world, id, newest) = (&self.cluster.world, self.id, self.newest.clone());
-        let (liar, mut elsewhere) = (self.liar.clone(), BTreeSet::new());
-        world.observe(move |_, event: &conclave_disk::Event| {
-            let conclave_disk::Event::Written { disk, member, data: Some(data), .. } = event else {
-                return;
-            };
-            for block in data.chunks(BLOCK_SIZE).map(|block| data.slice_ref(block)) {
-                if *disk != id {
-                    liar.lock().only_copies.remove(&block);
-                    elsewhere.insert(block);
-                } else if !elsewhere.contains(&block) && newest.read(|it| it.is_online(id)) {
-                    liar.lock().only_copies.insert(block, *member);
-                }
-            }
-        });
-        let liar = self.liar.clone();
-        world.observe(move |_, Published { member, view }| {
-            let liar = &mut *liar.lock();
-            liar.was_written_alone |=
-                is_alone(view) && liar.only_copies.values().any(|writer| writer == member);
-            liar.only_copies.retain(|_, writer| !view.has_evicted(*writer));
-        });
+    /// A write that it drops may be a filler, which shows.
+    fn count_a_lie(&self) {
+        let seats = self.newest.read(|view| view.seats());
+        for seat in seats.iter().filter(|seat| seat.disk == self.id) {
+            self.budget.lock().spend(DiskFault::Lies, seat.group);
+            self.budget.lock().spend(DiskFault::Shows, seat.group);
+        }
     }
 
     /// Slowly, so that the moves go on among the faults.
@@ -314,8 +287,8 @@ impl Play {
     }
 
     fn lie(&self) -> Arc<Past> {
-        let (world, mut liar) = (&self.cluster.world, self.liar.lock());
-        liar.has_lied = true;
+        self.count_a_lie();
+        let (world, liar) = (&self.cluster.world, self.liar.lock());
         if world.chance(0.7) { liar.pasts.last().unwrap() } else { world.choose(&liar.pasts) }
             .clone()
     }
@@ -329,7 +302,7 @@ impl Play {
 
     fn begin_or_end_dropping(&self) {
         let (now, mut liar) = (self.remember(), self.liar.lock());
-        liar.has_lied = true;
+        self.count_a_lie();
         liar.frozen_at = liar.frozen_at.take().xor(Some(now));
     }
 
@@ -364,7 +337,7 @@ impl Play {
     /// The last writes are dropped, and most who know of them stop at once.
     async fn strike(&self) {
         let (cluster, world) = (&self.cluster, &self.cluster.world);
-        // Blocks that are bound for other disks may then be acknowledged from a hedge log alone.
+        // The last blocks then reach only the liar and those that are about to stop.
         let is_aloof = |disk: &u16| *disk != self.id.0 && !self.others.contains(disk);
         if world.chance(0.3) {
             for disk in (1..=cluster.shape.disks).filter(is_aloof).map(|it| cluster.disk(it)) {
@@ -383,16 +356,14 @@ impl Play {
         let (cluster, world, others) = (&self.cluster, &self.cluster.world, self.others());
         let (nodes, other) = (cluster.nodes(), world.choose(&others));
         let event = world.random_in(events);
-        // Nothing could show that the only vote disk has gone back.
-        let may_go_back = self.newest.read(|view| !view.vote_disks().eq([self.id]));
         tracing::info!(event, liar = %self.id, "the next event");
         match event {
             0 => self.work().await,
             1 => self.drop_writes(),
             2 => self.begin_or_end_dropping(),
             3 => self.strike().await,
-            4 if may_go_back => self.go_back(),
-            4..8 => drop(cluster.disk(self.id.0).restart()),
+            4 => self.go_back(),
+            5..8 => drop(cluster.disk(self.id.0).restart()),
             8..10 => self.stop(other),
             10 => drop(other.restart()),
             11..16 => other.revive(),
@@ -456,33 +427,20 @@ impl Play {
         world.runtime().timeout(PATIENCE / 2, recover).await.unwrap_or(false)
     }
 
-    /// Whether docs/guarantees.md lets the cluster stay down.
-    async fn has_an_excuse(&self, has_written_alone: bool) -> bool {
+    async fn judge(&self, is_up: bool) {
         let (runtime, config) = (self.cluster.world.runtime(), self.cluster.shape.config());
         let view = conclave_cluster::observe(&runtime, &config).await.unwrap().view.unwrap();
+        // The budget is that of the vote disks. A pair has only two copies.
         let is_last =
             |set: &Vec<DiskId>| set.iter().filter(|it| view.is_online(**it)).eq([&self.id]);
-        let (liar, ledger) = (self.liar.lock(), self.clients.ledger.lock());
-        let error = ledger.last_error.as_ref().map(Error::to_string);
-        liar.has_gone_back && view.mirror_sets.iter().any(is_last)
-            || liar.has_lied
-                && has_written_alone
-                && error.is_some_and(|it| !it.contains("is damaged on every copy"))
+        let has_lost_a_pair =
+            self.liar.lock().has_gone_back && view.mirror_sets.iter().any(is_last);
+        if !is_up && !has_lost_a_pair {
+            tracing::warn!(error = ?self.clients.ledger.lock().last_error, "the cluster stays down");
+            self.cluster.world.runtime().probe("the cluster stays down");
+            self.budget.lock().judge(Outcome::Stops);
+        }
     }
-}
-
-/// The disks of the first extent of a ring, of hedge logs or of the metadata.
-async fn some_lane(cluster: &Cluster, group: &DiskGroup) -> Vec<u16> {
-    let files = group.list().await.unwrap();
-    let file = cluster.world.choose(&files);
-    if cluster.world.chance(0.8) {
-        return file.extents().next().unwrap().iter().map(|it| it.disk.0).collect();
-    }
-    let has_metadata = |disk: &u16| {
-        let (drive, name) = (cluster.drive(*disk), file.name.as_bytes());
-        data_of(&drive).any(|at| drive.peek(at, 512).windows(name.len()).any(|it| it == name))
-    };
-    (1..=cluster.shape.disks).filter(has_metadata).collect()
 }
 
 fn data_of(drive: &Drive) -> impl Iterator<Item = u64> + use<> {
@@ -503,12 +461,7 @@ async fn one_disk_lies(world: World) {
     play.strike().await;
     play.pause().await;
     play.act_often(1..10).await;
-    let was_written_alone = play.liar.lock().was_written_alone;
-    assert!(
-        play.comes_back().await || play.has_an_excuse(was_written_alone).await,
-        "the cluster stays down: {:?}",
-        play.clients.ledger.lock().last_error
-    );
+    play.judge(play.comes_back().await).await;
 }
 
 #[test]
@@ -516,7 +469,6 @@ fn nothing_vanishes_in_silence_in_any_order_of_faults_around_one_disk_that_lies(
     simulate(0..24, one_disk_lies);
 }
 
-/// The server of the disk that dropped the writes keeps running, and so keeps its receipts.
 #[test]
 fn nor_if_the_other_copies_then_return_blank() {
     simulate(0..12, |world| async move {
@@ -535,12 +487,12 @@ fn nor_if_the_other_copies_then_return_blank() {
             let (other, node) =
                 (*world.choose(&play.others), world.choose(&cluster.nodes()).clone());
             match world.random_in(0..6) {
-                0..3 if play.newest.read(|view| !view.vote_disks().eq([DiskId(other)])) => {
+                0..3 => {
                     cluster.disk(other).kill();
                     cluster.drive(other).wipe();
                     cluster.disk(other).restart();
                 }
-                0..4 => cluster.disk(other).kill(),
+                3 => cluster.disk(other).kill(),
                 4 => cluster.disk(other).revive(),
                 _ => drop(node.restart()),
             }
@@ -573,11 +525,10 @@ async fn no_write_is_dropped(world: World, may_go_back: bool) {
         }
         play.pause().await;
     }
-    let was_written_alone = play.liar.lock().was_written_alone;
     let is_up = play.comes_back().await;
     let error = play.clients.ledger.lock().last_error.clone();
     if play.liar.lock().has_gone_back {
-        assert!(is_up || play.has_an_excuse(was_written_alone).await, "it stays down: {error:?}");
+        play.judge(is_up).await;
     } else {
         assert_eq!((is_up, error), (true, None));
     }
@@ -589,6 +540,6 @@ fn disks_that_never_lie_give_no_error_and_no_endless_wait() {
 }
 
 #[test]
-fn nor_does_one_that_returns_blank_or_old_unless_it_had_the_only_copy() {
+fn nor_does_one_that_returns_blank_or_old_within_the_budget() {
     simulate(0..6, |world| no_write_is_dropped(world, true));
 }

@@ -1,13 +1,12 @@
 //! The redo log over whole clusters.
 
-mod cold_starts;
+mod budget;
 mod damage;
-mod ends;
 mod faults;
-mod hedge_logs;
 mod liar;
-mod lone_copies;
-mod set_aside;
+mod lies;
+mod scene;
+mod slow;
 mod space;
 mod threads;
 
@@ -19,6 +18,7 @@ use conclave_simulator::World;
 use conclave_storage::DiskGroup;
 
 const SECOND: Duration = Duration::from_secs(1);
+const EXTENT_BYTES: u64 = 128 << 10;
 
 #[derive(Clone)]
 struct Layers {
@@ -30,8 +30,12 @@ type Cluster = conclave_cluster::testing::Cluster<Layers>;
 type Life = conclave_cluster::testing::Life<Layers>;
 
 async fn start(world: &World, nodes: u16, disks: u16, settings: Settings) -> Cluster {
-    let storage = conclave_storage::Settings { extent_size: 128 << 10, ..Default::default() };
-    let shape = Shape { disk_capacity: 128 << 20, ..Shape::new(nodes, disks) };
+    start_as(world, Shape::new(nodes, disks), settings).await
+}
+
+async fn start_as(world: &World, shape: Shape, settings: Settings) -> Cluster {
+    let storage = conclave_storage::Settings { extent_size: EXTENT_BYTES, ..Default::default() };
+    let shape = Shape { disk_capacity: 128 << 20, ..shape };
     let formatting = storage.clone();
     let format = |runtime, membership| async move {
         conclave_storage::format(&runtime, &membership, formatting).await.unwrap();

@@ -1,6 +1,6 @@
 //! Room in the ring, and the bounds of records and chunks.
 
-use conclave_redo::{Error, LogSpan};
+use conclave_redo::{Error, LogSpan, Settings};
 use conclave_simulator::simulate;
 use conclave_types::BLOCK_SIZE;
 
@@ -9,13 +9,14 @@ use crate::{SECOND, commit, read_all, restart, ring_of, start};
 #[test]
 fn each_record_is_in_one_chunk_wherever_its_ends_fall() {
     simulate(0..4, |world| async move {
-        let cluster = start(&world, 1, 2, ring_of(8 << 20)).await;
+        // What a block holds. With the smaller writes, that is where frames end too.
+        const PAYLOAD: usize = 3870;
+        let write_bytes = [BLOCK_SIZE, 256 << 10][world.seed() as usize % 2];
+        let cluster = start(&world, 1, 3, Settings { write_bytes, ..ring_of(8 << 20) }).await;
         let redo = cluster.next_life(1).await.layers.redo;
         let mut written = Vec::new();
         // After a commit a record starts a block, so these end at every offset near a block's end.
-        for length in
-            (BLOCK_SIZE - 48..BLOCK_SIZE - 24).chain(3 * BLOCK_SIZE - 112..3 * BLOCK_SIZE - 88)
-        {
+        for length in (PAYLOAD - 16..PAYLOAD + 8).chain(3 * PAYLOAD - 16..3 * PAYLOAD + 8) {
             for record in [vec![length as u8; length], vec![], vec![1; 5]] {
                 written
                     .push((redo.append(redo.try_reserve(record.len()).unwrap(), &record), record));
@@ -36,7 +37,7 @@ fn each_record_is_in_one_chunk_wherever_its_ends_fall() {
 #[test]
 fn a_full_ring_waits_for_a_cut_and_an_overtaken_reader_is_told() {
     simulate(0..4, |world| async move {
-        let cluster = start(&world, 1, 2, ring_of(256 << 10)).await;
+        let cluster = start(&world, 1, 3, ring_of(256 << 10)).await;
         let redo = cluster.next_life(1).await.layers.redo;
         let limit = redo.record_limit();
         assert_eq!(
@@ -68,7 +69,7 @@ fn a_full_ring_waits_for_a_cut_and_an_overtaken_reader_is_told() {
 #[test]
 fn a_new_life_gets_a_full_ring_back_when_the_old_log_is_retired() {
     simulate(0..4, |world| async move {
-        let cluster = start(&world, 2, 2, ring_of(256 << 10)).await;
+        let cluster = start(&world, 2, 3, ring_of(256 << 10)).await;
         let old = cluster.next_life(2).await.layers.redo;
         while old.try_reserve(1).is_some() {
             commit(&old, b"old").await.unwrap();
@@ -80,7 +81,7 @@ fn a_new_life_gets_a_full_ring_back_when_the_old_log_is_retired() {
         let [sealed] = survivor.sealed_logs().await.unwrap()[..] else {
             panic!("one life has ended")
         };
-        assert_eq!(read_all(&survivor, sealed, BLOCK_SIZE).await.unwrap().len(), 62);
+        assert_eq!(read_all(&survivor, sealed, BLOCK_SIZE).await.unwrap().len(), 59);
         survivor.retire(sealed.member).await.unwrap();
         survivor.retire(sealed.member).await.unwrap();
         assert!(world.within(SECOND, commit(&new, b"new")).await.unwrap() > sealed.end);
@@ -91,7 +92,7 @@ fn a_new_life_gets_a_full_ring_back_when_the_old_log_is_retired() {
 #[test]
 fn a_node_may_restart_any_number_of_times_before_recovery() {
     let coverage = simulate(0..1, |world| async move {
-        let cluster = start(&world, 1, 2, ring_of(2 << 20)).await;
+        let cluster = start(&world, 1, 3, ring_of(2 << 20)).await;
         let mut redo = cluster.next_life(1).await.layers.redo;
         let mut committed = 0;
         for _ in 0..70 {
@@ -130,4 +131,44 @@ fn eviction_fails_whoever_waits() {
         assert!(durable.is_err() && reserved.unwrap_err() == Error::Evicted);
         assert!(redo.wait_for_pressure(2.0).await.is_err());
     });
+}
+
+#[test]
+fn a_reader_finds_any_position_in_a_few_reads_however_unevenly_the_log_packs() {
+    let coverage = simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let cluster = start(&world, 2, 3, ring_of(8 << 20)).await;
+        let (redo, mut written) = (cluster.next_life(2).await.layers.redo, Vec::new());
+        for phase in 0..14 {
+            if phase % 5 == 0 {
+                redo.cut(redo.end()).await.unwrap();
+                written.clear();
+            }
+            let (count, length, mask) =
+                *world.choose(&[(300, 1, 0), (10, 12_000, 0), (30, 4000, u64::MAX)]);
+            for _ in 0..count {
+                let word = |_| (world.random_in(0..u64::MAX) & mask).to_le_bytes();
+                let record = Vec::from_iter((0..length).flat_map(word));
+                written.push((commit(&redo, &record).await.unwrap(), record));
+            }
+        }
+        let (member, reader) = (redo.span().member, cluster.next_life(1).await.layers);
+        for round in 0..40 {
+            // The reader is not told that the log has ended, and that another follows it.
+            if round == 1 && world.seed() % 2 == 1 {
+                let next = restart(&cluster, 2).await.layers.redo;
+                while next.try_reserve(1).is_some() {
+                    commit(&next, b"a").await.unwrap();
+                }
+            }
+            let (pair, before) = (
+                &written[world.random_in(1..written.len() as u64) as usize - 1..],
+                reader.group.ios(),
+            );
+            let span = LogSpan { member, start: pair[0].0, end: pair[1].0 };
+            assert!(read_all(&reader.redo, span, 1 << 20).await.unwrap() == pair[1..2]);
+            assert!(reader.group.ios() - before < 100, "{} reads", reader.group.ios() - before);
+        }
+    });
+    coverage.assert_reached(&["redo: a reader searches for a position"]);
 }

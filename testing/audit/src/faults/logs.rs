@@ -1,4 +1,4 @@
-//! Faults that are aimed at the ends of the logs, which only their copies and hedge logs protect.
+//! Faults that are aimed at the ends of the logs, which only their copies on the vote disks protect.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -53,8 +53,8 @@ pub fn restart_without_mirror(stage: &mut Stage, disk: u16) {
 }
 
 pub fn slow_disk(stage: &mut Stage) {
-    stage.aim_at("redo: a hedge log overtook the ring", |stage| {
-        let (cluster, disk) = (stage.cluster, any(&stage.cluster.disks()));
+    stage.aim_at("redo: a log has gone on without a vote disk", |stage| {
+        let (cluster, disk) = (stage.cluster, any(&stage.cluster.vote_disks()));
         stage.strike(&[], Some(3));
         cluster.instances().into_iter().for_each(|it| cluster.delay(it, disk, SLOWNESS));
         sleep(2 * LINGER);
@@ -63,11 +63,11 @@ pub fn slow_disk(stage: &mut Stage) {
     });
 }
 
-pub fn kill_behind_hedge_log(stage: &mut Stage) {
-    stage.aim_at("redo: sealing takes blocks from a hedge log", |stage| {
+pub fn kill_ahead_of_a_vote_disk(stage: &mut Stage) {
+    stage.aim_at("redo: sealing makes the copies equal", |stage| {
         let (cluster, hub) = (stage.cluster, stage.hub());
         stage.strike(&[hub], None);
-        cluster.cut_one_way(Process::Instance(hub), any(&cluster.disks()));
+        cluster.cut_one_way(Process::Instance(hub), any(&cluster.vote_disks()));
         sleep(Duration::from_millis(random_range(300..900)));
         cluster.kill(Process::Instance(hub));
         stage.await_eviction();

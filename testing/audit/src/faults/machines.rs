@@ -1,5 +1,5 @@
 //! In a cluster of two failure groups, an instance dies with the disks of one. Its log is then down
-//! to one copy, and only the receipts of that disk's server can tell whether it is complete.
+//! to the vote disks of the other.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -27,9 +27,8 @@ fn machine(instance: u16, disks: &[u16]) -> Vec<Process> {
     disks.iter().copied().map(Process::Disk).chain([Process::Instance(instance)]).collect()
 }
 
-/// A sound copy may be waited on too, if its server took the last write and refused the one before.
 pub fn kill(stage: &mut Stage) {
-    stage.aim_at("redo: receipts vouch for a lone copy", |stage| {
+    stage.aim_at("redo: a log is sealed without a vote disk", |stage| {
         let (victim, (doomed, _)) = (any(&[stage.hub(), stage.control()]), groups(stage));
         let machine = machine(victim, &doomed);
         stage.strike(&[victim], None);
@@ -38,18 +37,21 @@ pub fn kill(stage: &mut Stage) {
     });
 }
 
-/// The copy that is left has dropped its last writes, so recovery must wait for the machine.
+/// One of the copies that are left has dropped its last writes.
 pub fn kill_and_lose_writes(stage: &mut Stage) {
     let (cluster, victim, (doomed, spared)) = (stage.cluster, stage.hub(), groups(stage));
     let machine = machine(victim, &doomed);
     let files = list_files(cluster);
     let ring = files.iter().find(|file| file.name == format!("db/redo-{victim}"));
     let copies = ring.expect("an instance has a log").extents().flatten();
-    let places = copies.filter(|it| spared.contains(&it.disk.0)).map(|it| Place::at(stage, &it, 0));
+    let mut liars = cluster.vote_disks();
+    liars.retain(|it| matches!(it, Process::Disk(disk) if spared.contains(disk)));
+    let liar = any(&liars);
+    let places =
+        copies.filter(|it| Process::Disk(it.disk.0) == liar).map(|it| Place::at(stage, &it, 0));
     let places = Vec::from_iter(places);
     stage.strike(&[victim], None);
     let extent_size = Settings::default().extent_size as usize;
-    // A pause of the disks would send the log round them, and a hedge log would then tell of the loss.
     let earlier = Vec::from_iter(places.iter().map(|place| place.read(extent_size)));
     sleep(Duration::from_millis(random_range(100..600)));
     // A death would be noticed before the copy had gone back.

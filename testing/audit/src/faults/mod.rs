@@ -215,8 +215,8 @@ pub enum Fault {
     SwapUnderServer,
     /// A disk answers late, so that redo goes round it
     SlowDisk,
-    /// The hub dies while its last commits are only in a hedge log
-    KillBehindHedgeLog,
+    /// The hub dies while a vote disk lacks its last commits
+    KillAheadOfVoteDisk,
     AddDisk,
     RemoveVoteDisk,
     ReplaceVoteDisk,
@@ -439,7 +439,7 @@ impl Fault {
             Self::GarbageWithoutMirror => lone_copy::damage(stage, Damage::Garbage),
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
-            Self::KillBehindHedgeLog => logs::kill_behind_hedge_log(stage),
+            Self::KillAheadOfVoteDisk => logs::kill_ahead_of_a_vote_disk(stage),
             Self::AddDisk => reshaping::add(stage, Mishap::None),
             Self::RemoveVoteDisk => reshaping::remove(stage, vote_disk, Mishap::None),
             Self::ReplaceVoteDisk => reshaping::replace(stage, vote_disk, Mishap::None),

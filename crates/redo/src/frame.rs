@@ -1,0 +1,275 @@
+//! A *frame* is what one group commit writes: a stretch of the log, packed into blocks of its own.
+//!
+//! ```text
+//! log:       (length:u32 record)*, of which an `Lsn` counts the bytes
+//! log block: epoch:u64 first_lsn:u64 length:u32 packed_length:u32 first_record:u32
+//!            index:u16 lag:u16 codec:u8 seats:u8 payload
+//! ```
+//!
+//! That is the body of a `block`. Every block of a frame describes all of it, so any one tells a reader or a
+//! sealer where it is. The payloads, joined, are the stretch as the codec has packed it.
+
+use bytes::{Buf, BufMut, Bytes};
+use conclave_types::{BLOCK_SIZE, Epoch, Member};
+use serde::{Deserialize, Serialize};
+
+use crate::Lsn;
+use crate::block::{self, BODY_BYTES, Format, Label};
+use crate::quorum::{SEATS_MAX, Seating};
+
+const HEADER_BYTES: usize = 34;
+pub(crate) const PAYLOAD_BYTES: usize = BODY_BYTES - HEADER_BYTES;
+pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// The most blocks in a frame, even if it were not packed.
+pub(crate) const FRAME_BLOCKS_MAX: usize = 256;
+
+const ZSTD_LEVEL: i32 = 1;
+
+/// A point between two frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Boundary {
+    pub(crate) lsn: Lsn,
+    /// The number of the block that follows it.
+    pub(crate) block: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Codec {
+    Plain = 0,
+    Zstd = 1,
+}
+
+/// What each block of a frame says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame {
+    pub(crate) start: Boundary,
+    pub(crate) seating: Seating,
+    /// The blocks before this one were durable when the frame was made.
+    pub(crate) durable: u64,
+    length: u32,
+    packed_length: u32,
+    /// Where the first record to start in it does, or else its length.
+    first_record: u32,
+    codec: Codec,
+}
+
+/// Some bytes of a log, on their way into a frame.
+pub(crate) struct Stretch {
+    pub(crate) start: Lsn,
+    pub(crate) bytes: Bytes,
+    /// Where the first record to start in them does, or else their length.
+    pub(crate) first_record: usize,
+}
+
+/// How many blocks a frame takes if it packs to so many `bytes`.
+pub(crate) fn blocks_of(bytes: usize) -> u64 {
+    bytes.div_ceil(PAYLOAD_BYTES).max(1) as u64
+}
+
+impl Frame {
+    pub(crate) fn end(&self) -> Boundary {
+        Boundary {
+            lsn: Lsn(self.start.lsn.0 + u64::from(self.length)),
+            block: self.start.block + blocks_of(self.packed_length as usize),
+        }
+    }
+
+    /// How many blocks it would take if it were not packed.
+    pub(crate) fn unpacked_blocks(&self) -> u64 {
+        blocks_of(self.length as usize)
+    }
+
+    pub(crate) fn first_record(&self) -> Option<Lsn> {
+        let position = Lsn(self.start.lsn.0 + u64::from(self.first_record));
+        (self.first_record < self.length).then_some(position)
+    }
+
+    /// Reads the header of a sound log block that has this `number`.
+    pub(crate) fn of(number: u64, block: &[u8]) -> Option<Self> {
+        let mut fields = block::body(block).next()?;
+        let (epoch, lsn) = (Epoch(fields.get_u64_le()), Lsn(fields.get_u64_le()));
+        let [length, packed_length, first_record] = [(); 3].map(|()| fields.get_u32_le());
+        let start = Boundary { lsn, block: number.checked_sub(fields.get_u16_le().into())? };
+        let durable = start.block.checked_sub(fields.get_u16_le().into())?;
+        let codec = *[Codec::Plain, Codec::Zstd].get(usize::from(fields.get_u8()))?;
+        let seating = Seating { epoch, seats: fields.get_u8() };
+        lsn.0.checked_add(length.into())?;
+        let frame = Self { start, seating, durable, length, packed_length, first_record, codec };
+        let is_in_bounds = length as usize <= FRAME_BLOCKS_MAX * PAYLOAD_BYTES
+            && packed_length.max(first_record) <= length
+            && number < frame.end().block
+            && seating.seats <= SEATS_MAX;
+        is_in_bounds.then_some(frame)
+    }
+
+    fn put_header(&self, number: u64, body: &mut Vec<u8>) {
+        body.put_u64_le(self.seating.epoch.0);
+        body.put_u64_le(self.start.lsn.0);
+        for field in [self.length, self.packed_length, self.first_record] {
+            body.put_u32_le(field);
+        }
+        for distance in [number - self.start.block, self.start.block - self.durable] {
+            body.put_u16_le(distance.try_into().expect("few blocks are in flight"));
+        }
+        body.put_slice(&[self.codec as u8, self.seating.seats]);
+    }
+}
+
+/// Makes the frames of one log.
+pub(crate) struct Packer {
+    format: Format,
+    member: Member,
+    zstd: zstd::bulk::Compressor<'static>,
+}
+
+impl Packer {
+    pub(crate) fn new(format: Format, member: Member) -> Self {
+        let zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("zstd knows that level");
+        Self { format, member, zstd }
+    }
+
+    /// The frame and its blocks, from block `first` on. It takes no more of them than it would unpacked.
+    pub(crate) fn pack(
+        &mut self,
+        stretch: &Stretch,
+        first: u64,
+        seating: Seating,
+        durable: u64,
+    ) -> (Frame, Bytes) {
+        let plain = &stretch.bytes[..];
+        let packed = (blocks_of(plain.len()) > 1).then(|| self.zstd.compress(plain).ok()).flatten();
+        let (codec, payload) = match &packed {
+            Some(it) if blocks_of(it.len()) < blocks_of(plain.len()) => (Codec::Zstd, &it[..]),
+            _ => (Codec::Plain, plain),
+        };
+        let frame = Frame {
+            start: Boundary { lsn: stretch.start, block: first },
+            seating,
+            durable,
+            length: plain.len() as u32,
+            packed_length: payload.len() as u32,
+            first_record: stretch.first_record as u32,
+            codec,
+        };
+        let mut blocks = Vec::with_capacity(blocks_of(payload.len()) as usize * BLOCK_SIZE);
+        let (mut payloads, mut body) = (payload.chunks(PAYLOAD_BYTES), Vec::new());
+        for number in first..frame.end().block {
+            body.clear();
+            frame.put_header(number, &mut body);
+            body.put_slice(payloads.next().unwrap_or_default());
+            self.format.put(Label::of_log(self.member, number), &body, &mut blocks);
+        }
+        (frame, blocks.into())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Unpacker {
+    /// Made when it is first needed.
+    zstd: Option<zstd::bulk::Decompressor<'static>>,
+    packed: Vec<u8>,
+}
+
+impl Unpacker {
+    /// Adds the frame's stretch to `log`, given all its blocks. `None` if they do not hold what they say.
+    pub(crate) fn unpack(
+        &mut self,
+        frame: &Frame,
+        blocks: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        log: &mut Vec<u8>,
+    ) -> Option<()> {
+        self.packed.clear();
+        for block in blocks {
+            let mut parts = block::body(block.as_ref());
+            self.packed.put_slice(&parts.next()?[HEADER_BYTES..]);
+            parts.for_each(|part| self.packed.put_slice(part));
+        }
+        let (packed, start) = (self.packed.get(..frame.packed_length as usize)?, log.len());
+        let length = match frame.codec {
+            Codec::Plain => {
+                log.put_slice(packed);
+                packed.len()
+            }
+            Codec::Zstd => {
+                log.resize(start + frame.length as usize, 0);
+                let zstd = self.zstd.get_or_insert_default();
+                zstd.decompress_to_buffer(packed, &mut log[start..]).ok()?
+            }
+        };
+        (length == frame.length as usize).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block::tests::{FORMAT, MEMBER, hex};
+
+    fn pack(bytes: &[u8]) -> (Frame, Bytes) {
+        let (bytes, first_record) = (Bytes::copy_from_slice(bytes), bytes.len().min(2));
+        let stretch = Stretch { start: Lsn(0x1234), bytes, first_record };
+        Packer::new(FORMAT, MEMBER).pack(&stretch, 50, Seating { epoch: Epoch(7), seats: 5 }, 45)
+    }
+
+    fn unpack(blocks: &[u8]) -> Option<Vec<u8>> {
+        let mut log = Vec::new();
+        Unpacker::default().unpack(&Frame::of(50, blocks)?, blocks.chunks(BLOCK_SIZE), &mut log)?;
+        Some(log)
+    }
+
+    #[test]
+    fn a_frame_reads_back_and_never_grows_by_packing() {
+        let noise = |index: u32| crc32c::crc32c(&index.wrapping_mul(index).to_le_bytes()) as u8;
+        let most = FRAME_BLOCKS_MAX * PAYLOAD_BYTES;
+        for length in [0, 1, PAYLOAD_BYTES, PAYLOAD_BYTES + 1, 3 * PAYLOAD_BYTES, most] {
+            for mask in [0, 0x0f, 0xff] {
+                let bytes = Vec::from_iter((0..length as u32).map(|index| noise(index) & mask));
+                let (frame, blocks) = pack(&bytes);
+                let count = (blocks.len() / BLOCK_SIZE) as u64;
+                assert!(count <= frame.unpacked_blocks() && (mask > 0 || count == 1));
+                assert_eq!(frame.end().block, 50 + count);
+                for (number, block) in (50..).zip(blocks.chunks(BLOCK_SIZE)) {
+                    assert_eq!(FORMAT.label(block), Some(Label::of_log(MEMBER, number)));
+                    assert_eq!(Frame::of(number, block), Some(frame));
+                }
+                assert!(unpack(&blocks) == Some(bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn golden_bytes_of_log_blocks() {
+        assert_eq!(
+            hex(&pack(b"redo").1[..64]),
+            concat!(
+                "32f2d8fb4c06030009000000000000003200000000000000",
+                "07000000000000003412000000000000040000000400000002000000000005000005",
+                "7265646f0000"
+            )
+        );
+        // Another version of zstd may pack it otherwise, and must still read this.
+        let body = concat!(
+            "07000000000000003412000000000000401f00001500000002000000000005000105",
+            "28b52ffd60401e5d0000207265646f0100397fef88"
+        );
+        let byte = |at| u8::from_str_radix(&body[at..at + 2], 16).unwrap();
+        let body = Vec::from_iter((0..body.len()).step_by(2).map(byte));
+        let block = FORMAT.encode(Label::of_log(MEMBER, 50), &body);
+        assert!(unpack(&block) == Some(b"redo".repeat(2000)));
+    }
+
+    #[test]
+    fn fuzz_log_blocks() {
+        let body = |log: &[u8]| block::body(&pack(log).1).next().unwrap()[..80].to_vec();
+        let sound = [body(b"redo"), body(&b"redo".repeat(2000))];
+        conclave_simulator::fuzz("log blocks", &[&sound[0], &sound[1]], |input| {
+            let body = &input[..input.len().min(BODY_BYTES)];
+            let block = FORMAT.encode(Label::of_log(MEMBER, 50), body);
+            let (frame, log) = (Frame::of(50, &block)?, unpack(&block)?);
+            assert_eq!(frame.end().lsn.0 - frame.start.lsn.0, log.len() as u64);
+            assert!(frame.first_record() < Some(frame.end().lsn));
+            Some(body.to_vec())
+        });
+    }
+}

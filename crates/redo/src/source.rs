@@ -1,0 +1,117 @@
+//! Reading the durable blocks of a log from whichever vote disk has them.
+//!
+//! Any whole copy is right (invariant 2). One seat is asked first. If it is slow or lacks the block, all are, and
+//! the first to have it is asked first from then on.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_storage::Priority;
+use conclave_types::Member;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::Error;
+use crate::block::{Label, Testimony};
+use crate::ring::{Places, Ring, block_at};
+
+/// The most blocks that are read at once.
+const READ_BLOCKS: u64 = 512;
+
+/// The others are asked too once the first seat has taken this long.
+const PATIENCE: Duration = Duration::from_millis(30);
+
+/// How often a seat that is online and gives no answer is asked, if no other will do.
+const ATTEMPTS: u32 = 4;
+
+pub(crate) struct Source {
+    pub(crate) ring: Ring,
+    pub(crate) member: Member,
+    first_seat: AtomicUsize,
+}
+
+impl Source {
+    pub(crate) fn new(ring: Ring, member: Member) -> Self {
+        let first_seat = AtomicUsize::new(ring.runtime.random() as usize);
+        Self { ring, member, first_seat }
+    }
+
+    /// Block `first`, and up to `count` in all of those that follow it on the same copy.
+    pub(crate) async fn read_some(&self, first: u64, count: u64) -> Result<Vec<Bytes>, Error> {
+        let numbers = first..first + count.min(READ_BLOCKS).min(self.ring.blocks);
+        let mut is_overwritten = false;
+        let found = self.find(numbers.clone(), |copy| {
+            let mut blocks = self.testimonies(numbers.clone(), copy).peekable();
+            is_overwritten |= matches!(blocks.peek(), Some((_, Testimony::Overwritten, _)));
+            let unbroken = blocks.take_while(|(_, word, _)| *word == Testimony::Has);
+            Some(Vec::from_iter(unbroken.map(|(_, _, block)| block))).filter(|it| !it.is_empty())
+        });
+        match found.await {
+            Ok(Some(blocks)) => Ok(blocks),
+            Ok(None) | Err(Error::Storage(_)) if is_overwritten => Err(Error::Cut),
+            Ok(None) => Err(self.ring.damage(format!("block {first} is sound on no copy"))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Each block of a `copy` of the places of these `numbers`, with what it says.
+    fn testimonies(
+        &self,
+        numbers: Range<u64>,
+        copy: &Bytes,
+    ) -> impl Iterator<Item = (u64, Testimony, Bytes)> {
+        numbers.clone().map(move |number| {
+            let block = block_at(copy, number - numbers.start);
+            (number, self.ring.format.testimony(&block, Label::of_log(self.member, number)), block)
+        })
+    }
+
+    /// Shows copies of the places of these `numbers` to `look`, until it finds something in one.
+    pub(crate) async fn find<T>(
+        &self,
+        numbers: Range<u64>,
+        mut look: impl FnMut(&Bytes) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let (ring, mut failures) = (&self.ring, 0);
+        loop {
+            let quorum = ring.quorum()?;
+            let read = |index: usize| {
+                let (disk, places) = (quorum.seats[index].disk, Places::Log(numbers.clone()));
+                async move { (index, ring.read(disk, places, Priority::Read).await) }
+            };
+            let first = self.first_seat.load(Ordering::Relaxed) % quorum.seats.len();
+            let mut reads = FuturesUnordered::from_iter([read(first)]);
+            let mut answers = vec![None; quorum.seats.len()];
+            let mut hear = |(index, copy): (usize, Result<Option<Bytes>, Error>)| {
+                let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
+                Ok(found.inspect(|_| self.first_seat.store(index, Ordering::Relaxed)))
+            };
+            if let Ok(Some(answer)) = ring.runtime.timeout(PATIENCE, reads.next()).await
+                && let found @ (Ok(Some(_)) | Err(_)) = hear(answer)
+            {
+                return found;
+            }
+            ring.runtime.probe("redo: a reader turns to the other copies");
+            reads.extend((0..quorum.seats.len()).filter(|&index| index != first).map(read));
+            while let Some(answer) = reads.next().await {
+                if let found @ (Ok(Some(_)) | Err(_)) = hear(answer) {
+                    return found;
+                }
+            }
+            if quorum.has_failed_seat(&answers) {
+                ring.before_retry(quorum.epoch).await?;
+            }
+            if ring.quorum()?.epoch > quorum.epoch {
+                continue;
+            } else if !quorum.has_failed_seat(&answers) {
+                return Ok(None);
+            }
+            failures += 1;
+            if failures == ATTEMPTS {
+                return Err(conclave_storage::Error::Unreadable.into());
+            }
+        }
+    }
+}

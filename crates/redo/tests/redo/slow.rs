@@ -1,0 +1,74 @@
+//! A failure group that lags.
+
+use conclave_simulator::{DeviceSpeed, simulate};
+use conclave_types::{BLOCK_SIZE, DiskId};
+
+use crate::scene::Scene;
+use crate::{SECOND, commit, read_all};
+
+#[test]
+fn a_host_with_two_seats_that_stutters_holds_up_no_commit_and_no_reader() {
+    simulate(0..4, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let scene = Scene::with(&world, 5, 4, 16 << 20).await;
+        let (redo, reader) = (scene.writer().await, scene.cluster.next_life(1).await.layers.redo);
+        let (seats, host) = (scene.seats().await, [1, 5].map(|disk| scene.cluster.disk(disk)));
+        for _ in 0..4 {
+            host.iter().for_each(|disk| disk.pause());
+            let (start, until) = (redo.end(), world.elapsed() + SECOND / 5);
+            while world.elapsed() < until {
+                world.within(SECOND / 20, commit(&redo, b"a payment")).await.unwrap();
+            }
+            let span = conclave_redo::LogSpan { start, ..redo.span() };
+            assert!(
+                !world
+                    .within(SECOND / 8, read_all(&reader, span, 1 << 20))
+                    .await
+                    .unwrap()
+                    .is_empty()
+            );
+            host.iter().for_each(|disk| disk.resume());
+            world.sleep(SECOND * 7 / 10).await;
+            assert!(scene.image(1) == scene.image(2), "it has not caught up");
+        }
+        assert_eq!(scene.seats().await, seats);
+    });
+}
+
+#[test]
+fn a_disk_that_falls_too_far_behind_goes_offline_and_is_refilled_when_it_returns() {
+    let coverage = simulate(0..4, |world| async move {
+        let scene =
+            Scene::with(&world, 5, u16::MAX, [256 << 10, 16 << 20][world.seed() as usize % 2])
+                .await;
+        let redo = scene.writer().await;
+        let slow = DeviceSpeed { service: SECOND / 3, ..Default::default() };
+        scene.cluster.drive(1).set_speed(slow);
+        let load = async {
+            while scene.seats().await.iter().any(|seat| seat.disk == DiskId(1) && seat.online) {
+                commit(&redo, b"a payment").await.unwrap();
+                world.sleep(SECOND / 20).await;
+            }
+        };
+        world.within(20 * SECOND, load).await;
+        commit(&redo, b"a payment").await.unwrap();
+        world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
+        redo.wait_until_whole().await.unwrap();
+        world.sleep(SECOND).await;
+        let used = scene.last_block() as usize;
+        assert!(scene.image(1)[..=used] == scene.image(2)[..=used]);
+    });
+    coverage.assert_reached(&["redo: a vote disk lags too far"]);
+}
+
+#[test]
+fn with_three_disks_online_commits_wait_for_each() {
+    simulate(0..4, |world| async move {
+        let scene = Scene::set(&world, 5).await;
+        scene.stop(&[4, 5]).await;
+        let redo = scene.writer().await;
+        scene.cluster.disk(1).pause();
+        let position = redo.append(redo.try_reserve(BLOCK_SIZE).unwrap(), b"a payment");
+        assert!(world.runtime().timeout(3 * SECOND, redo.durable(position)).await != Ok(Ok(())));
+    });
+}
