@@ -122,8 +122,10 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     }
     let catalog = executor.engine.latest_catalog();
     let held = |token| {
-        let holds = catalog.holds().filter(move |hold| hold.token == token);
-        holds.filter_map(|hold| catalog.tables().find(|it| it.tree == hold.tree)).map(|it| it.oid)
+        let holds = catalog.holds().filter(move |hold| hold.holder.token == token);
+        holds
+            .filter_map(|hold| catalog.tables().find(|it| hold.target == it.tree.into()))
+            .map(|it| it.oid)
     };
     for report in &*reports {
         let pid = report.pid.0;

@@ -68,16 +68,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{BODY_SIZE, Claim, PageId, Pages};
-use conclave_runtime::Runtime;
-use conclave_types::Member;
-use serde::{Deserialize, Serialize};
-
 pub use borrow::Fetch;
 pub use builder::Builder;
 pub use change::{apply, rows};
 pub use check::{ForestReport, TreeReport};
+use conclave_pages::{BODY_SIZE, Claim, PageId, Pages};
+use conclave_runtime::Runtime;
 pub use conclave_types::Direction;
+use conclave_types::Member;
 pub use find::Want;
 pub use key::{Key, Side};
 pub use latched::{Latched, Logging, Needs, Supplies, Write};
@@ -86,6 +84,7 @@ pub use marks::{Generation, Marks, Step};
 pub use muster::Muster;
 pub use registry::TreeEntry;
 pub use row::{Describe, Edited, Operation, Row};
+use serde::{Deserialize, Serialize};
 pub use space::FORMAT;
 pub use spares::Allowance;
 
@@ -125,15 +124,6 @@ impl TreeId {
 
     /// The trees that are never made or destroyed, and never have runs.
     pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
-
-    /// One that no tree ever has, by which the layers above may name something else.
-    pub const fn imaginary(number: u64) -> Self {
-        Self { root: PageId(u64::MAX), birth: number }
-    }
-
-    pub fn is_imaginary(self) -> bool {
-        self == Self::imaginary(self.birth)
-    }
 
     /// The tree and key of a row that exists from when this tree is made until it has been destroyed.
     pub fn registration(self) -> (Self, Vec<u8>) {

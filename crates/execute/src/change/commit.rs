@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{
-    Absence, Catalog, Change, Edit, Exclusion, Hold, Object, ObjectKey, Role, read_hold,
-    write_change,
+    Absence, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Object, ObjectKey, Role,
+    read_hold, write_change,
 };
 use conclave_plan::stop::{Flow, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
@@ -18,7 +18,8 @@ use conclave_types::codec;
 use super::Changer;
 use crate::activity::Stage;
 use crate::executor::Executor;
-use crate::large::newcomers::{altered_names, bar, note_names};
+use crate::large::newcomers::{altered_names, note_names, remarks};
+use crate::locks::hold::removal_of_all;
 use crate::sequence::renewal::Renewals;
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
@@ -30,7 +31,7 @@ const GROWING_ROUNDS_MAX: usize = 3;
 pub struct Settled {
     base: Arc<Catalog>,
     changes: Vec<Change>,
-    held: Vec<TreeId>,
+    held: Vec<HoldTarget>,
     /// Whom those holds must still keep out at the commit.
     excludes: Exclusion,
     /// The altered names that it has not barred, and that nobody may miss.
@@ -53,21 +54,25 @@ impl Changer<'_, '_> {
                 Some(_) => work.draft().guarded = read,
             }
         }
-        let (mut held, mut read) =
-            (Vec::from_iter(work.draft().targets.clone()), work.tables_only_read());
+        let (mut held, mut read) = (
+            Vec::from_iter(work.draft().targets.iter().copied().map(HoldTarget::Table)),
+            work.tables_only_read(),
+        );
         read.retain(|tree| !work.draft().guarded.contains(tree));
-        held.extend(&work.draft().guarded);
+        held.extend(work.draft().guarded.iter().copied().map(HoldTarget::Table));
         let flush = work.transaction.flush_beneath_patches();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
         let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
         let mut unbarred = self.unbarred(&base, &names, &read);
         let is_unmissed = self.is_unmissed(&base, &unbarred).await?;
-        if !is_unmissed || !held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+        if !is_unmissed || !held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
             unbarred.clear();
         }
-        held.extend(names.iter().filter(|it| !unbarred.contains(it)).copied().map(bar));
-        if held.iter().all(|&tree| self.suffices(base.hold_on(tree), &read)) {
+        held.extend(
+            names.iter().filter(|it| !unbarred.contains(it)).copied().map(HoldTarget::Name),
+        );
+        if held.iter().all(|&it| self.suffices(base.hold_on(it), &read)) {
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {
@@ -93,7 +98,7 @@ impl Changer<'_, '_> {
 
     /// Those of the names that it had not barred at its snapshot.
     fn unbarred(&self, base: &Catalog, names: &[Absence], only_read: &[TreeId]) -> Vec<Absence> {
-        let is_barred = |name| self.suffices(base.hold_on(bar(name)), only_read);
+        let is_barred = |name| self.suffices(base.hold_on(HoldTarget::Name(name)), only_read);
         names.iter().copied().filter(|&name| !is_barred(name)).collect()
     }
 
@@ -134,7 +139,7 @@ impl Changer<'_, '_> {
         hold.is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
     }
 
-    async fn catch_up_and_hold(&mut self, held: &[TreeId], read: &[TreeId]) -> Flow<()> {
+    async fn catch_up_and_hold(&mut self, held: &[HoldTarget], read: &[TreeId]) -> Flow<()> {
         let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
             let (mut shortest, mut in_vain) = (Duration::MAX, 0);
@@ -240,11 +245,11 @@ impl Settled {
     ) -> Flow<bool> {
         transaction.expect_writes();
         let mut catalog = executor.engine.read_catalog(transaction).await?;
-        let mut own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
-        let barred = own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.tree);
-        let barred = Vec::from_iter(barred.filter(|tree| self.held.contains(tree)));
+        let own = Vec::from_iter(catalog.holds().copied().filter(|&it| executor.is_mine(it)));
+        let barred = own.iter().filter(|it| it.excludes == Exclusion::Readers).map(|it| it.target);
+        let barred = Vec::from_iter(barred.filter(|it| self.held.contains(it)));
         let newcomers = &executor.work.draft().newcomers;
-        own.extend(catalog.holds().filter(|hold| newcomers.owns(hold)));
+        let announcement = removal_of_all(&catalog, |it| newcomers.is_announced_as(it));
         if !self.unbarred.is_empty() && !newcomers.are_unmissed(&catalog, &self.unbarred) {
             return Ok(false);
         }
@@ -254,7 +259,8 @@ impl Settled {
         if !has_oids {
             *floor = catalog.oid_floor_after(&self.base);
         }
-        let is_held = |&tree| own.iter().any(|it| it.tree == tree && it.excludes >= self.excludes);
+        let is_held =
+            |&target| own.iter().any(|it| it.target == target && it.excludes >= self.excludes);
         if !has_oids
             || !self.held.iter().all(is_held)
             || !executor.catalog().lookups_stand(&self.base, &catalog)
@@ -270,9 +276,8 @@ impl Settled {
         if executor.bar_in(&catalog, &absences).is_some() {
             return Ok(false);
         }
-        for remark in executor.remarks_due_in(&catalog, &absences) {
-            catalog =
-                write_change(transaction, &catalog, Edit::Put(Object::Hold(remark))).await?.into();
+        for remark in remarks(&catalog, &executor.uninformed_in(&catalog, &absences), &absences) {
+            catalog = write_change(transaction, &catalog, remark).await?.into();
         }
         if !executor.work.check_guards(Some(transaction)).await? {
             return Ok(false);
@@ -281,7 +286,8 @@ impl Settled {
         catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.
         let going = self.changes.iter().filter_map(|it| it.old.clone());
-        let going = going.chain(own.into_iter().map(Object::Hold)).map(Edit::Remove);
+        let going =
+            going.chain(own.into_iter().map(Object::Hold)).map(Edit::Remove).chain(announcement);
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }

@@ -3,25 +3,27 @@
 //! A backup waits for such a *gap* to end. But any role could keep one open, so a backup that has waited long takes
 //! their places from roles' drafts: it removes their announcements and barred names, and lets readers into the tables
 //! that they hold. Writers stay out, since a run may be reading those tables as still. **A draft commits only with all
-//! that has kept its place,** so those catch up or run again. The same change leaves a *stay*, under which no gap begins.
+//! that has kept its place,** so those catch up or run again. The same change gives the backup a hold, under which no gap begins.
 
-use conclave_plan::catalog::{Catalog, Exclusion, Hold};
+use conclave_plan::catalog::{Catalog, Edit, Exclusion, Hold, HoldTarget, Holder, Object};
 use conclave_plan::stop::Flow;
-use conclave_transaction::TreeId;
 
 use crate::Engine;
 use crate::executor::Executor;
 use crate::locks::hold::{Holds, change_holds};
 
-const STAY: TreeId = TreeId::imaginary(1);
-
-fn gaps<'a>(engine: &Engine, catalog: &'a Catalog) -> impl Iterator<Item = &'a Hold> {
-    let holds = catalog.holds().filter(|hold| super::newcomers::may_precede_commits(hold));
-    holds.filter(|hold| !engine.database().has_evicted(hold.member))
+/// What has given drafts their places in history already, ahead of transactions that have committed.
+fn gaps(engine: &Engine, catalog: &Catalog) -> impl Iterator<Item = (Holder, Object)> {
+    let holds = catalog.holds().filter(|hold| hold.excludes == Exclusion::Readers);
+    let announced = catalog.announcements().map(|it| (it.holder, Object::Announcement(it.clone())));
+    let all = holds.map(|&hold| (hold.holder, Object::Hold(hold))).chain(announced);
+    all.filter(|(holder, _)| !engine.database().has_evicted(holder.member))
 }
 
-pub(crate) fn stay_in(engine: &Engine, catalog: &Catalog) -> Option<Hold> {
-    catalog.hold_on(STAY).filter(|stay| !engine.database().has_evicted(stay.member))
+pub(crate) fn backup_in(engine: &Engine, catalog: &Catalog) -> Option<Hold> {
+    catalog
+        .hold_on(HoldTarget::Backup)
+        .filter(|it| !engine.database().has_evicted(it.holder.member))
 }
 
 impl Engine {
@@ -35,16 +37,19 @@ impl Engine {
     /// Ends all gaps, and lets none begin until the result is dropped. It does nothing if an administrator has one.
     pub async fn close_gaps(&self) -> impl Send + use<> {
         let own = Holds::new(self, None);
-        let (member, token) = (self.database().me(), own.token);
-        let stay = Hold { tree: STAY, member, token, excludes: Exclusion::Drafts };
+        let backup =
+            Hold { target: HoldTarget::Backup, holder: own.holder, excludes: Exclusion::Drafts };
+        let end = |(_, gap)| match gap {
+            Object::Hold(hold) if !hold.is_on_a_name() => {
+                Edit::Put(Object::Hold(Hold { excludes: Exclusion::Writers, ..hold }))
+            }
+            other => Edit::Remove(other),
+        };
         let close = |catalog: &Catalog| {
-            if !gaps(self, catalog).all(Hold::is_of_role) {
+            if !gaps(self, catalog).all(|(holder, _)| holder.is_role) {
                 return Vec::new();
             }
-            let lowered = |hold: &Hold| Hold { excludes: Exclusion::Writers, ..*hold };
-            let rest =
-                |hold: &Hold| (hold.tree, (!hold.tree.is_imaginary()).then(|| lowered(hold)));
-            gaps(self, catalog).map(rest).chain([(STAY, Some(stay))]).collect()
+            gaps(self, catalog).map(end).chain([Edit::Put(Object::Hold(backup))]).collect()
         };
         // After a failure the gaps are still there to be found.
         _ = change_holds(self, close).await;

@@ -11,24 +11,24 @@
 //! That run is announced anew, for any further names. **A draft that waits for somebody keeps no names barred against
 //! others,** or else whoever has a lock that it needs could stop all listings.
 //!
-//! All three are holds, on trees that do not exist. A report whose remark comes after the commit, or that has waited
-//! for a bar, finds a *note* of the commit instead, and runs again.
+//! A bar is a hold on a name, and remarks are kept in the announcement. A report whose remark comes after the commit, or
+//! that has waited for a bar, finds a *note* of the commit instead, and runs again.
 
 use std::collections::BTreeSet;
 
 use conclave_plan::catalog::{
-    ABSENCES_MAX, Absence, Catalog, Change, Exclusion, Hold, Object, SchemaVersion, is_temporary,
-    schema_name,
+    Absence, Announcement, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Holder, Object,
+    SchemaVersion, is_temporary, schema_name,
 };
 use conclave_plan::stop::{Flow, Stop};
 use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::codec;
 
-use super::gaps::stay_in;
+use super::gaps::backup_in;
 use crate::Engine;
 use crate::activity::waiter_for;
 use crate::executor::Executor;
-use crate::locks::hold::{Holds, change_holds, removal};
+use crate::locks::hold::{Holds, change_holds, removal, removal_of_all};
 use crate::work::Work;
 
 /// In the root tree, beside the catalog's prefixes.
@@ -43,26 +43,15 @@ const NOTE_OF_BARS: &[u8] = &[NOTE_PREFIX];
 pub struct Newcomers {
     is_expected: bool,
     announcement: Option<Holds>,
-    bars: Vec<TreeId>,
-}
-
-pub fn bar(absence: Absence) -> TreeId {
-    TreeId::imaginary(absence.0)
-}
-
-fn announcement(token: u64) -> TreeId {
-    TreeId::imaginary(token)
-}
-
-fn remark(token: u64, absence: Absence) -> TreeId {
-    TreeId::imaginary(!token ^ absence.0)
+    bars: Vec<HoldTarget>,
 }
 
 fn note_key(absence: Absence) -> Vec<u8> {
     [&[NOTE_PREFIX][..], &((absence.0 % NOTES) as u16).to_be_bytes()].concat()
 }
 
-pub(crate) fn note_key_of_table(tree: TreeId) -> Vec<u8> {
+fn note_key_of_bar(target: HoldTarget) -> Vec<u8> {
+    let Some(tree) = target.table() else { return NOTE_OF_BARS.to_vec() };
     let add = |sum, &byte| (sum * 257 + u64::from(byte)) % NOTES;
     note_key(Absence(codec::encode(&tree).iter().fold(0, add)))
 }
@@ -81,16 +70,15 @@ pub fn altered_names(changes: &[Change]) -> Vec<Absence> {
     names.into_iter().chain(listing).collect()
 }
 
-/// For the commit, as of `version`, of a draft with these `barred` trees and `unbarred` names.
+/// For the commit, as of `version`, of a draft with these `barred` tables and names, and `unbarred` names.
 pub async fn note_names(
     transaction: &mut Transaction,
-    barred: &[TreeId],
+    barred: &[HoldTarget],
     unbarred: &[Absence],
     version: SchemaVersion,
 ) -> Flow<()> {
-    let of_bars = barred.iter().any(|it| it.is_imaginary()).then(|| NOTE_OF_BARS.to_vec());
-    let of_tables = barred.iter().copied().filter(|it| !it.is_imaginary()).map(note_key_of_table);
-    for key in unbarred.iter().copied().map(note_key).chain(of_bars).chain(of_tables) {
+    let of_bars = barred.iter().copied().map(note_key_of_bar);
+    for key in unbarred.iter().copied().map(note_key).chain(of_bars) {
         transaction.get(TreeId::ROOT, &key, Intent::Write).await?;
         transaction.put(TreeId::ROOT, &key, &codec::encode(&version))?;
     }
@@ -102,22 +90,24 @@ impl Newcomers {
         self.is_expected = true;
     }
 
-    pub fn owns(&self, hold: &Hold) -> bool {
-        self.announcement.as_ref().is_some_and(|own| own.includes(hold))
+    pub(crate) fn is_announced_as(&self, holder: Holder) -> bool {
+        self.announcement.as_ref().is_some_and(|own| own.holder == holder)
     }
 
     /// For the next run, after one in which these names may have been missed.
     pub(crate) fn escalate(&mut self, names: &[Absence]) {
-        let bars = names.iter().copied().map(bar).filter(|_| self.is_expected).collect();
+        let bars =
+            names.iter().copied().map(HoldTarget::Name).filter(|_| self.is_expected).collect();
         *self = Self { is_expected: true, announcement: None, bars };
     }
 
     /// Whether the catalog has its announcement, and no remark about any of these names, or about all.
     pub(crate) fn are_unmissed(&self, catalog: &Catalog, names: &[Absence]) -> bool {
-        let Some(own) = &self.announcement else { return false };
-        let is_unmissed = |&name| catalog.hold_on(remark(own.token, name)).is_none();
-        catalog.hold_on(announcement(own.token)).is_some()
-            && names.iter().chain([&Absence::ALL]).all(is_unmissed)
+        let announced =
+            self.announcement.as_ref().and_then(|own| catalog.announcement_of(own.holder));
+        announced.is_some_and(|it| {
+            !names.iter().chain([&Absence::ALL]).any(|&name| it.has_heard_of(name))
+        })
     }
 }
 
@@ -135,8 +125,7 @@ impl Work {
     /// Whether the run has to note the names that it misses. A draft's place may be after announcements to come.
     #[inline]
     pub(crate) fn must_note_absences(&self) -> bool {
-        self.is_draft()
-            || (self.catalog.has_holds() && self.catalog.holds().any(|it| it.tree.is_imaginary()))
+        self.is_draft() || self.catalog.expects_newcomers()
     }
 }
 
@@ -151,13 +140,10 @@ impl Executor<'_> {
         if let Newcomers { is_expected: true, announcement: None, .. } = self.work.draft().newcomers
         {
             let own = Holds::new(self.engine, self.work.restricted_role());
-            let (member, token) = (self.engine.database().me(), own.token);
-            let (tree, excludes) = (announcement(token), Exclusion::Drafts);
-            let hold = Hold { tree, member, token, excludes };
             // Unannounced, it fares as if its names had been missed.
-            let announce = |catalog: &Catalog| match stay_in(self.engine, catalog) {
+            let announce = |catalog: &Catalog| match backup_in(self.engine, catalog) {
                 Some(_) => Vec::new(),
-                None => vec![(tree, Some(hold))],
+                None => vec![Edit::Put(Object::Announcement(Announcement::new(own.holder).into()))],
             };
             change_holds(self.engine, announce).await?;
             self.work.draft().newcomers.announcement = Some(own);
@@ -168,7 +154,7 @@ impl Executor<'_> {
     /// For one that waits for another. Its commit then finds that they are gone, and has it run again.
     pub(crate) async fn yield_bars(&mut self) -> Flow<()> {
         let (engine, Some(token)) = (self.engine, self.hold_token()) else { return Ok(()) };
-        let is_bar = |it: &Hold| it.tree.is_imaginary() && it.token == token;
+        let is_bar = |it: &Hold| it.is_on_a_name() && it.holder.token == token;
         if engine.latest_catalog().holds().any(is_bar) && waiter_for(engine, token).await.is_some()
         {
             engine.runtime().probe("sql: a draft that waits gave up its barred names");
@@ -190,54 +176,60 @@ impl Executor<'_> {
         let absences = seen.unsettled_absences();
         for &absence in &absences {
             if let Some(bar) = self.bar_in(&seen, &[absence]) {
-                self.outlast_bar(bar, NOTE_OF_BARS).await?;
+                self.outlast_bar(bar).await?;
             }
         }
-        let due = self.remarks_due_in(&seen, &absences);
-        if !due.is_empty() {
-            let drafts = BTreeSet::from_iter(due.iter().map(|remark| remark.token));
+        let drafts = self.uninformed_in(&seen, &absences);
+        if !drafts.is_empty() {
             self.leave_remarks(&drafts, &absences).await?;
         }
         seen.settle_absences(&absences);
         Ok(())
     }
 
-    /// A report goes on from its snapshot if the bar has ended without a commit, which would have left this `note`.
-    pub(crate) async fn outlast_bar(&mut self, bar: Hold, note: &[u8]) -> Flow<()> {
+    /// A report goes on from its snapshot if the bar has ended without a commit, which would have left a note.
+    pub(crate) async fn outlast_bar(&mut self, bar: Hold) -> Flow<()> {
         let outcome = self.wait_out(bar).await;
         let is_report = self.work.transaction.is_on_snapshot() && !self.work.is_draft();
         if !is_report || !matches!(outcome, Err(Stop::Conflict)) {
             return outcome;
         }
         // The wait may have met a conflict of its own. And the note must be read after the bar's end.
-        let has_ended = self.engine.current_catalog().await?.hold_on(bar.tree) != Some(bar);
-        if has_ended && !self.is_noted_since(note).await? { Ok(()) } else { outcome }
+        let has_ended = self.engine.current_catalog().await?.hold_on(bar.target) != Some(bar);
+        if has_ended && !self.is_noted_since(&note_key_of_bar(bar.target)).await? {
+            Ok(())
+        } else {
+            outcome
+        }
     }
 
     pub(crate) fn bar_in(&self, catalog: &Catalog, absences: &[Absence]) -> Option<Hold> {
-        absences.iter().filter_map(|&it| catalog.hold_on(bar(it))).find(|&hold| self.bars(hold))
+        absences
+            .iter()
+            .filter_map(|&it| catalog.hold_on(HoldTarget::Name(it)))
+            .find(|&hold| self.bars(hold))
     }
 
-    /// Those that the catalog lacks, for the drafts of others.
-    pub(crate) fn remarks_due_in(&self, catalog: &Catalog, absences: &[Absence]) -> Vec<Hold> {
-        let is_own = |hold| self.work.draft.as_ref().is_some_and(|it| it.newcomers.owns(hold));
-        let others = catalog.holds().filter(|it| it.tree == announcement(it.token) && !is_own(it));
-        others.flat_map(|announced| lacking_remarks(catalog, announced, absences)).collect()
+    /// The drafts of others that have yet to hear of these names.
+    pub(crate) fn uninformed_in(&self, catalog: &Catalog, absences: &[Absence]) -> Vec<Holder> {
+        let is_own = |holder| {
+            self.work.draft.as_ref().is_some_and(|it| it.newcomers.is_announced_as(holder))
+        };
+        let uninformed = catalog
+            .announcements()
+            .filter(|it| !absences.iter().all(|&name| it.has_heard_of(name)));
+        uninformed.map(|it| it.holder).filter(|&holder| !is_own(holder)).collect()
     }
 
-    /// That is a change of schema, which only a run on a snapshot survives.
-    async fn leave_remarks(&mut self, drafts: &BTreeSet<u64>, absences: &[Absence]) -> Flow<()> {
+    /// Only a run on a snapshot can go on afterwards.
+    async fn leave_remarks(&mut self, drafts: &[Holder], absences: &[Absence]) -> Flow<()> {
         self.identity()?;
         self.engine.runtime().probe("sql: told a draft of names that were missed");
         // This lets go of the page that the other transaction is about to change.
         self.work.transaction.confirm().await?;
-        let remarks = |catalog: &Catalog| {
-            let announced = drafts.iter().filter_map(|&it| catalog.hold_on(announcement(it)));
-            let remarks = announced.flat_map(|it| lacking_remarks(catalog, &it, absences));
-            remarks.map(|hold| (hold.tree, Some(hold))).collect()
-        };
-        let latest = change_holds(self.engine, remarks).await?;
-        let has_ended = |&draft: &u64| latest.hold_on(announcement(draft)).is_none();
+        let latest =
+            change_holds(self.engine, |catalog| remarks(catalog, drafts, absences)).await?;
+        let has_ended = |&draft: &Holder| latest.announcement_of(draft).is_none();
         if !self.work.transaction.is_on_snapshot()
             || (drafts.iter().any(has_ended) && self.has_missed_a_commit(absences).await?)
         {
@@ -263,33 +255,25 @@ impl Executor<'_> {
     }
 }
 
-/// Those that the `announced` draft has yet to be left. They are its own holds, and end with it.
-fn lacking_remarks(catalog: &Catalog, announced: &Hold, absences: &[Absence]) -> Vec<Hold> {
-    let about = |&absence: &Absence| Hold { tree: remark(announced.token, absence), ..*announced };
-    let listing = about(&Absence::ALL);
-    if catalog.hold_on(listing.tree).is_some() {
-        return Vec::new();
-    }
-    let lacking = absences.iter().map(about).filter(|it| catalog.hold_on(it.tree).is_none());
-    let lacking = Vec::from_iter(lacking);
-    let count = || catalog.holds().filter(|it| it.token == announced.token).count();
-    if lacking.is_empty() || count() + lacking.len() <= ABSENCES_MAX {
-        lacking
-    } else {
-        vec![listing]
-    }
+/// Tells those of the `drafts` that are still announced of names that were missed.
+pub(crate) fn remarks(catalog: &Catalog, drafts: &[Holder], absences: &[Absence]) -> Vec<Edit> {
+    let informed =
+        drafts.iter().filter_map(|&it| catalog.announcement_of(it)?.hearing_of(absences));
+    informed.map(|it| Edit::Put(Object::Announcement(it.into()))).collect()
 }
 
 /// Nobody waits for an announcement, so nobody else would remove that of a dead instance.
 pub async fn remove_void_announcements(engine: &Engine) {
-    let is_void = |it: &Hold| it.tree.is_imaginary() && engine.database().has_evicted(it.member);
-    if engine.latest_catalog().holds().any(is_void) {
-        _ = change_holds(engine, |catalog| removal(catalog, is_void)).await;
+    let void = |catalog: &Catalog| {
+        let mut edits = removal_of_all(catalog, |it| engine.database().has_evicted(it.member));
+        // Those on tables are left to their waiters.
+        edits.retain(
+            |it| !matches!(it, Edit::Remove(Object::Hold(hold)) if hold.target.table().is_some()),
+        );
+        edits
+    };
+    if !void(&engine.latest_catalog()).is_empty() {
+        _ = change_holds(engine, void).await;
         _ = engine.current_catalog().await;
     }
-}
-
-/// Whether its draft may have its place in history already, ahead of transactions that have committed.
-pub(crate) fn may_precede_commits(hold: &Hold) -> bool {
-    hold.excludes == Exclusion::Readers || hold.tree == announcement(hold.token)
 }

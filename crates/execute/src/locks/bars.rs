@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 
 use crate::Engine;
 use crate::executor::Executor;
-use crate::large::newcomers::note_key_of_table;
 use crate::work::Work;
 
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -28,7 +27,7 @@ pub struct LastingBars(Mutex<Vec<u64>>);
 pub(crate) struct VoidBars(Vec<(SchemaVersion, Hold)>);
 
 fn bars(catalog: &Catalog) -> impl Iterator<Item = u64> {
-    catalog.holds().filter(|hold| hold.excludes == Exclusion::Readers).map(|hold| hold.token)
+    catalog.holds().filter(|hold| hold.excludes == Exclusion::Readers).map(|hold| hold.holder.token)
 }
 
 impl Work {
@@ -65,7 +64,7 @@ impl Work {
 impl Executor<'_> {
     /// Waits for a hold that has kept a statement from reading its table. The run cannot go on from there.
     pub async fn outlast_hold(&mut self, hold: Hold) -> Flow<()> {
-        self.outlast_bar(hold, &note_key_of_table(hold.tree)).await?;
+        self.outlast_bar(hold).await?;
         self.work.tape.void_bars.0.push((self.work.effects.order.version, hold));
         // Only answers that have left tie it to its snapshot.
         Err(if self.work.answers.given().is_some() { Stop::Unbarred } else { Stop::Conflict })

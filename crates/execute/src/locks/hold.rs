@@ -12,7 +12,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, Edit, Exclusion, Hold, Object, Oid, Table, write_change};
+use conclave_plan::catalog::{
+    Catalog, Edit, Exclusion, Hold, HoldTarget, Holder, Object, Oid, Table, write_change,
+};
 use conclave_plan::plan::LockRequest;
 use conclave_plan::stop::{Flow, Stop, fail};
 use conclave_profile::Wait;
@@ -24,7 +26,7 @@ use super::oversight::{Oversight, Terms, Title};
 use crate::Engine;
 use crate::activity::{Blockage, rest_of};
 use crate::executor::Executor;
-use crate::large::gaps::stay_in;
+use crate::large::gaps::backup_in;
 use crate::work::Work;
 
 /// With its rest, this lets a role change its password once a second.
@@ -35,7 +37,7 @@ const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 /// The holds that one transaction has asked for. They are removed when this is dropped.
 pub struct Holds {
     engine: Engine,
-    pub(crate) token: u64,
+    pub(crate) holder: Holder,
     oversight: Option<Oversight>,
     /// Those against readers that a backup may weaken (`gaps`).
     pub(crate) revocable: Vec<TreeId>,
@@ -43,12 +45,13 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(engine: &Engine, restricted_role: Option<Oid>) -> Self {
-        let token = engine.runtime().random() & !1 | u64::from(restricted_role.is_some());
-        Self { engine: engine.clone(), token, oversight: None, revocable: Vec::new() }
+        let (member, token) = (engine.database().me(), engine.runtime().random());
+        let holder = Holder { member, token, is_role: restricted_role.is_some() };
+        Self { engine: engine.clone(), holder, oversight: None, revocable: Vec::new() }
     }
 
     pub fn includes(&self, hold: &Hold) -> bool {
-        (hold.member, hold.token) == (self.engine.database().me(), self.token)
+        hold.holder == self.holder
     }
 
     pub fn count_in(&self, catalog: &Catalog) -> usize {
@@ -58,12 +61,10 @@ impl Holds {
 
 impl Drop for Holds {
     fn drop(&mut self) {
-        let (engine, token) = (self.engine.clone(), self.token);
+        let (engine, holder) = (self.engine.clone(), self.holder);
         self.engine.runtime().spawn(async move {
             let (database, me) = (engine.database(), engine.database().me());
-            let release = |catalog: &Catalog| {
-                removal(catalog, |hold| hold.member == me && hold.token == token)
-            };
+            let release = |catalog: &Catalog| removal_of_all(catalog, |it| it == holder);
             while change_holds(&engine, release).await.is_err()
                 && database.is_member(me).await == Ok(true)
             {
@@ -110,10 +111,9 @@ impl Work {
         if statements.iter().all(|it| self.tape.table_locks.undone.contains(it)) {
             return Ok(());
         }
-        let owner = (engine.database().me(), holds.token);
-        let is_own = |hold: &Hold| (hold.member, hold.token) == owner;
+        let is_own = |hold: &Hold| holds.includes(hold);
         let release =
-            |catalog: &Catalog| removal(catalog, |it| is_own(it) && trees.contains(&it.tree));
+            |catalog: &Catalog| removal(catalog, |it| is_own(it) && it.is_on_one_of(&trees));
         if !change_holds(engine, release).await?.holds().any(is_own) {
             self.tape.holds = None;
         }
@@ -127,29 +127,34 @@ impl Work {
     }
 }
 
-type HoldChanges = Vec<(TreeId, Option<Hold>)>;
+pub(crate) fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> Vec<Edit> {
+    catalog
+        .holds()
+        .filter(|hold| is_void(hold))
+        .map(|&hold| Edit::Remove(Object::Hold(hold)))
+        .collect()
+}
 
-pub(crate) fn removal(catalog: &Catalog, is_void: impl Fn(&Hold) -> bool) -> HoldChanges {
-    catalog.holds().filter(|hold| is_void(hold)).map(|hold| (hold.tree, None)).collect()
+/// Of all that some holders have: their announcements too.
+pub(crate) fn removal_of_all(catalog: &Catalog, is_meant: impl Fn(Holder) -> bool) -> Vec<Edit> {
+    let announced = catalog.announcements().filter(|it| is_meant(it.holder));
+    let mut edits = removal(catalog, |hold| is_meant(hold.holder));
+    edits.extend(announced.map(|it| Edit::Remove(Object::Announcement(it.clone()))));
+    edits
 }
 
 /// Commits the changes that `decide` makes for the current catalog, and returns the result.
 pub(crate) async fn change_holds(
     engine: &Engine,
-    decide: impl Fn(&Catalog) -> HoldChanges,
+    decide: impl Fn(&Catalog) -> Vec<Edit>,
 ) -> Flow<Arc<Catalog>> {
     async fn attempt(
         engine: &Engine,
         transaction: &mut Transaction,
-        decide: &impl Fn(&Catalog) -> HoldChanges,
+        decide: &impl Fn(&Catalog) -> Vec<Edit>,
     ) -> Flow<Arc<Catalog>> {
         let mut catalog = engine.read_catalog(transaction).await?;
-        for (tree, hold) in decide(&catalog) {
-            let edit = match (hold, catalog.hold_on(tree)) {
-                (Some(new), _) => Edit::Put(Object::Hold(new)),
-                (None, Some(old)) => Edit::Remove(Object::Hold(old)),
-                (None, None) => continue,
-            };
+        for edit in decide(&catalog) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         // Whatever became of the hold, the transaction that wants it has had no effect.
@@ -170,14 +175,11 @@ pub(crate) async fn change_holds(
 
 impl Executor<'_> {
     pub(crate) fn is_mine(&self, hold: Hold) -> bool {
-        let holds = self.work.tape.holds.as_ref();
-        holds.is_some_and(|holds| {
-            holds.token == hold.token && self.engine.database().me() == hold.member
-        })
+        self.work.tape.holds.as_ref().is_some_and(|holds| holds.includes(&hold))
     }
 
     pub(crate) fn hold_token(&self) -> Option<u64> {
-        self.work.tape.holds.as_ref().map(|holds| holds.token)
+        self.work.tape.holds.as_ref().map(|holds| holds.holder.token)
     }
 
     /// Whether no other transaction can change the table's rows.
@@ -256,18 +258,18 @@ impl Executor<'_> {
             return self.wait_briefly(hold).await;
         }
         let _blocked = self.identity()?.deadline.behind_another();
-        let _shown = self.identity()?.activity.wait(Blockage::Table(hold.token));
+        let _shown = self.identity()?.activity.wait(Blockage::Table(hold.holder.token));
         let (engine, runtime) = (self.engine, self.engine.runtime());
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        let mut wait = self.begin_waiting(Some(hold.tree));
+        let mut wait = self.begin_waiting(hold.target.table());
         let mut catalog = engine.current_catalog().await?;
-        while catalog.hold_on(hold.tree) == Some(hold) {
-            if !engine.database().is_member(hold.member).await? {
+        while catalog.hold_on(hold.target) == Some(hold) {
+            if !engine.database().is_member(hold.holder.member).await? {
                 runtime.probe("sql: removed the hold of a dead instance");
                 change_holds(engine, |catalog| {
-                    removal(catalog, |other| other.member == hold.member)
+                    removal_of_all(catalog, |other| other.member == hold.holder.member)
                 })
                 .await?;
                 break;
@@ -286,9 +288,10 @@ impl Executor<'_> {
         let (started, _waiting) =
             (runtime.now(), self.work.transaction.stopwatch().wait(Wait::HeldTable));
         let limit = if self.work.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
-        while runtime.now() - started < limit && !engine.database().has_evicted(hold.member) {
+        while runtime.now() - started < limit && !engine.database().has_evicted(hold.holder.member)
+        {
             runtime.sleep(poll_pause(runtime.now() - started)).await;
-            if engine.catalogs().poll(engine).await?.hold_on(hold.tree) != Some(hold) {
+            if engine.catalogs().poll(engine).await?.hold_on(hold.target) != Some(hold) {
                 break;
             }
         }
@@ -405,11 +408,11 @@ impl Executor<'_> {
 
     pub(crate) async fn hold_before_run(
         &mut self,
-        trees: &[TreeId],
+        targets: &[impl Copy + Into<HoldTarget>],
         excludes: Exclusion,
     ) -> Flow<()> {
-        while !trees.is_empty()
-            && let Some(obstacle) = self.try_hold(trees, excludes).await?
+        while !targets.is_empty()
+            && let Some(obstacle) = self.try_hold(targets, excludes).await?
         {
             self.engine.runtime().probe("sql: a draft waited for another before its run");
             match self.wait_out(obstacle).await {
@@ -420,48 +423,51 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Commits holds on all the trees, or else returns another's that is in the way. Those that the
+    /// Commits holds on all the targets, or else returns another's that is in the way. Those that the
     /// transaction has already come to exclude as much.
     pub(crate) async fn try_hold(
         &mut self,
-        trees: &[TreeId],
+        targets: &[impl Copy + Into<HoldTarget>],
         excludes: Exclusion,
     ) -> Flow<Option<Hold>> {
-        let (engine, member) = (self.engine, self.engine.database().me());
-        let overseen = self.role_to_oversee(trees, excludes);
+        let (engine, targets) = (self.engine, Vec::from_iter(targets.iter().map(|&it| it.into())));
+        let overseen = self.role_to_oversee(&targets, excludes);
         if let Some((role, _)) = overseen {
             Box::pin(self.rest(role)).await?;
         }
         let role = self.work.restricted_role();
-        let token = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).token;
-        self.identity()?.activity.note_hold(Some(token));
-        trees.iter().for_each(|tree| _ = self.work.tape.table_locks.noted.remove(tree));
-        let is_mine = |hold: &Hold| (hold.member, hold.token) == (member, token);
+        let holder = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).holder;
+        self.identity()?.activity.note_hold(Some(holder.token));
+        self.work.tape.table_locks.noted.retain(|&tree| !targets.contains(&tree.into()));
+        let is_mine = |hold: &Hold| hold.holder == holder;
         let obstacle = |catalog: &Catalog| {
-            let stay = stay_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
-            trees.iter().filter_map(|&it| catalog.hold_on(it)).find(|it| !is_mine(it)).or(stay)
+            let backup = backup_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
+            targets.iter().filter_map(|&it| catalog.hold_on(it)).find(|it| !is_mine(it)).or(backup)
         };
         let all_or_none = |catalog: &Catalog| {
-            let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.tree);
-            let lacks =
-                |&tree: &TreeId| catalog.hold_on(tree).is_none_or(|it| it.excludes < excludes);
-            let wanted = trees
+            let own = catalog.holds().filter(|hold| is_mine(hold)).map(|hold| hold.target);
+            let lacks = |&target: &HoldTarget| {
+                catalog.hold_on(target).is_none_or(|it| it.excludes < excludes)
+            };
+            let wanted = targets
                 .iter()
                 .copied()
                 .chain(own)
                 .filter(|_| obstacle(catalog).is_none())
                 .filter(lacks);
-            wanted.map(|tree| (tree, Some(Hold { tree, member, token, excludes }))).collect()
+            wanted
+                .map(|target| Edit::Put(Object::Hold(Hold { target, holder, excludes })))
+                .collect()
         };
         let catalog = change_holds(engine, all_or_none).await?;
         let obstacle = obstacle(&catalog);
         if obstacle.is_none() && excludes == Exclusion::Readers {
-            let own = catalog.holds().filter(|hold| is_mine(hold) && hold.is_of_role());
+            let own = catalog.holds().filter(|hold| is_mine(hold) && holder.is_role);
             let holds = self.work.tape.holds.as_mut().expect("it has just held");
-            holds.revocable = own.map(|hold| hold.tree).collect();
+            holds.revocable = own.filter_map(|hold| hold.target.table()).collect();
         }
         if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
-            let oversight = Oversight::start(engine, role, token, self.identity()?);
+            let oversight = Oversight::start(engine, role, holder.token, self.identity()?);
             self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);
         }
         Ok(obstacle)
@@ -487,9 +493,10 @@ impl Executor<'_> {
         self.terms().is_some()
     }
 
-    pub(crate) fn weakest_title(&self, trees: &[TreeId]) -> Option<Title> {
+    pub(crate) fn weakest_title(&self, targets: &[impl Copy + Into<HoldTarget>]) -> Option<Title> {
         let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
-        let title_to = |&tree| {
+        let title_to = |target: HoldTarget| {
+            let Some(tree) = target.table() else { return Title::Lent };
             let table = catalog.tables().find(|it| it.tree == tree);
             match table {
                 Some(table) => self.work.title_to(table),
@@ -497,14 +504,14 @@ impl Executor<'_> {
                 None => Title::Lent,
             }
         };
-        trees.iter().map(title_to).min()
+        targets.iter().map(|&it| title_to(it.into())).min()
     }
 
     /// The transaction's role and the terms, if with these holds it would need oversight, or a stricter one.
-    fn role_to_oversee(&self, trees: &[TreeId], excludes: Exclusion) -> Option<(Oid, Terms)> {
+    fn role_to_oversee(&self, targets: &[HoldTarget], excludes: Exclusion) -> Option<(Oid, Terms)> {
         let role = self.work.restricted_role()?;
         let old = self.terms().unwrap_or(Terms { title: Title::Full, stops_writers: false });
-        let title = self.weakest_title(trees)?.min(old.title);
+        let title = self.weakest_title(targets)?.min(old.title);
         let stops_writers = old.stops_writers || excludes > Exclusion::Drafts;
         let is_stricter =
             title < old.title || (title == Title::Inserter && stops_writers && !old.stops_writers);
@@ -514,11 +521,8 @@ impl Executor<'_> {
     /// None of a role's statements may run while it holds a table that it only reads.
     async fn release_guarded_tables(&mut self) -> Flow<()> {
         let trees = self.work.draft().guarded.clone();
-        if !trees.is_empty() && self.work.tape.has_holds() {
-            let owner =
-                (self.engine.database().me(), self.work.tape.holds.as_ref().map(|it| it.token));
-            let is_meant =
-                |it: &Hold| (it.member, Some(it.token)) == owner && trees.contains(&it.tree);
+        if let Some(holds) = self.work.tape.holds.as_ref().filter(|_| !trees.is_empty()) {
+            let is_meant = |it: &Hold| holds.includes(it) && it.is_on_one_of(&trees);
             change_holds(self.engine, |catalog| removal(catalog, is_meant)).await?;
         }
         Ok(())
@@ -540,7 +544,9 @@ impl Executor<'_> {
     /// it has kept nothing of what it read of those tables.
     pub(crate) fn release_late_holds(&mut self) {
         let base = self.work.draft().base.clone();
-        let mut of_tables = base.holds().filter(|it| !self.work.tape.contests.may_hold(it.tree));
+        let mut of_tables = base
+            .holds()
+            .filter(|it| !it.target.table().is_some_and(|it| self.work.tape.contests.may_hold(it)));
         if !of_tables.any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
             self.work.tape.holds = None;
             self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));

@@ -53,7 +53,9 @@ impl Work {
     pub(crate) fn holds_tables(&self) -> bool {
         let (Some(holds), contests) = (&self.tape.holds, &self.tape.contests) else { return false };
         contests.held.is_empty()
-            || self.catalog.holds().any(|it| holds.includes(it) && !contests.may_hold(it.tree))
+            || self.catalog.holds().any(|it| {
+                holds.includes(it) && !it.target.table().is_some_and(|it| contests.may_hold(it))
+            })
     }
 
     /// For a transaction that is about to wait for its client.
@@ -66,7 +68,7 @@ impl Work {
         let trees = self.tape.contests.held.clone();
         if let Some(holds) = self.tape.holds.as_ref().filter(|_| !trees.is_empty()) {
             let release = |catalog: &Catalog| {
-                removal(catalog, |it| holds.includes(it) && trees.contains(&it.tree))
+                removal(catalog, |it| holds.includes(it) && it.is_on_one_of(&trees))
             };
             if !change_holds(engine, release).await?.holds().any(|it| holds.includes(it)) {
                 self.tape.holds = None;
@@ -134,7 +136,8 @@ impl Executor<'_> {
             return Ok(false);
         }
         self.engine.runtime().probe("sql: a draw broke a hold to end a cycle");
-        change_holds(self.engine, |catalog| removal(catalog, |it| it.tree == tree)).await?;
+        change_holds(self.engine, |catalog| removal(catalog, |it| it.target == tree.into()))
+            .await?;
         Ok(true)
     }
 }

@@ -473,7 +473,7 @@ async fn take_range(
 ) -> Flow<Option<(i128, i64, Turns)>> {
     let catalog = engine.read_catalog(transaction).await?;
     if catalog.sequence_by_id(sequence.id).is_none_or(|it| it.tree != sequence.tree)
-        || catalog.hold_on(sequence.tree).is_some_and(|it| Some(it.token) != token)
+        || catalog.hold_on(sequence.tree).is_some_and(|it| Some(it.holder.token) != token)
     {
         return Ok(None);
     }

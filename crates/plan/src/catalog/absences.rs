@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Exclusion, Object, ObjectKey, Oid, is_temporary, schema_name};
 
@@ -12,7 +13,7 @@ use super::{Catalog, Exclusion, Object, ObjectKey, Oid, is_temporary, schema_nam
 pub const ABSENCES_MAX: usize = 64;
 
 /// A name, by a hash that is the same on all instances. Two that are taken for one only cost a wait or a run.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Absence(pub u64);
 
 impl Absence {
@@ -74,7 +75,7 @@ impl Catalog {
             Some(Object::Table(table)) => table,
             _ => named.indexed.as_ref()?,
         };
-        let hold = self.contents.holds.get(&table.tree)?;
+        let hold = self.contents.holds.get(&table.tree.into())?;
         Absence::of(key).filter(|_| hold.excludes == Exclusion::Readers)
     }
 

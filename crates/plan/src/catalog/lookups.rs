@@ -74,7 +74,7 @@ impl Catalog {
             Object::Role(role) => self.note_role(&role.name),
             Object::Routine(routine) => self.note_name(&routine.name),
             Object::Comment(comment) => self.note_comments(comment.oid),
-            Object::Hold(_) => {}
+            Object::Hold(_) | Object::Announcement(_) => {}
             _ => match object.key() {
                 ObjectKey::Relation(name) => self.note_name(&name),
                 _ => self.note_listing(),
@@ -162,7 +162,7 @@ impl Object {
             Self::Domain(it) => Arc::as_ptr(it).addr(),
             Self::Comment(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
-            Self::Hold(_) => return None,
+            Self::Hold(_) | Self::Announcement(_) => return None,
         })
     }
 }

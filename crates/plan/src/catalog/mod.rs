@@ -6,6 +6,7 @@
 mod absences;
 mod basis;
 mod domain;
+mod holds;
 mod identity;
 mod lookups;
 mod names;
@@ -19,10 +20,10 @@ use std::sync::Arc;
 pub use absences::{ABSENCES_MAX, Absence};
 use arc_swap::ArcSwapOption;
 pub use basis::Basis;
-use conclave_transaction::TreeId;
 use conclave_types::number_type;
 use conclave_value::Result;
 pub use domain::Domain;
+pub use holds::{Announcement, Exclusion, Hold, HoldTarget, Holder};
 pub use identity::Edit;
 pub use lookups::Change;
 pub use names::*;
@@ -77,7 +78,8 @@ struct Contents {
     routines: HashMap<RoutineId, Arc<Compiled>>,
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
-    holds: HashMap<TreeId, Hold>,
+    holds: HashMap<HoldTarget, Hold>,
+    announcements: HashMap<u64, Arc<Announcement>>,
     /// A name, and an object that has it among its [`Object::used_names`].
     dependents: Set<(String, ObjectKey)>,
     /// Whose each is.
@@ -182,7 +184,8 @@ impl Contents {
             }
             Object::Sequence(sequence) => self.sequences.insert_mut(sequence.id, sequence.clone()),
             Object::Role(role) => self.roles.insert_mut(role.name.clone(), role.clone()),
-            Object::Hold(hold) => self.holds.insert_mut(hold.tree, *hold),
+            Object::Hold(hold) => self.holds.insert_mut(hold.target, *hold),
+            Object::Announcement(it) => self.announcements.insert_mut(it.holder.token, it.clone()),
             _ => {}
         }
     }
@@ -228,7 +231,8 @@ impl Contents {
                 self.sequences.remove_mut(&sequence.id);
             }
             Object::Role(role) => _ = self.roles.remove_mut(&role.name),
-            Object::Hold(hold) => _ = self.holds.remove_mut(&hold.tree),
+            Object::Hold(hold) => _ = self.holds.remove_mut(&hold.target),
+            Object::Announcement(it) => _ = self.announcements.remove_mut(&it.holder.token),
             _ => {}
         }
     }
@@ -270,7 +274,7 @@ impl Catalog {
         if let (Some(subject), ObjectKey::Relation(_) | ObjectKey::Routine(_)) = (subject, &key) {
             changed.changed_names.push_front_mut(subject.name().to_owned());
         }
-        if let Some(subject) = subject.filter(|it| !matches!(it, Object::Hold(_))) {
+        if let Some(subject) = subject.filter(|_| !key.is_transient()) {
             changed
                 .changes
                 .push_front_mut(format!("{verb} {}", subject.title().replace('\0', ".")));
@@ -492,18 +496,5 @@ impl Catalog {
 
     pub fn referrers(&self, table: &Table) -> &[Referrer] {
         self.named(&table.name).map_or(&[], |named| &named.referrers)
-    }
-
-    pub fn hold_on(&self, tree: TreeId) -> Option<Hold> {
-        self.whole().holds.get(&tree).copied()
-    }
-
-    #[inline]
-    pub fn has_holds(&self) -> bool {
-        !self.whole().holds.is_empty()
-    }
-
-    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
-        self.whole().holds.values()
     }
 }

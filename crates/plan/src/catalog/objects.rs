@@ -11,7 +11,7 @@ use conclave_types::{Member, number_type};
 use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
-use super::{Column, Domain, Table, names_in};
+use super::{Announcement, Column, Domain, Hold, HoldTarget, Table, names_in};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Object {
@@ -26,6 +26,7 @@ pub enum Object {
     Schema(Arc<Schema>),
     Comment(Arc<Comment>),
     Domain(Arc<Domain>),
+    Announcement(Arc<Announcement>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,8 +34,10 @@ pub enum ObjectKey {
     Relation(String),
     Routine(RoutineId),
     Role(String),
-    Hold(TreeId),
+    Hold(HoldTarget),
     Comment(Oid, usize),
+    /// By its holder's token.
+    Announcement(u64),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -70,6 +73,13 @@ pub struct Comment {
     pub text: String,
 }
 
+impl ObjectKey {
+    /// Whether its object lasts only as long as some transaction, and so is no part of the schema.
+    pub(super) fn is_transient(&self) -> bool {
+        matches!(self, Self::Hold(_) | Self::Announcement(_))
+    }
+}
+
 impl Object {
     pub fn key(&self) -> ObjectKey {
         match self {
@@ -78,7 +88,8 @@ impl Object {
             Self::Sequence(sequence) => ObjectKey::Relation(sequence.name.clone()),
             Self::Routine(routine) => ObjectKey::Routine(routine.id),
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
-            Self::Hold(hold) => ObjectKey::Hold(hold.tree),
+            Self::Hold(hold) => ObjectKey::Hold(hold.target),
+            Self::Announcement(it) => ObjectKey::Announcement(it.holder.token),
             Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
             Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
             Self::Schema(schema) => ObjectKey::Relation(Schema::key(&schema.name)),
@@ -96,7 +107,7 @@ impl Object {
             Self::Type(base) => base.internal_name(),
             Self::Domain(domain) => &domain.name,
             Self::Schema(schema) => &schema.name,
-            Self::Hold(_) | Self::Comment(_) => "",
+            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => "",
         }
     }
 
@@ -213,7 +224,7 @@ impl Object {
             Self::Domain(domain) => domain.oid,
             Self::Schema(schema) => schema.oid,
             Self::Type(base) => base.oid() - 1,
-            Self::Hold(_) | Self::Comment(_) => NEW_OID,
+            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => NEW_OID,
         }
     }
 
@@ -222,7 +233,7 @@ impl Object {
         match self {
             Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
             Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
-            Self::Hold(_) | Self::Comment(_) => Vec::new(),
+            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => Vec::new(),
             _ => vec![self.oid()],
         }
     }
@@ -239,7 +250,9 @@ impl Object {
             Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
             Self::Role(role) => &mut Arc::make_mut(role).oid,
             Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
-            Self::Type(_) | Self::Hold(_) | Self::Comment(_) => return Vec::new(),
+            Self::Type(_) | Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => {
+                return Vec::new();
+            }
         }]
     }
 
@@ -251,7 +264,8 @@ impl Object {
             Self::Sequence(sequence) => format!("sequence {}", sequence.name),
             Self::Routine(routine) => format!("{} {}", routine.kind(), routine.name),
             Self::Role(role) => format!("role {}", role.name),
-            Self::Hold(hold) => format!("hold of instance {}", hold.member),
+            Self::Hold(hold) => format!("hold of instance {}", hold.holder.member),
+            Self::Announcement(it) => format!("announcement of instance {}", it.holder.member),
             Self::Type(base) => format!("type {base}"),
             Self::Domain(domain) => format!("type {}", domain.name),
             Self::Schema(schema) => format!("schema {}", schema.name),
@@ -550,37 +564,6 @@ pub struct Role {
     pub verifier: Option<String>,
     /// For each instance.
     pub connection_limit: Option<u32>,
-}
-
-/// Keeps others than one transaction out of a table, for as long as its instance is a member.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hold {
-    /// The tree of the table's rows.
-    pub tree: TreeId,
-    pub member: Member,
-    /// Drawn at random by the transaction. It is odd if that has less than an administrator's rights.
-    pub token: u64,
-    pub excludes: Exclusion,
-}
-
-/// Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Exclusion {
-    /// The commits of other drafts, whose patches would end its snapshot.
-    Drafts,
-    Writers,
-    /// Its transaction's place in history is before its commit.
-    Readers,
-}
-
-impl Hold {
-    pub fn is_of_role(&self) -> bool {
-        self.token % 2 == 1
-    }
-
-    pub fn stops_writers(&self) -> bool {
-        self.excludes >= Exclusion::Writers
-    }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 //! | `1`, an [`ObjectKey`] | an [`Object`] |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
+//! | `4`, an [`ObjectKey`] | a hold or an announcement |
 //! | `9`, … | when a table was last locked, which is none either |
 //! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
 //!
@@ -28,12 +29,15 @@ const FORMAT: u8 = 8;
 const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
+const TRANSIENT_PREFIX: u8 = 4;
+/// Where release 0.1 has left the holds of instances that died. They are void, and are never decoded.
+const VOID_HOLDS: &[u8] = &[OBJECT_PREFIX, 3];
 /// An instance that is further behind reads the whole catalog.
 const LOGGED_CHANGES: u64 = 1 << 14;
 const BATCH_ROWS: usize = 256;
 
 fn object_key(key: &ObjectKey) -> Vec<u8> {
-    let mut stored = vec![OBJECT_PREFIX];
+    let mut stored = vec![if key.is_transient() { TRANSIENT_PREFIX } else { OBJECT_PREFIX }];
     codec::encode_into(key, &mut stored);
     stored
 }
@@ -70,7 +74,7 @@ pub async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> 
 
 /// The hold on the table whose rows are in `tree`, as the transaction sees it.
 pub async fn read_hold(transaction: &mut Transaction, tree: TreeId) -> Flow<Option<Hold>> {
-    let key = object_key(&ObjectKey::Hold(tree));
+    let key = object_key(&ObjectKey::Hold(tree.into()));
     match transaction.get(TreeId::ROOT, &key, Intent::Read).await?.map(decode).transpose()? {
         Some(Object::Hold(hold)) => Ok(Some(hold)),
         _ => Ok(None),
@@ -118,7 +122,8 @@ impl Catalog {
         let [low, high] = [self.version, version].map(|version| change_key(version.next().0));
         let cursor = Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
         let (mut changed, mut contents) = (BTreeSet::new(), self.contents.clone());
-        scan(transaction, cursor, |value| decode(value).map(|key| _ = changed.insert(key))).await?;
+        scan(transaction, cursor, |_, value| decode(value).map(|key| _ = changed.insert(key)))
+            .await?;
         for key in changed {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
             contents.set(key, value.map(decode_object).transpose()?);
@@ -128,23 +133,29 @@ impl Catalog {
 }
 
 async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
-    let cursor = Cursor::prefix(TreeId::ROOT, &[OBJECT_PREFIX], Direction::Forward, Intent::Read);
     let mut contents = Contents::default();
-    let add = |value: &[u8]| decode_object(value).map(|it| contents.set(it.key(), Some(it)));
-    scan(transaction, cursor, add).await.map(|()| contents)
+    for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
+        let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
+        let add = |key: &[u8], value: &[u8]| match key.starts_with(VOID_HOLDS) {
+            true => Ok(()),
+            false => decode_object(value).map(|it| contents.set(it.key(), Some(it))),
+        };
+        scan(transaction, cursor, add).await?;
+    }
+    Ok(contents)
 }
 
 async fn scan(
     transaction: &mut Transaction,
     mut cursor: Cursor,
-    mut take: impl FnMut(&[u8]) -> Flow<()>,
+    mut take: impl FnMut(&[u8], &[u8]) -> Flow<()>,
 ) -> Flow<()> {
     loop {
         let rows = transaction.scan(&mut cursor, BATCH_ROWS).await?;
         if rows.is_empty() {
             return Ok(());
         }
-        rows.iter().try_for_each(|(_, value)| take(value))?;
+        rows.iter().try_for_each(|(key, value)| take(key, value))?;
     }
 }
 
@@ -204,12 +215,27 @@ mod tests {
     use conclave_value::{Context, Type};
 
     use super::*;
-    use crate::catalog::{Check, Domain, Grants, Schema};
+    use crate::catalog::{Absence, Check, Domain, Exclusion, Grants, HoldTarget, Holder, Schema};
 
     fn schema() -> Vec<u8> {
         let schema =
             Schema { oid: 4, name: "ledger".into(), grants: Grants::default(), host: None };
         codec::encode(&Object::Schema(Arc::new(schema)))
+    }
+
+    #[test]
+    fn holds_have_their_stored_bytes() {
+        let holder = Holder { member: codec::decode(&[1, 2]).unwrap(), token: 9, is_role: true };
+        let targets = [
+            (HoldTarget::Table(TreeId::ROOT), &[0, 3, 0][..]),
+            (HoldTarget::Name(Absence(7)), &[1, 7]),
+            (HoldTarget::Backup, &[2]),
+        ];
+        for (target, bytes) in targets {
+            let hold = Object::Hold(Hold { target, holder, excludes: Exclusion::Readers });
+            assert_eq!(object_key(&hold.key()), [&[4, 3], bytes].concat());
+            assert_eq!(codec::encode(&hold), [&[5], bytes, &[1, 2, 9, 1, 2]].concat());
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The check notices damage that is done behind SQL's back.
 
+use conclave_plan::catalog::{Catalog, read_version};
 use conclave_routing::Router;
 use conclave_session::Settings;
 use conclave_simulator::simulate;
@@ -117,5 +118,22 @@ fn assert_format_is_refused(format: u8) {
         assert!(error.message.starts_with(&format!("the catalog has format {format},")), "{error}");
         let mut connection = Connection::new(engine, "conclave", true);
         assert_eq!(connection.refusal("CREATE TABLE t (id int)").await, "XX001");
+    });
+}
+
+#[test]
+fn a_hold_that_the_last_release_has_left_behind_stops_nobody() {
+    simulate(0..1, |world| async move {
+        let cluster = crate::start(&world, 1).await;
+        let engine = cluster.next_life(1).await.layers;
+        crate::connect(&cluster, 1).await.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        let mut transaction = engine.database().begin();
+        let tree = conclave_types::codec::encode(&first_tree(&mut transaction).await);
+        let hold = [&[5], &tree[..], &[1, 2, 9, 2]].concat();
+        transaction.put(TreeId::ROOT, &[&[1, 3], &tree[..]].concat(), &hold).unwrap();
+        transaction.commit().await.unwrap();
+        let version = read_version(&mut transaction).await.unwrap();
+        let catalog = Catalog::default().catch_up(&mut transaction, version).await.unwrap();
+        assert!(catalog.is_name_taken("t") && !catalog.has_holds());
     });
 }

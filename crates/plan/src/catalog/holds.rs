@@ -1,0 +1,132 @@
+//! What a large transaction commits ahead of itself, for others to heed: holds, and announcements.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_transaction::TreeId;
+use conclave_types::Member;
+use serde::{Deserialize, Serialize};
+
+use super::{ABSENCES_MAX, Absence, Catalog};
+
+/// A transaction or a backup. What it has is void once its instance is no longer a member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub member: Member,
+    /// Drawn at random.
+    pub token: u64,
+    /// It has less than an administrator's rights.
+    pub is_role: bool,
+}
+
+/// Keeps all but its holder from something.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    pub target: HoldTarget,
+    pub holder: Holder,
+    pub excludes: Exclusion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum HoldTarget {
+    /// A table or a sequence, by the tree of its rows.
+    Table(TreeId),
+    /// A name that its holder is about to give a meaning. Whoever misses it waits.
+    Name(Absence),
+    /// Until a backup has its snapshot, no draft may take a place in history before its commit.
+    Backup,
+}
+
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exclusion {
+    /// The commits of other drafts, whose patches would end its snapshot.
+    Drafts,
+    Writers,
+    /// Its transaction's place in history is before its commit.
+    Readers,
+}
+
+/// Says that a draft may create relations as of its snapshot, and wants to hear which names others miss meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    pub holder: Holder,
+    missed: BTreeSet<Absence>,
+}
+
+impl From<TreeId> for HoldTarget {
+    fn from(tree: TreeId) -> Self {
+        Self::Table(tree)
+    }
+}
+
+impl HoldTarget {
+    pub fn table(self) -> Option<TreeId> {
+        if let Self::Table(tree) = self { Some(tree) } else { None }
+    }
+}
+
+impl Hold {
+    pub fn stops_writers(&self) -> bool {
+        self.excludes >= Exclusion::Writers
+    }
+
+    pub fn is_on_a_name(&self) -> bool {
+        matches!(self.target, HoldTarget::Name(_))
+    }
+
+    pub fn is_on_one_of(&self, tables: &[TreeId]) -> bool {
+        self.target.table().is_some_and(|tree| tables.contains(&tree))
+    }
+}
+
+impl Announcement {
+    pub fn new(holder: Holder) -> Self {
+        Self { holder, missed: BTreeSet::new() }
+    }
+
+    /// Whether somebody may have been told that there is no such name.
+    pub fn has_heard_of(&self, name: Absence) -> bool {
+        self.missed.contains(&name) || self.missed.contains(&Absence::ALL)
+    }
+
+    /// The same once it has heard of these names too, unless it has already.
+    pub fn hearing_of(&self, names: &[Absence]) -> Option<Self> {
+        if names.iter().all(|&name| self.has_heard_of(name)) {
+            return None;
+        }
+        let all = BTreeSet::from_iter(self.missed.iter().chain(names).copied());
+        let missed = if all.len() < ABSENCES_MAX { all } else { [Absence::ALL].into() };
+        Some(Self { holder: self.holder, missed })
+    }
+}
+
+impl Catalog {
+    pub fn hold_on(&self, target: impl Into<HoldTarget>) -> Option<Hold> {
+        self.whole().holds.get(&target.into()).copied()
+    }
+
+    #[inline]
+    pub fn has_holds(&self) -> bool {
+        !self.whole().holds.is_empty()
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
+        self.whole().holds.values()
+    }
+
+    pub fn announcement_of(&self, holder: Holder) -> Option<&Arc<Announcement>> {
+        self.whole().announcements.get(&holder.token)
+    }
+
+    pub fn announcements(&self) -> impl Iterator<Item = &Arc<Announcement>> {
+        self.whole().announcements.values()
+    }
+
+    /// Whether some draft minds which names are missed.
+    #[inline]
+    pub fn expects_newcomers(&self) -> bool {
+        !self.whole().announcements.is_empty()
+            || (self.has_holds() && self.holds().any(Hold::is_on_a_name))
+    }
+}
