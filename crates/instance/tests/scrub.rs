@@ -7,6 +7,7 @@ use conclave_instance::Settings;
 use conclave_instance::admin::Session;
 use conclave_instance::scrub::{Order, Pass, Scrub};
 use conclave_instance::testing::{PATIENCE, SimulatedCluster};
+use conclave_pages::log_block_claim;
 use conclave_pages::{DATA_FILE, PageId};
 use conclave_simulator::{Drive, Probe, Process, World, simulate};
 use conclave_tree::TreeId;
@@ -97,6 +98,17 @@ async fn copies_of(cluster: &SimulatedCluster, name: &str, block: u64) -> Vec<(D
         .collect()
 }
 
+/// Where in its file the blocks of instance 2's log are, the latest first.
+async fn log_blocks(cluster: &SimulatedCluster) -> Vec<u64> {
+    let mut blocks = Vec::new();
+    for block in 0..128 {
+        let (drive, offset) = copies_of(cluster, "db/redo-2", block).await.remove(0);
+        blocks.extend(log_block_claim(&drive.peek(offset, BLOCK_SIZE)).map(|claim| (claim, block)));
+    }
+    blocks.sort();
+    blocks.into_iter().rev().map(|(_, block)| block).collect()
+}
+
 #[test]
 fn after_a_scrub_any_disk_can_stand_in_for_one_that_had_rotted_all_over() {
     let coverage = simulate(0..16, |world| async move {
@@ -130,8 +142,8 @@ fn after_a_scrub_any_disk_can_stand_in_for_one_that_had_rotted_all_over() {
 fn redo_that_no_copy_has_is_made_needless() {
     simulate(0..4, |world| async move {
         let cluster = start(&world, 2, |_| {}).await;
-        let last = (cluster.stack(2).unwrap().pages.durable_position().0 - 1) / BLOCK_SIZE as u64;
-        for (drive, offset) in copies_of(&cluster, "db/redo-2", 2 + (last - 1) % 126).await {
+        let block = log_blocks(&cluster).await[1];
+        for (drive, offset) in copies_of(&cluster, "db/redo-2", block).await {
             drive.corrupt(offset);
         }
         assert!(!attach(&cluster).await.check(false).await.unwrap().sound);
@@ -275,7 +287,7 @@ fn a_pass_knows_of_a_copy_that_a_failing_device_did_not_give() {
 /// A [`spoiler`] for the last block of instance 2's log, which only that instance checks, and its disk.
 async fn spoiler_of_a_log(cluster: &SimulatedCluster) -> (impl Fn() + use<>, DiskId) {
     let stack = cluster.stack(2).unwrap();
-    let block = 2 + (stack.pages.durable_position().0 - 1) / BLOCK_SIZE as u64 % 126;
+    let block = log_blocks(cluster).await[0];
     let files = attach(cluster).await.list().await.unwrap();
     let ring = files.iter().find(|file| file.name == "db/redo-2").unwrap();
     let extent = block * BLOCK_SIZE as u64 / stack.group.extent_size();

@@ -95,7 +95,8 @@ pub use cache::latch::{Peek, ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
 pub use clock::{Clock, Position, Reading};
 pub use conclave_redo::{
-    Flaws as RingFlaws, Lsn, Reservation, node_of_file as ring_of_file, provide_ring,
+    Flaws as RingFlaws, Lsn, Reservation, log_block_claim, node_of_file as ring_of_file,
+    provide_ring,
 };
 pub use error::Error;
 pub use event::{Event, Observation};

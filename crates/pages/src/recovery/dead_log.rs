@@ -35,7 +35,23 @@ impl Recovery {
         let is_beginning = earliest == start && sealed.next().is_none();
         let whole_from = if is_beginning { since } else { since.max(earliest) };
         let span = LogSpan { member: dead, start: since.max(earliest).min(end), end };
-        Ok(Some(self.read_notes(span, whole_from).await?))
+        let start = self.first_readable(span).await?;
+        let whole_from = if start > span.start { start } else { whole_from };
+        Ok(Some(self.read_notes(LogSpan { start, ..span }, whole_from).await?))
+    }
+
+    /// Where the part of `span` that has not been overwritten begins. One chunk of small records can fill a ring.
+    async fn first_readable(&self, span: LogSpan) -> Result<Lsn, Error> {
+        let (mut low, mut high, mut probe) = (span.start, span.end, span.start);
+        while low < high {
+            let byte = LogSpan { start: probe, end: probe.next(), ..span };
+            match self.redo.read(byte.chunks(1).next().expect("it is not empty")).await {
+                Err(conclave_redo::Error::Cut) => low = byte.end,
+                records => high = records.map(|_| probe)?,
+            }
+            probe = Lsn(low.0.midpoint(high.0));
+        }
+        Ok(low)
     }
 
     async fn read_notes(&self, span: LogSpan, whole_from: Lsn) -> Result<Notes, Error> {

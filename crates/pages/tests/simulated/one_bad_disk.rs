@@ -157,7 +157,12 @@ async fn scenario_of_outages(world: World) {
     rig.stop_clients().await;
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     let (drive, is_hit) = (cluster.drive(bad), world.chance(0.5));
-    let hit = if is_hit { |_: &[u8]| true } else { is_page };
+    // Three vote disks outlast faults in only one failure group, so there the logs are spared.
+    let hit: fn(&[u8]) -> bool = match (is_hit, shape.vote_disks) {
+        (false, _) => is_page,
+        (true, 3) => |block| block[4..8] != block[516..520] || !b"DCLF".contains(&block[4]),
+        (true, _) => |_| true,
+    };
     damage.strike_some(&world, &drive, Snapshot::default(), hit);
     for _ in 0..8 {
         damage.strike_some(&world, &drive, Snapshot::default(), |it| it[4..8] == *b"wit2");

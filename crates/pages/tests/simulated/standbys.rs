@@ -149,7 +149,9 @@ fn a_standby_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
         setup.pages.scan_chunk_bytes = 8 << 10;
         let rig = quiet(&world, setup).await;
         let (standby, primary) = (rig.life(2).layers, rig.life(3).layers);
-        change_all(&rig, 3).await;
+        while primary.durable_position().0 < 128 << 10 {
+            change_all(&rig, 3).await;
+        }
         primary.hurry_standby();
         let follow = || standby.stand_by_for(Some(primary.membership().me()));
         world.until(5 * SECOND, follow).await;
