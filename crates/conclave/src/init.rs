@@ -36,6 +36,9 @@ pub struct Shape {
     /// only one host.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().disk_hosts)]
     disk_hosts: Vec<String>,
+    /// The name by which clients open the database.
+    #[arg(long, value_name = "NAME", default_value_t = Layout::default().database)]
+    database: String,
     /// Whether all connections, of clients and between processes, use TLS.
     #[arg(long, value_enum, default_value_t = Tls::Auto)]
     tls: Tls,
@@ -58,6 +61,7 @@ impl Shape {
             cache: self.cache,
             redo: self.redo,
             port: self.port,
+            database: self.database.clone(),
             instance_hosts: self.instance_hosts.clone(),
             disk_hosts: self.disk_hosts.clone(),
             tls: match self.tls {

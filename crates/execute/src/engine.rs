@@ -26,6 +26,8 @@ use crate::statement::StatementCache;
 pub struct Settings {
     /// The user named in the cluster's secrets, who owns everything.
     pub administrator: String,
+    /// The name that a database takes if it has none yet.
+    pub database: String,
     /// What one sort or hash table may hold before it spills, and a stored result before it fails.
     pub operator_memory_bytes: usize,
     /// What all of them may have spilled at a time. The disks must keep room for payments.
@@ -79,6 +81,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             administrator: "conclave".to_owned(),
+            database: "conclave".to_owned(),
             operator_memory_bytes: 160 << 20,
             spill_bytes: 1 << 30,
             parallel_rows: 30_000,
@@ -352,7 +355,10 @@ impl Engine {
         tokio::select! { biased; outcome = duty => Some(outcome), () = end => None }
     }
 
-    async fn serving<T>(&self, work: impl Future<Output = Flow<T>>) -> Result<T, SqlError> {
+    pub(crate) async fn serving<T>(
+        &self,
+        work: impl Future<Output = Flow<T>>,
+    ) -> Result<T, SqlError> {
         self.unless_given_up(None, work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
     }
 

@@ -69,6 +69,7 @@
 //!     A run that one step ends by its own doing is charged to no other.
 
 pub mod activity;
+mod admission;
 pub mod answers;
 mod busiest;
 mod cancel;
@@ -92,6 +93,7 @@ mod system;
 pub mod work;
 
 pub use activity::{Blockage, Pid, Progress, Report, Stage};
+pub use admission::Admission;
 pub use busiest::Busy;
 pub use cancel::Canceller;
 pub use deadline::Pace;

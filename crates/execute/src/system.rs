@@ -46,7 +46,8 @@ impl SessionView for Executor<'_> {
     }
 
     fn database_name(&self) -> Flow<&str> {
-        Ok(&self.identity()?.database)
+        let (asked_for, catalog) = (&self.identity()?.database, self.catalog());
+        Ok(catalog.database_name().filter(|_| !catalog.is_for_maintenance()).unwrap_or(asked_for))
     }
 
     fn pid(&self) -> Flow<i32> {

@@ -171,9 +171,12 @@ impl Work {
         work
     }
 
-    /// Gives the catalog the session's search path.
+    /// Gives the catalog the session's database and search path.
     #[inline]
     fn follow_path(&mut self) {
+        if self.configuration.is_for_maintenance && !self.catalog.is_for_maintenance() {
+            self.catalog = Arc::new(self.catalog.for_maintenance());
+        }
         if let Some(configuration) = self.configuration.following(&self.catalog) {
             // Forwarded work begins with the initial one.
             self.initial =

@@ -71,6 +71,7 @@ impl Instance {
         admin::serve(&deployment.credentials, admin, vitals, stop.clone());
         let (cluster, mut settings) = (deployment.cluster_config(&settings.cluster), settings);
         settings.sql.administrator.clone_from(&deployment.config.user);
+        settings.sql.database.clone_from(&deployment.config.database);
         let (runtime, remembered_disks) =
             (runtime.clone(), Watched::new(deployment.remembered_disks.clone()));
         Ok(Self { runtime, node, cluster, settings, phase, stop, sql, remembered_disks })

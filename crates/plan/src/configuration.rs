@@ -142,6 +142,8 @@ pub struct Configuration {
     /// Whose grants apply. Absent for the administrator.
     pub role: Option<RoleId>,
     pub is_read_only: bool,
+    /// The session is in the maintenance database, which has no tables.
+    pub is_for_maintenance: bool,
     /// What a transaction counts as having asked for, until it asks.
     pub default_isolation: Isolation,
     pub statement_timeout: Option<Duration>,
@@ -168,10 +170,17 @@ fn unrecognized(name: &str) -> conclave_value::SqlError {
 }
 
 impl Configuration {
-    /// `options` are the client's startup parameters. The one called `options` holds more, in the
+    /// `defaults` are those that administrators have stored. `options` are the client's startup parameters. The one called `options` holds more, in the
     /// form of a command line.
-    pub fn at_startup(user: &User, options: &[(String, String)]) -> Result<Self> {
+    pub fn at_startup(
+        user: &User,
+        defaults: &[(String, String)],
+        options: &[(String, String)],
+    ) -> Result<Self> {
         let mut configuration = Self::of(user);
+        for (name, value) in defaults {
+            configuration.set_default(name, value, user)?;
+        }
         for (name, value) in options {
             if name != "options" {
                 configuration.set(&name.to_lowercase(), value, user)?;
@@ -191,6 +200,14 @@ impl Configuration {
             }
         }
         Ok(configuration)
+    }
+
+    /// Takes a setting from `ALTER ROLE` or `ALTER DATABASE`, which only an administrator can have stored.
+    fn set_default(&mut self, name: &str, value: &str, user: &User) -> Result<()> {
+        if matches!(name, "role" | "transaction_isolation" | "transaction_read_only") {
+            unsupported!("a stored default for the parameter {name}");
+        }
+        self.set(name, value, user)
     }
 
     pub fn spelling(name: &str) -> &str {

@@ -43,7 +43,7 @@ use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
 pub use conclave_execute::{
-    Blockage, Busy, Canceller, Engine, Login, Pace, Pid, Report, Settings, Stage,
+    Admission, Blockage, Busy, Canceller, Engine, Login, Pace, Pid, Report, Settings, Stage,
 };
 use conclave_plan::catalog::RoleId;
 use conclave_plan::configuration::Configuration;
@@ -107,10 +107,26 @@ struct Progress {
 }
 
 impl Session {
+    /// Starts a session in the database, for a caller inside the process. It has no stored defaults.
+    pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
+        Self::admitted(
+            user,
+            &Admission { database: database.into(), ..Admission::default() },
+            options,
+        )
+    }
+
     /// Starts a session for an authenticated `user`. `options` are the other startup parameters,
     /// such as `application_name` and `options`.
-    pub fn new(user: User, database: &str, options: &[(String, String)]) -> Result<Self, SqlError> {
-        let configuration = Arc::new(Configuration::at_startup(&user, options)?);
+    pub fn admitted(
+        user: User,
+        admission: &Admission,
+        options: &[(String, String)],
+    ) -> Result<Self, SqlError> {
+        let Admission { database, is_for_maintenance, defaults } = admission;
+        let mut configuration = Configuration::at_startup(&user, defaults, options)?;
+        configuration.is_for_maintenance = *is_for_maintenance;
+        let configuration = Arc::new(configuration);
         let canceller = Canceller::default();
         let activity = Activity::new(&user, database, &canceller);
         activity.describe_client(configuration.application(), None);

@@ -120,10 +120,12 @@ async fn start_session(
     let is_administrator = name == registration.shared.administrator;
     let (verifier, login) = find_verifier(&registration.shared, &name, is_administrator).await?;
     authenticate(socket, &registration.shared, peer, &name, verifier).await?;
-    let mut session =
-        Session::new(User { name: name.as_str().into(), is_administrator }, &database, &options)?;
-    login.iter().for_each(|login| session.identify_role(login.oid));
     assert!(login.is_some() || is_administrator, "a password has matched a decoy");
+    let engine = registration.shared.standing().0.ok_or_else(not_serving)?;
+    let admission = engine.admit(&database, login.as_ref().map(|login| login.oid)).await?;
+    let user = User { name: name.as_str().into(), is_administrator };
+    let mut session = Session::admitted(user, &admission, &options)?;
+    login.iter().for_each(|login| session.identify_role(login.oid));
     let (process, secret) =
         registration.admit(&socket.runtime, &name, login.as_ref(), &mut session)?;
 

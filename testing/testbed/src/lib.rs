@@ -170,6 +170,7 @@ impl Testbed {
             cache: ByteSize(options.cache),
             redo: Some(ByteSize(options.redo)),
             port: FIRST_PORT,
+            database: Layout::default().database,
             instance_hosts: vec![format!("{subnet}.1")],
             disk_hosts: vec![format!("{subnet}.1")],
             tls: Some(options.tls),

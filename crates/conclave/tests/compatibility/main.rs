@@ -5,6 +5,7 @@
 //! `CONCLAVE_SEED` and `CONCLAVE_ROUNDS` vary and multiply the generated cases.
 
 mod clients;
+mod databases;
 mod expressions;
 mod hostile;
 mod oracle;

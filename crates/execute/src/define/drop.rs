@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Object, PUBLIC, Routine, Table};
+use conclave_plan::catalog::{Audience, Catalog, Object, PUBLIC, Routine, Table};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ObjectKind, ObjectName};
@@ -200,13 +200,17 @@ impl Definer<'_, '_> {
             }
             Object::Role(role) => {
                 self.catalog().note_all_absent();
-                let mut objects = self.catalog().objects();
-                if let Some(granted) = objects
+                if let Some(granted) = self
+                    .catalog()
+                    .objects_of_database()
                     .find(|object| object.grants().is_some_and(|grants| grants.mention(&role.name)))
                 {
                     return Err(
                         depended_on(&what, &format!("a privilege on {}", granted.title())).into()
                     );
+                }
+                for is_in_database in [false, true] {
+                    self.drop_defaults(Audience { role: Some(role.oid), is_in_database }).await?;
                 }
             }
             Object::Domain(domain) => Box::pin(self.drop_users_of_domain(domain, cascade)).await?,

@@ -2,6 +2,7 @@
 
 mod alter;
 mod columns;
+mod database;
 mod domains;
 mod drop;
 mod labels;
@@ -86,6 +87,7 @@ impl Definer<'_, '_> {
             Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
             _ => self.require_administrator()?,
         }
+        self.require_database_for(statement)?;
         self.begin_change()?;
         if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
             return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
@@ -189,6 +191,10 @@ impl Definer<'_, '_> {
             Statement::CreateSchema { name, if_not_exists } => {
                 self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
             }
+            Statement::RenameDatabase { from, to } => {
+                self.rename_database(from, to).await.map(|()| "ALTER DATABASE")
+            }
+            Statement::SetDefault(statement) => self.set_default(statement).await,
             Statement::CreateExtension => Ok("CREATE EXTENSION"),
             Statement::Comment { kind, object, text } => {
                 self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")

@@ -30,6 +30,7 @@ pub struct Layout {
     pub redo: Option<ByteSize>,
     /// The first instance's SQL port.
     pub port: u16,
+    pub database: String,
     pub instance_hosts: Vec<String>,
     pub disk_hosts: Vec<String>,
     /// Unless this says otherwise, TLS is on if any host is not loopback.
@@ -45,6 +46,7 @@ impl Default for Layout {
             cache: ByteSize(1 << 30),
             redo: None,
             port: 5433,
+            database: "conclave".into(),
             instance_hosts: vec!["127.0.0.1".into()],
             disk_hosts: vec!["127.0.0.1".into()],
             tls: None,
@@ -67,7 +69,7 @@ impl Layout {
             id: ClusterId(id.0 & i64::MAX as u64),
             tls: self.tls.unwrap_or_else(|| !addresses.all(Address::is_loopback)),
             user: "conclave".into(),
-            database: "conclave".into(),
+            database: self.database.clone(),
             tuning: Tuning::default(),
             instances,
             disks,

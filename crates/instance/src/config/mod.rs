@@ -45,6 +45,7 @@ pub struct Config {
     pub tls: bool,
     /// The administrator's name. The password is among the secrets.
     pub user: String,
+    /// The name that a new database takes, and that commands connect to.
     pub database: String,
     #[serde(default, skip_serializing_if = "Tuning::is_empty")]
     pub tuning: Tuning,

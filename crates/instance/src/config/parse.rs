@@ -13,6 +13,7 @@ type Mistake = (&'static str, String);
 
 /// The table with a mistake that is not one of syntax.
 pub(super) enum Place {
+    Database,
     Instance(usize),
     Disk(usize),
 }
@@ -21,6 +22,7 @@ pub(super) enum Place {
 #[derive(Deserialize)]
 struct Outline {
     version: Spanned<u32>,
+    database: Option<Spanned<serde::de::IgnoredAny>>,
     #[serde(default)]
     instance: Vec<Keys>,
     #[serde(default)]
@@ -45,11 +47,12 @@ impl Config {
         }
         let config: Self = toml::from_str(text).map_err(syntax)?;
         config.validate().map_err(|(place, (key, message))| {
-            let table = match place {
-                Place::Instance(index) => outline.instance.get(index),
-                Place::Disk(index) => outline.disk.get(index),
+            let value = match place {
+                Place::Database => outline.database.as_ref(),
+                Place::Instance(index) => outline.instance.get(index).and_then(|it| it.get(key)),
+                Place::Disk(index) => outline.disk.get(index).and_then(|it| it.get(key)),
             };
-            at(table.and_then(|keys| keys.get(key)).map_or(0, |value| value.span().start), message)
+            at(value.map_or(0, |value| value.span().start), message)
         })?;
         Ok(config)
     }
@@ -73,6 +76,11 @@ impl Config {
         let groups: BTreeSet<u16> = self.disks.iter().map(|disk| disk.failure_group).collect();
         if self.instances.is_empty() {
             Err((Place::Instance(0), ("id", "a cluster needs at least one instance".into())))
+        } else if !(1..=63).contains(&self.database.len()) || self.database.contains('\0') {
+            Err((
+                Place::Database,
+                ("database", "the database's name must have 1 to 63 bytes".into()),
+            ))
         } else if votes != 3 && votes != 5 {
             Err((
                 Place::Disk(0),

@@ -161,6 +161,8 @@ impl Object {
             Self::Schema(it) => Arc::as_ptr(it).addr(),
             Self::Domain(it) => Arc::as_ptr(it).addr(),
             Self::Comment(it) => Arc::as_ptr(it).addr(),
+            Self::Database(it) => Arc::as_ptr(it).addr(),
+            Self::Defaults(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
             Self::Hold(_) | Self::Announcement(_) => return None,
         })

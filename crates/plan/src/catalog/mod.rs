@@ -5,6 +5,7 @@
 
 mod absences;
 mod basis;
+mod database;
 mod domain;
 mod holds;
 mod identity;
@@ -22,6 +23,7 @@ use arc_swap::ArcSwapOption;
 pub use basis::Basis;
 use conclave_types::number_type;
 use conclave_value::Result;
+pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
 pub use domain::Domain;
 pub use holds::{Announcement, Exclusion, Hold, HoldTarget, Holder};
 pub use identity::Edit;
@@ -72,6 +74,8 @@ struct Contents {
     objects: Map<ObjectKey, Object>,
     /// The greatest that has ever been given.
     last_oid: Oid,
+    /// In the maintenance database, the objects of the real one.
+    hidden: Option<Map<ObjectKey, Object>>,
 
     // The rest is derived from the objects.
     names: HashMap<String, Arc<Named>>,

@@ -11,7 +11,7 @@ use conclave_types::{Member, number_type};
 use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
-use super::{Announcement, Column, Domain, Hold, HoldTarget, Table, names_in};
+use super::{Announcement, Audience, Column, Defaults, Domain, Hold, HoldTarget, Table, names_in};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Object {
@@ -27,6 +27,9 @@ pub enum Object {
     Comment(Arc<Comment>),
     Domain(Arc<Domain>),
     Announcement(Arc<Announcement>),
+    /// Its name.
+    Database(Arc<str>),
+    Defaults(Arc<Defaults>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +41,8 @@ pub enum ObjectKey {
     Comment(Oid, usize),
     /// By its holder's token.
     Announcement(u64),
+    Database,
+    Defaults(Audience),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -94,6 +99,8 @@ impl Object {
             Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
             Self::Schema(schema) => ObjectKey::Relation(Schema::key(&schema.name)),
             Self::Comment(comment) => ObjectKey::Comment(comment.oid, comment.column),
+            Self::Database(_) => ObjectKey::Database,
+            Self::Defaults(defaults) => ObjectKey::Defaults(defaults.audience),
         }
     }
 
@@ -107,7 +114,8 @@ impl Object {
             Self::Type(base) => base.internal_name(),
             Self::Domain(domain) => &domain.name,
             Self::Schema(schema) => &schema.name,
-            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => "",
+            Self::Database(name) => name,
+            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
         }
     }
 
@@ -224,7 +232,11 @@ impl Object {
             Self::Domain(domain) => domain.oid,
             Self::Schema(schema) => schema.oid,
             Self::Type(base) => base.oid() - 1,
-            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => NEW_OID,
+            Self::Hold(_)
+            | Self::Announcement(_)
+            | Self::Comment(_)
+            | Self::Database(_)
+            | Self::Defaults(_) => NEW_OID,
         }
     }
 
@@ -233,7 +245,11 @@ impl Object {
         match self {
             Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
             Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
-            Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => Vec::new(),
+            Self::Hold(_)
+            | Self::Announcement(_)
+            | Self::Comment(_)
+            | Self::Database(_)
+            | Self::Defaults(_) => Vec::new(),
             _ => vec![self.oid()],
         }
     }
@@ -250,9 +266,12 @@ impl Object {
             Self::Routine(routine) => &mut Arc::make_mut(routine).oid,
             Self::Role(role) => &mut Arc::make_mut(role).oid,
             Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
-            Self::Type(_) | Self::Hold(_) | Self::Announcement(_) | Self::Comment(_) => {
-                return Vec::new();
-            }
+            Self::Type(_)
+            | Self::Hold(_)
+            | Self::Announcement(_)
+            | Self::Comment(_)
+            | Self::Database(_)
+            | Self::Defaults(_) => return Vec::new(),
         }]
     }
 
@@ -270,6 +289,8 @@ impl Object {
             Self::Domain(domain) => format!("type {}", domain.name),
             Self::Schema(schema) => format!("schema {}", schema.name),
             Self::Comment(_) => "a comment".to_owned(),
+            Self::Database(name) => format!("database {name}"),
+            Self::Defaults(_) => "the defaults of settings".to_owned(),
         }
     }
 

@@ -6,9 +6,10 @@ use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
 use crate::catalog::{
-    Catalog, ColumnDefault, Domain, Grants, Object, Oid, Path, Routine, Sequence, Table, Trigger,
-    View, is_temporary, names_in, schema_name,
+    Audience, Catalog, ColumnDefault, Defaults, Domain, Grants, Object, Oid, Path, Routine,
+    Sequence, Table, Trigger, View, is_temporary, names_in, schema_name,
 };
+use crate::configuration::Configuration;
 
 pub(super) const SYSTEM_SCHEMAS: [(&str, Oid); 3] =
     [("pg_catalog", 11), ("information_schema", 13000), ("public", PUBLIC_OID)];
@@ -103,6 +104,11 @@ fn category(base: Type) -> &'static str {
     }
 }
 
+fn assignments(defaults: &Defaults) -> Vec<String> {
+    let assign = |(name, value): &(String, _)| format!("{}={value}", Configuration::spelling(name));
+    defaults.settings.iter().map(assign).collect()
+}
+
 fn persistence(key: &str) -> &'static str {
     if is_temporary(schema_name(key)) { "t" } else { "p" }
 }
@@ -139,6 +145,18 @@ impl Describer<'_> {
         self.catalog.objects().try_for_each(|object| self.object(object))
     }
 
+    fn stored_settings(&mut self, defaults: &Defaults) {
+        let Audience { role, is_in_database } = defaults.audience;
+        let database = if is_in_database { super::DATABASE_OID } else { 0 };
+        put!(self, pg_db_role_setting, setdatabase: database, setrole: role.unwrap_or(0),
+            setconfig: assignments(defaults));
+    }
+
+    fn defaults(&self, role: Oid) -> Option<Vec<String>> {
+        let audience = Audience { role: Some(role), is_in_database: false };
+        self.catalog.defaults(audience).map(|it| assignments(it))
+    }
+
     fn built_in(&mut self) {
         for (name, oid) in &SYSTEM_SCHEMAS[..2] {
             put!(self, pg_namespace, oid: *oid, nspname: *name);
@@ -166,7 +184,8 @@ impl Describer<'_> {
         put!(self, pg_description, objoid: PUBLIC_OID, classoid: oid_of("pg_namespace"),
             description: "standard public schema");
         put!(self, pg_roles, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
-            rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true);
+            rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true,
+            rolconfig: self.defaults(ADMINISTRATOR_OID));
         Type::BUILT_IN.iter().for_each(|&base| self.type_and_array(base, SYSTEM_SCHEMAS[0].1));
         for relation in RELATIONS.iter() {
             let columns = match &relation.definition {
@@ -304,8 +323,10 @@ impl Describer<'_> {
             }
             Object::Role(role) if role.name != self.administrator => {
                 put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
-                    rolcanlogin: role.can_log_in, rolconnlimit: role.connection_limit.map_or(-1, i64::from));
+                    rolcanlogin: role.can_log_in, rolconfig: self.defaults(oid),
+                    rolconnlimit: role.connection_limit.map_or(-1, i64::from));
             }
+            Object::Defaults(defaults) => self.stored_settings(defaults),
             Object::Comment(it) => {
                 put!(self, pg_description, objoid: it.oid, classoid: it.class, objsubid: it.column,
                     description: &it.text);

@@ -21,12 +21,14 @@ pub use self::deparse::{default as default_text, formula as formula_text};
 use self::describe::Describer;
 pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub use self::parts::constraints;
-use crate::catalog::{Catalog, Oid, Rights};
+use crate::catalog::{Catalog, MAINTENANCE_DATABASE, Oid, Rights};
 use crate::configuration::Configuration;
 use crate::stop::Flow;
 
 pub const PUBLIC_OID: Oid = 2200;
-const ADMINISTRATOR_OID: Oid = 10;
+pub const ADMINISTRATOR_OID: Oid = 10;
+const DATABASE_OID: Oid = 5;
+const MAINTENANCE_DATABASE_OID: Oid = 4;
 
 /// What the system's relations and functions know of the session that uses them. What only a session's own instance
 /// knows fails on any other.
@@ -148,7 +150,16 @@ impl SystemTable {
         assert!(!self.is_of_sessions(), "its rows come from a survey of the cluster");
         let mut rows = Rows::of(self);
         match self.name {
-            "pg_database" => add!(rows, oid: 5, datname: session.database_name()?),
+            "pg_database" => {
+                let name = session
+                    .catalog()
+                    .database_name()
+                    .map_or_else(|| session.database_name(), Ok)?;
+                add!(rows, oid: DATABASE_OID, datname: name);
+                if name != MAINTENANCE_DATABASE {
+                    add!(rows, oid: MAINTENANCE_DATABASE_OID, datname: MAINTENANCE_DATABASE);
+                }
+            }
             "pg_settings" => {
                 // Another instance knows only some of the session's parameters.
                 session.pid()?;

@@ -144,8 +144,31 @@ pub enum Statement {
         name: String,
         options: RoleOptions,
     },
+    RenameDatabase {
+        from: String,
+        to: String,
+    },
+    SetDefault(Box<SetDefault>),
     Grant(Box<Grant>),
     Revoke(Box<Grant>),
+}
+
+/// `SET` or `RESET` in `ALTER ROLE` or `ALTER DATABASE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SetDefault {
+    pub role: WhichRole,
+    pub database: Option<String>,
+    /// Absent for `RESET ALL`.
+    pub name: Option<String>,
+    pub value: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum WhichRole {
+    All,
+    Current,
+    Session,
+    Named(String),
 }
 
 /// Whom `LOCK` keeps waiting.

@@ -459,7 +459,9 @@ impl Parser<'_> {
     pub(super) fn alter(&mut self) -> Result<Statement> {
         self.refuse(&["user mapping for"])?;
         if self.eat_any("role user") {
-            return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
+            return self.alter_role();
+        } else if self.eat("database") {
+            return self.alter_database();
         }
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("ALTER"))?;
         let if_exists = self.eat("if exists");

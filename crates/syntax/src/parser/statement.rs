@@ -277,6 +277,47 @@ impl Parser<'_> {
         Ok(Statement::Set { name, value, local })
     }
 
+    pub(super) fn alter_role(&mut self) -> Result<Statement> {
+        if !matches!(self.symbol_at(1), "set" | "reset") && self.symbol_at(2) != "database" {
+            return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
+        }
+        let special = [
+            ("all", WhichRole::All),
+            ("current_user", WhichRole::Current),
+            ("current_role", WhichRole::Current),
+            ("session_user", WhichRole::Session),
+        ];
+        let role =
+            self.eat_one_of(&special).map_or_else(|| self.name().map(WhichRole::Named), Ok)?;
+        let database = self.after("in database", Self::name)?;
+        self.set_default(role, database)
+    }
+
+    pub(super) fn alter_database(&mut self) -> Result<Statement> {
+        let name = self.name()?;
+        if let Some(to) = self.after("rename to", Self::name)? {
+            return Ok(Statement::RenameDatabase { from: name, to });
+        } else if !self.at_any("set reset") || self.at("set tablespace") {
+            return Err(self.unsupported("this form of ALTER DATABASE"));
+        }
+        self.set_default(WhichRole::All, Some(name))
+    }
+
+    fn set_default(&mut self, role: WhichRole, database: Option<String>) -> Result<Statement> {
+        let (name, value) = if self.eat("reset") {
+            (self.setting_or_all()?, None)
+        } else if self.symbol_at(2) == "from" {
+            return Err(self.unsupported("SET FROM CURRENT"));
+        } else if let Statement::Set { name, value, local: false } =
+            self.expect("set").and_then(|()| self.set())?
+        {
+            (Some(name), value)
+        } else {
+            return Err(self.invalid("this form of SET cannot be stored"));
+        };
+        Ok(Statement::SetDefault(Box::new(SetDefault { role, database, name, value })))
+    }
+
     /// `'+05:30' HOUR TO MINUTE`, as a number of hours.
     fn zone_offset(&mut self) -> Result<String> {
         let text = self.expect_token(Kind::String)?;

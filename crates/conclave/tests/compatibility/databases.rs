@@ -1,0 +1,142 @@
+//! The database's name, the maintenance database, and the settings that sessions begin with.
+
+use conclave_testbed::Testbed;
+
+use crate::peer::{Peer, connect, variable};
+use crate::{Comparison, start_cluster};
+
+/// The session, or the error.
+fn open(cluster: &Testbed, instance: u16, user: &str, database: &str) -> Result<Peer, String> {
+    let password = if user == "bank" { "secret".into() } else { variable(cluster, "PGPASSWORD") };
+    let mut peer = connect(cluster, instance);
+    let answer = peer.start(user, database, &password);
+    if answer.is_error() { Err(answer.lines.join("\n")) } else { Ok(peer) }
+}
+
+#[track_caller]
+fn expect(peer: &mut Peer, sql: &str, part: &str) {
+    let lines = peer.query(sql).lines.join("\n");
+    assert!(lines.contains(part), "{sql} gave {lines}");
+}
+
+const LEDGER: &str =
+    "create table ledger (id serial primary key); insert into ledger default values;
+    create procedure wipe() language sql as 'delete from ledger';
+    create user bank password 'secret'; grant select on ledger to bank";
+
+#[test]
+fn only_its_own_name_opens_the_database() {
+    let cluster = start_cluster(false);
+    let is_missing = |name| {
+        let answers = [1, 2].map(|instance| open(&cluster, instance, "conclave", name));
+        answers.map(|it| it.is_err_and(|error| error.contains("3D000")))
+    };
+    assert_eq!(["ledger_test", "Conclave", "template1"].map(is_missing), [[true; 2]; 3]);
+    let own = &mut Peer::log_in(&cluster, 1);
+    expect(own, LEDGER, "GRANT");
+    expect(own, "alter database other rename to books", "3D000");
+    expect(own, "begin; alter database conclave rename to books; rollback", "ROLLBACK");
+    assert_eq!(["conclave", "books"].map(is_missing), [[false; 2], [true; 2]]);
+    let bank = &mut open(&cluster, 2, "bank", "conclave").unwrap();
+    expect(bank, "alter database conclave rename to books", "42501");
+
+    expect(own, "alter database conclave rename to books", "ALTER DATABASE");
+    assert_eq!(["conclave", "books"].map(is_missing), [[true; 2], [false; 2]]);
+    expect(bank, "select current_database() || count(*) from ledger", "books1");
+    expect(own, "alter database books rename to postgres", "ALTER DATABASE");
+    let late = &mut open(&cluster, 2, "bank", "postgres").unwrap();
+    expect(
+        late,
+        "select string_agg(datname, '+') || count(*) from pg_database, ledger",
+        "postgres1",
+    );
+}
+
+#[test]
+fn the_maintenance_database_manages_roles_and_cannot_reach_the_ledger() {
+    let cluster = start_cluster(false);
+    let own = &mut Peer::log_in(&cluster, 1);
+    expect(own, LEDGER, "GRANT");
+    let outside = &mut open(&cluster, 1, "conclave", "postgres").unwrap();
+    for (sql, state) in [
+        ("select * from ledger", "42P01"),
+        ("truncate public.ledger", "0A000"),
+        ("drop table ledger", "0A000"),
+        ("drop schema public cascade", "0A000"),
+        ("create table ledger (id int)", "0A000"),
+        ("create temporary table notes (id int)", "0A000"),
+        ("revoke all on all tables in schema public from bank", "0A000"),
+        ("call wipe()", "42883"),
+        ("select setval('ledger_id' || '_seq', 7)", "42P01"),
+        ("do $$ begin execute 'delete from ledger'; end $$", "42P01"),
+        ("reset all; savepoint s; rollback to s; delete from ledger", "42P01"),
+        ("drop role bank", "2BP01"),
+    ] {
+        // The instance then has a plan for it.
+        own.query("begin");
+        own.query(sql);
+        own.query("rollback");
+        outside.query("begin");
+        expect(outside, sql, state);
+        outside.query("rollback");
+        expect(outside, "discard all", "DISCARD ALL");
+    }
+    expect(
+        outside,
+        "select string_agg(datname, '+' order by 1) from pg_database",
+        "conclave+postgres",
+    );
+    let tables = "select current_database() || count(*) from pg_tables where schemaname = 'public'";
+    expect(outside, tables, "postgres0");
+    expect(outside, "create role clerk; create role porter; drop role porter", "DROP ROLE");
+    expect(own, "grant select on ledger to clerk", "GRANT");
+    expect(own, tables, "conclave1");
+    expect(own, "select 'rows: ' || count(*) from ledger", "rows: 1");
+}
+
+#[test]
+fn a_session_begins_with_the_most_specific_default() {
+    let cluster = start_cluster(false);
+    let own = &mut Peer::log_in(&cluster, 1);
+    expect(own, LEDGER, "GRANT");
+    for (change, inside, outside) in [
+        ("role all set lock_timeout = '11s'", "11s", "11s"),
+        ("database conclave set lock_timeout to 12000", "12s", "11s"),
+        ("role bank set lock_timeout = '13s'", "13s", "13s"),
+        ("role bank in database conclave set lock_timeout = '14s'", "14s", "13s"),
+        ("role current_user set lock_timeout = '15s'", "14s", "13s"),
+        ("role bank reset all", "14s", "11s"),
+        ("role bank in database conclave set lock_timeout to default", "12s", "11s"),
+    ] {
+        expect(own, &format!("alter {change}"), "ALTER");
+        for (database, timeout) in [("conclave", inside), ("postgres", outside)] {
+            let bank = &mut open(&cluster, 2, "bank", database).unwrap();
+            expect(bank, "set lock_timeout = 1; reset all; show lock_timeout", timeout);
+            expect(bank, "alter role bank set lock_timeout = 0", "42501");
+        }
+    }
+    expect(&mut Peer::log_in(&cluster, 2), "show lock_timeout", "15s");
+    expect(own, &format!("alter role bank set bank.notes = '{}'", "x".repeat(9000)), "53400");
+}
+
+#[test]
+fn stored_defaults_are_checked_and_listed_as_in_postgresql() {
+    let mut both = Comparison::start();
+    for sql in [
+        "create role clerk",
+        "alter role clerk set statement_timeout = 'soon'",
+        "alter role clerk set no_such_thing = 1",
+        "alter role clerk set server_version = 1",
+        "alter role nobody set lock_timeout = 1",
+        "alter role clerk in database nowhere set lock_timeout = 1",
+        "alter user clerk set time zone 'Europe/Paris'",
+        "alter role clerk set search_path = ledger, public",
+        "select rolconfig from pg_roles where rolname = 'clerk'",
+        "alter role clerk reset timezone",
+        "select setdatabase, setconfig from pg_db_role_setting",
+        "drop role clerk",
+        "select count(*) from pg_db_role_setting",
+    ] {
+        both.statement(sql);
+    }
+}

@@ -1,0 +1,60 @@
+//! Which database a client's name opens, and the settings that its session begins with.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
+use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::system::ADMINISTRATOR_OID;
+use conclave_value::SqlError;
+
+use crate::Engine;
+
+/// Where a session is, and how it begins.
+#[derive(Clone, Debug, Default)]
+pub struct Admission {
+    pub database: String,
+    pub is_for_maintenance: bool,
+    /// Those that administrators have stored.
+    pub defaults: Vec<(String, String)>,
+}
+
+impl Engine {
+    /// For a client that has shown its password. The administrator has no `role`.
+    pub async fn admit(&self, database: &str, role: Option<u32>) -> Result<Admission, SqlError> {
+        let catalog = self.serving(self.named_catalog()).await?;
+        let name = self.database_name_in(&catalog);
+        if ![name, MAINTENANCE_DATABASE].contains(&database) {
+            return Err(error!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist")
+                .with_hint(format!("This cluster's database is \"{name}\".")));
+        }
+        let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
+        Ok(Admission { database: database.into(), is_for_maintenance: database != name, defaults })
+    }
+
+    pub(crate) fn database_name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {
+        catalog.database_name().unwrap_or(&self.settings().database)
+    }
+
+    /// Stores the configured name if there is none yet, so that all instances and backups agree on it.
+    async fn named_catalog(&self) -> Flow<Arc<Catalog>> {
+        let catalog = self.current_catalog().await?;
+        if catalog.database_name().is_some() {
+            return Ok(catalog);
+        }
+        // Another login may come first. And full disks must not keep out whoever would make room.
+        match Box::pin(self.store_name()).await {
+            Ok(()) | Err(Stop::Conflict) => self.current_catalog().await,
+            Err(_) => Ok(catalog),
+        }
+    }
+
+    async fn store_name(&self) -> Flow<()> {
+        let mut transaction = self.database().begin();
+        let catalog = self.read_catalog(&mut transaction).await?;
+        if catalog.database_name().is_none() {
+            let name = Object::Database(self.settings().database.as_str().into());
+            write_change(&mut transaction, &catalog, Edit::Put(name)).await?;
+        }
+        Ok(transaction.commit().await?)
+    }
+}
