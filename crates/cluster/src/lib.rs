@@ -36,8 +36,7 @@
 //! 11. A disk whose record is of another format, or of a history that has parted from this one, is
 //!     taken for absent. Nothing is learnt from it, and nothing is written to it. One that has parted
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
-//! 12. Every online disk holds every note that was raised ([`Membership::raise_notes`]), unless it has lost
-//!     that write. A disk is given those that it missed before it comes online.
+//! 12. An image of a disk from during its resync never passes for that disk once it is online: a stamp comes between.
 //! 13. Each vote disk has one seat, which says when it last left, came online or moved ([`View::seats`]).
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member and disk supports the new one. From then on no other program is admitted, or heard as a disk.
@@ -111,7 +110,7 @@ use conclave_types::codec::Malformed;
 use conclave_types::{DiskId, NodeId};
 
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
-pub use conclave_disk::{BootId, Note, Notes, Receipt, Stamp, Topic};
+pub use conclave_disk::{BootId, Stamp};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
 pub use format::{format, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};

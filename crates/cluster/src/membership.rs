@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_disk::{Endpoint, Note, Notes, Stamp, Topic};
+use conclave_disk::{Endpoint, Stamp};
 use conclave_mesh::Mesh;
 use conclave_runtime::{Bug, Runtime};
 use conclave_transport::Credentials;
@@ -149,8 +149,7 @@ impl Membership {
 
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
-        if let Change::Resynced { disk, .. } | Change::SeatResynced { disk, .. } = change {
-            self.hand_on_notes(disk).await?;
+        if let Change::Resynced { .. } | Change::SeatResynced { .. } = change {
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
@@ -167,38 +166,11 @@ impl Membership {
         self.agent().amend(edit).await
     }
 
-    /// Gives the notes to `disk`, which is about to come online (invariant 12).
-    async fn hand_on_notes(&self, disk: DiskId) -> Result<(), Evicted> {
-        let (mut notes, view) = (self.notes().await?, self.view());
-        if view.disks.get(&disk).and_then(|it| it.behind).is_some_and(|it| it.rolled_back) {
-            notes.merge(&Notes::of(Topic::OldCopy, Note([view.epoch.0, 0, 0])));
-        }
-        self.raise_notes(&notes).await
-    }
-
-    /// Raises notes durably on every disk of the group, in one round. If it succeeds, whoever reads them
-    /// after this member's eviction finds them.
-    pub async fn raise_notes(&self, notes: &Notes) -> Result<(), Evicted> {
-        self.agent().raise_notes(self.me(), notes).await
-    }
-
-    /// The highest notes that any disk of the group holds.
-    pub async fn notes(&self) -> Result<Notes, Evicted> {
-        self.agent().notes().await
-    }
-
     /// Once this returns, a copy of any disk of the group that was made before the call is
     /// recognised as rolled back before it can be read, even after a stop of the whole cluster.
     /// It takes four rounds to the disks, two of them durable, and no new epoch.
     pub async fn raise_stamp(&self) -> Result<Stamp, Evicted> {
         self.agent().raise_stamp().await
-    }
-
-    /// The last cold start through which a disk stayed online although its server had restarted, and so
-    /// had forgotten its receipts. It may be later than the view.
-    pub fn last_reopening(&self) -> Epoch {
-        let record = self.agent().know(|knowledge| knowledge.record.clone());
-        record.expect("a member has a record").last_reopening()
     }
 
     /// Shows operators that this member waits for `disks`, until what is returned is dropped.

@@ -30,12 +30,6 @@
 //! 8. Once a fence is acknowledged, whatever can be read of the writes that ended before it is
 //!    durable. A write that failed, or whose flush never came, may lie in the device's cache; so
 //!    a fence flushes the device if there has been one, and so does every start.
-//! 9. [`Notes`] only rise, and none is taken from a member that a fence has dropped.
-//! 10. For as long as a server runs, it knows the highest [`Receipt`] on each topic among the writes
-//!     that it has answered, whatever its device has done with them.
-//! 11. Likewise it knows the [`BlockLabel`] of each block whose last write asked for that, for the 8 GiB or more
-//!     in which it has last had such writes for that [`Shelf`].
-//! 12. A write that leaves labels is never on the device beside another of the same place, so no label outlives its block.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.
@@ -53,7 +47,7 @@ pub use error::{Error, StartError};
 pub use server::{Config, DiskServer, Event, RESERVED_BYTES};
 pub use settings::Settings;
 pub use vocabulary::{
-    Ballot, BlockLabel, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Note,
-    Notes, Priority, RECORD_BYTES_MAX, Reading, Receipt, Register, SLOT_BYTES_MAX, Shelf, Slot,
-    Slots, Stamp, Survey, TRANSFER_MAX, Topic, VolumeId, Vote,
+    Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Priority,
+    RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, VolumeId,
+    Vote,
 };

@@ -13,7 +13,7 @@ use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Error, FenceRecord, Notes, Priority, Receipt, Shelf, Stamp};
+use crate::{Ballot, BootId, Error, FenceRecord, Priority, Stamp};
 
 number_type! {
     /// Pairs an answer with its request.
@@ -56,9 +56,6 @@ pub(crate) enum DataRequest {
         offset: u64,
         durable: bool,
         times: u16,
-        receipt: Option<Receipt>,
-        /// Where the labels of its blocks are kept, if they are.
-        shelf: Option<Shelf>,
     },
     Zero {
         offset: u64,
@@ -73,19 +70,6 @@ pub(crate) enum DataRequest {
         offset: u64,
         length: u64,
         epoch: Epoch,
-    },
-    /// Raises them to the [`Notes`] in the payload, and is answered with all.
-    Receipts,
-    /// Raises them to those in the payload, and is answered with all in this range.
-    Labels {
-        offset: u64,
-        length: u64,
-        shelf: Shelf,
-    },
-    /// Like `Read`, and the labels come before the blocks.
-    ReadWithLabels {
-        offset: u64,
-        length: u64,
     },
 }
 
@@ -104,7 +88,6 @@ pub(crate) enum MemoryRequest {
     Survey,
     Beat { member: Member, payload: Bytes },
     Confirm { member: Member },
-    Notes,
 }
 
 /// Answered once its effect would survive a power cut.
@@ -114,7 +97,6 @@ pub(crate) enum DurableRequest {
     Prepare { ballot: Ballot, base: Bytes },
     Accept { ballot: Ballot, value: Bytes },
     RaiseStamps { stamp: Stamp, recorded: Stamp },
-    RaiseNotes { member: Member, notes: Notes },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -165,7 +147,7 @@ mod tests {
     fn fuzz_answers() {
         conclave_simulator::fuzz_codec!(
             Reply,
-            (crate::Survey, Notes),
+            crate::Survey,
             (crate::Slots, crate::Confirmation, crate::Vote)
         );
     }

@@ -1,10 +1,9 @@
 //! The things that a disk and its clients talk about.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_types::{DiskId, Epoch, Member, NodeId, number_type};
+use conclave_types::{DiskId, Epoch, Member, number_type};
 use serde::{Deserialize, Serialize};
 
 /// The most bytes that one request may read or write.
@@ -36,119 +35,6 @@ number_type! {
 pub struct Stamp {
     pub epoch: Epoch,
     pub count: u64,
-}
-
-/// What a [`Note`] is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Topic {
-    /// How far a node's log has been acknowledged.
-    Log(NodeId),
-    /// The last write of the list of a node's logs.
-    Directory(NodeId),
-    /// How far the storage metadata has been written.
-    Metadata,
-    /// The last epoch in which a blank or old disk was brought up to date.
-    OldCopy,
-    /// How far a node's hedge logs have been written. Only for a [`Receipt`].
-    HedgeLogs(NodeId),
-    /// Like `Log` and `HedgeLogs`, for a [`Receipt`] at first hand: this server took the write, for a copy that
-    /// was being read. Nothing but a later block is then put in its place.
-    OwnLog(NodeId),
-    OwnHedgeLogs(NodeId),
-}
-
-impl Topic {
-    /// For a receipt that does not prove that the write is on its server's disk.
-    pub fn at_second_hand(self) -> Self {
-        match self {
-            Self::OwnLog(node) => Self::Log(node),
-            Self::OwnHedgeLogs(node) => Self::HedgeLogs(node),
-            other => other,
-        }
-    }
-}
-
-/// A note that comes with a write, and that the server keeps in memory once its device has taken that.
-/// It costs no I/O, and shows if the device drops the write later.
-pub type Receipt = (Topic, Note);
-
-/// Which block of its file a block is, and which write of that. They are its bytes 8 to 24, in little-endian.
-/// A log has its writer's life and the block's number there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockLabel {
-    pub place: u64,
-    pub version: u64,
-}
-
-impl BlockLabel {
-    pub(crate) fn of(block: &[u8]) -> Self {
-        let at = |at: usize| u64::from_le_bytes(*block[at..].first_chunk().expect("a whole block"));
-        Self { place: at(8), version: at(16) }
-    }
-}
-
-/// Where a server keeps a [`BlockLabel`]. Each has its own room, so that no log or resync makes it forget a page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Shelf {
-    Pages,
-    LogsAndCopies,
-}
-
-/// What a device holds, and what its server remembers having written there.
-#[derive(Clone, Debug)]
-pub struct Reading {
-    pub data: Bytes,
-    /// Each with the offset of its block on the disk. Their writes had ended before the read began.
-    pub labels: Vec<(u64, BlockLabel)>,
-}
-
-/// Numbers that only rise, the first counting most. A disk keeps them as a witness of writes that went
-/// to other disks, and reads only its level.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Note(pub [u64; 3]);
-
-/// The highest note on each topic.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notes(BTreeMap<Topic, Note>);
-
-impl Notes {
-    pub fn of(topic: Topic, note: Note) -> Self {
-        Self([(topic, note)].into())
-    }
-
-    /// Zeros, if there is none.
-    pub fn on(&self, topic: Topic) -> Note {
-        self.0.get(&topic).copied().unwrap_or_default()
-    }
-
-    pub fn set(&mut self, topic: Topic, note: Note) {
-        self.0.insert(topic, note);
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&topic, &note)| self.raise(topic, note));
-    }
-
-    /// See [`Topic::at_second_hand`].
-    pub fn at_second_hand(&self) -> Self {
-        let mut all = Self::default();
-        self.0.iter().for_each(|(topic, &note)| all.raise(topic.at_second_hand(), note));
-        all
-    }
-
-    pub(crate) fn raise(&mut self, topic: Topic, note: Note) {
-        let held = self.0.entry(topic).or_default();
-        *held = note.max(*held);
-    }
-
-    /// Whether a disk has room for all these topics.
-    pub(crate) fn are_in_range(&self) -> bool {
-        self.0.keys().all(|topic| match topic {
-            Topic::Log(node) | Topic::Directory(node) => node.0 <= NODES_MAX,
-            Topic::Metadata | Topic::OldCopy => true,
-            Topic::HedgeLogs(_) | Topic::OwnLog(_) | Topic::OwnHedgeLogs(_) => false,
-        })
-    }
 }
 
 /// The class of a data request. Each has its own connection and its own share of the device's

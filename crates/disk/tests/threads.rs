@@ -1,4 +1,4 @@
-//! Fences and writes racing with writes on real threads and a real file, which the simulator cannot imitate.
+//! Fences racing with writes on real threads and a real file, which the simulator cannot imitate.
 
 use bytes::Bytes;
 use conclave_disk::{
@@ -63,39 +63,6 @@ fn nothing_changes_once_a_fence_is_acknowledged() {
             }
             assert!(reader.read(0, BLOCKS * BLOCK_SIZE, Priority::Read).await.unwrap() == before);
             assert_eq!(server.header().counters.writes, fenced.counters.writes);
-        }
-    })
-    .unwrap();
-}
-
-/// So a resync or a move races with a log's writer. A real device may answer first the write that it made last.
-#[test]
-fn no_label_outlives_its_block_when_two_writes_race() {
-    let directory = tempfile::tempdir().unwrap();
-    let (credentials, settings) = (Credentials::new(ClusterId(1), [1; 32]), Settings::default());
-    let (listen, path) = ("127.0.0.1:0".into(), directory.path().join("disk"));
-    let config = Config { disk: DiskId(1), listen, path, capacity: 1 << 20 };
-    Runtime::run(4, async |runtime| {
-        let server = DiskServer::start(&runtime, &credentials, config, &settings).await.unwrap();
-        let endpoint = Endpoint { disk: DiskId(1), address: server.address().into() };
-        let control = ControlClient::new(&runtime, &credentials, endpoint.clone(), &settings);
-        let (boot, members) = (server.header().boot, vec![READER]);
-        let record = FenceRecord { epoch: Epoch(1), members, payload: Bytes::new() };
-        control.fence(boot, record, true).await.unwrap();
-        let data = DataClient::new(&runtime, &credentials, endpoint, READER, boot, &settings);
-        let (block, priority) = (|byte| Bytes::from(vec![byte; BLOCK_SIZE]), Priority::Redo);
-        for round in 0..20 {
-            let race = |offset| {
-                let labelled = data.write_labelled(offset, block(1), Durability::Durable, priority);
-                let copy = data.write(offset, block(2), Durability::Volatile, priority);
-                futures::future::try_join(labelled, copy)
-            };
-            let races = (0..(BLOCKS * BLOCK_SIZE) as u64).step_by(BLOCK_SIZE).map(race);
-            futures::future::try_join_all(races).await.unwrap();
-            let found = data.read_with_labels(0, BLOCKS * BLOCK_SIZE, priority).await.unwrap();
-            for (at, _) in found.labels {
-                assert_eq!(found.data[at as usize], 1, "a label is stale in round {round}");
-            }
         }
     })
     .unwrap();

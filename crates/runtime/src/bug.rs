@@ -29,8 +29,6 @@ bugs! {
     /// A disk takes a tenth of a second over each background write of one block, so that a test can
     /// build deep queues on a fast device. The cluster must tolerate this one too.
     SlowDevice,
-    /// A disk server keeps no labels, as if it had just restarted. The witness of the pages must do without them.
-    NoLabels,
     /// A member answers "am I still a member" from its own memory.
     ConfirmWithoutAsking,
     /// Any answer of a vote disk counts as contact, even if the disk is blank.

@@ -9,7 +9,7 @@
 //! |-------|--------------------------------------------------------------|
 //! | 0..4  | CRC-32C of the rest of the block                             |
 //! | 4..8  | the owner's tag                                              |
-//! | 8..24 | two numbers, which as a pair rise with each write of a place |
+//! | 8..24 | the block's place in its file, and its version               |
 
 use conclave_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
@@ -35,11 +35,6 @@ pub enum BlockFormat {
     Opaque,
     /// Labelled with `tag`, the block's place in the file, and its version.
     Versioned { tag: u32 },
-    /// Labelled, with `writer` in the last two bytes of the tag. Nothing can redo a write of a log,
-    /// so one that only a single online disk has taken ends only once a stamp has followed it.
-    Log { writer: u16 },
-    /// The same, but zeros are no damage: the owner does not fill the places that it has yet to write.
-    SparseLog { writer: u16 },
     /// A place only ever has one content, which ends in [`write_once_checksum`].
     WriteOnce { seed: u32 },
     /// Its owner reads and writes each vote disk by itself. Storage never copies a block of it: that could turn
@@ -73,11 +68,7 @@ impl Quality {
 
 impl BlockFormat {
     pub(crate) fn is_labelled(self) -> bool {
-        matches!(self, Self::Versioned { .. }) || self.is_log()
-    }
-
-    pub(crate) fn is_log(self) -> bool {
-        matches!(self, Self::Log { .. } | Self::SparseLog { .. })
+        matches!(self, Self::Versioned { .. })
     }
 
     /// Judges a copy of the file's block number `place`.
@@ -97,9 +88,6 @@ impl BlockFormat {
             }
             Self::Versioned { tag } => {
                 block[4..8] == tag.to_le_bytes() && number_at(block, 8) == place
-            }
-            Self::Log { writer } | Self::SparseLog { writer } => {
-                block[6..8] == writer.to_le_bytes()
             }
         };
         match is_ours.then(|| checksum_error(block)) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::{Change, Disk, DiskState, Membership, Notes, ProposeError, View};
+use conclave_cluster::{Change, Membership, ProposeError, View};
 use conclave_runtime::Runtime;
 use conclave_types::{DiskId, Epoch};
 use futures::future::BoxFuture;
@@ -129,22 +129,6 @@ impl DiskGroup {
         self.node.root.extent_size
     }
 
-    /// How a log must be stored, so that it outlasts one copy going back while another is lost.
-    pub fn log_options(&self) -> Options {
-        Options { copies: self.node.membership.view().log_copies, ..Options::database() }
-    }
-
-    /// Waits until a resync that has set blocks aside is over, and names their file. Only the control node
-    /// hears of it, once. Whoever still knows what those blocks should hold had best write them soon.
-    pub async fn next_file_in_doubt(&self) -> Result<String, Error> {
-        let disks = &self.node.disks;
-        let (disk, name) = disks.set_aside.wait_for(|files| files.first().cloned()).await;
-        let is_resyncing = |it: &Disk| it.state == DiskState::Resyncing;
-        disks.view_when(|view| !view.disks.get(&disk).is_some_and(is_resyncing)).await?;
-        disks.set_aside.update(|files| files.remove(&(disk, name.clone())));
-        Ok(name)
-    }
-
     /// The epoch that this member has reached.
     pub fn epoch(&self) -> Epoch {
         self.node.membership.view().epoch
@@ -169,11 +153,6 @@ impl DiskGroup {
     /// waits for `hook` on every member, which returns once its logs are whole on every seat that is online.
     pub fn before_a_seat_moves(&self, hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static) {
         *self.node.before_a_seat_moves.lock() = Some(Box::new(hook));
-    }
-
-    /// See [`Membership::notes`].
-    pub async fn notes(&self) -> Result<Notes, Error> {
-        Ok(self.node.membership.notes().await?)
     }
 
     /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.

@@ -6,7 +6,6 @@
 mod confirm;
 mod disks;
 mod enforce;
-mod notes;
 mod peers;
 mod publish;
 mod stamp;

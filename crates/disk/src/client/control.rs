@@ -14,8 +14,7 @@ use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
 use crate::protocol::{ControlRequest, DurableRequest, MemoryRequest, Opening};
 use crate::{
-    Ballot, BootId, Confirmation, Error, FenceRecord, Header, Notes, Settings, Slots, Stamp,
-    Survey, Vote,
+    Ballot, BootId, Confirmation, Error, FenceRecord, Header, Settings, Slots, Stamp, Survey, Vote,
 };
 
 /// A connection to one disk's control lane, made when it is first needed and remade after a
@@ -112,16 +111,6 @@ impl ControlClient {
     /// Raises each of the header's two stamps to at least the one given.
     pub fn raise_stamps(&self, boot: BootId, stamp: Stamp, recorded: Stamp) -> Pending<Header> {
         self.ask_durably(boot, DurableRequest::RaiseStamps { stamp, recorded })
-    }
-
-    /// The disk's notes, and which boot of it has answered.
-    pub fn notes(&self) -> Pending<(BootId, Notes)> {
-        self.ask_memory(MemoryRequest::Notes)
-    }
-
-    /// Raises the disk's notes to at least these, if its record admits `member`.
-    pub fn raise_notes(&self, boot: BootId, member: Member, notes: Notes) -> Pending<Header> {
-        self.ask_durably(boot, DurableRequest::RaiseNotes { member, notes })
     }
 
     fn ask_memory<T: DeserializeOwned>(&self, request: MemoryRequest) -> Pending<T> {

@@ -7,15 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_runtime::{Durability, Runtime, Task};
 use conclave_transport::{Connection, Credentials, Purpose};
-use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member, codec};
+use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Member};
 use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
-use crate::protocol::{self, ClientId, DataRequest, Hello, Opening};
-use crate::{
-    BlockLabel, BootId, Error, Notes, Priority, Reading, Receipt, Settings, Shelf, TRANSFER_MAX,
-};
+use crate::protocol::{ClientId, DataRequest, Hello, Opening};
+use crate::{BootId, Error, Priority, Settings, TRANSFER_MAX};
 
 const FIRST_RECONNECT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -80,22 +78,7 @@ impl DataClient {
         self.lane(priority).submit(request, Bytes::new(), Ok)
     }
 
-    /// Like [`DataClient::read`], with the labels that [`DataClient::write_labelled`] has left there.
-    pub fn read_with_labels(
-        &self,
-        offset: u64,
-        length: usize,
-        priority: Priority,
-    ) -> Pending<Reading> {
-        let request = DataRequest::ReadWithLabels { offset, length: length as u64 };
-        self.lane(priority).submit(request, Bytes::new(), |answer| {
-            let (labels, data) =
-                protocol::split(answer).map_err(conclave_transport::Error::from)?;
-            Ok(Reading { data, labels })
-        })
-    }
-
-    /// Writes at most [`TRANSFER_MAX`] bytes. Each block lands whole or not at all.
+    /// Writes at most [`TRANSFER_MAX`] bytes. Each sector of 512 bytes lands whole or not at all.
     pub fn write(
         &self,
         offset: u64,
@@ -103,57 +86,12 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
-        self.write_with_receipt(offset, data, None, durability, priority)
-    }
-
-    /// Like [`DataClient::write`], and the server keeps `receipt` if the write succeeds, and with it the labels.
-    pub fn write_with_receipt(
-        &self,
-        offset: u64,
-        data: Bytes,
-        receipt: Option<Receipt>,
-        durability: Durability,
-        priority: Priority,
-    ) -> Pending<()> {
-        self.send_write(
-            offset,
-            data,
-            (receipt, receipt.map(|_| Shelf::LogsAndCopies)),
-            durability,
-            priority,
-        )
-    }
-
-    /// Like [`DataClient::write`], and the server keeps each block's [`BlockLabel`] if the write succeeds.
-    pub fn write_labelled(
-        &self,
-        offset: u64,
-        data: Bytes,
-        durability: Durability,
-        priority: Priority,
-    ) -> Pending<()> {
-        self.send_write(offset, data, (None, Some(Shelf::Pages)), durability, priority)
-    }
-
-    fn send_write(
-        &self,
-        offset: u64,
-        data: Bytes,
-        (receipt, shelf): (Option<Receipt>, Option<Shelf>),
-        durability: Durability,
-        priority: Priority,
-    ) -> Pending<()> {
         if data.len() > TRANSFER_MAX {
             return Pending::failed(Error::too_large("a write", data.len() as u64, TRANSFER_MAX));
         }
         let (data, times) = without_repeats(data);
-        let request = DataRequest::Write {
-            offset,
-            durable: durability == Durability::Durable,
-            times,
-            receipt,
-            shelf,
-        };
+        let request =
+            DataRequest::Write { offset, durable: durability == Durability::Durable, times };
         self.lane(priority).submit(request, data, |_| Ok(()))
     }
 
@@ -178,24 +116,6 @@ impl DataClient {
         let (offset, length) = (bytes.start, bytes.end - bytes.start);
         let request = DataRequest::WrittenSince { offset, length, epoch };
         self.lane(Priority::Background).submit(request, Bytes::new(), super::control::decode)
-    }
-
-    /// Raises the server's receipts to at least `least`, and returns them all.
-    pub fn receipts(&self, least: &Notes) -> Pending<Notes> {
-        let least = codec::encode(least).into();
-        self.lane(Priority::Redo).submit(DataRequest::Receipts, least, super::control::decode)
-    }
-
-    /// Raises the server's labels of at most [`TRANSFER_MAX`] `bytes` to at least `least`, and returns them.
-    pub fn labels(
-        &self,
-        bytes: Range<u64>,
-        (shelf, least): (Shelf, &[(u64, BlockLabel)]),
-        priority: Priority,
-    ) -> Pending<Vec<(u64, BlockLabel)>> {
-        let request =
-            DataRequest::Labels { offset: bytes.start, length: bytes.end - bytes.start, shelf };
-        self.lane(priority).submit(request, codec::encode(&least).into(), super::control::decode)
     }
 
     /// Waits until every write made before this call has ended, even those whose futures were
@@ -292,9 +212,7 @@ async fn serve(
 fn divert_reads(runtime: &Runtime, lane: &Pipeline<DataRequest>, others: &[Pipeline<DataRequest>]) {
     if let Some(other) = others.iter().find(|other| other.is_connected()) {
         runtime.probe("disk: reads were diverted to another connection");
-        lane.pass_on(other, |request| {
-            matches!(request, DataRequest::Read { .. } | DataRequest::ReadWithLabels { .. })
-        });
+        lane.pass_on(other, |request| matches!(request, DataRequest::Read { .. }));
     }
 }
 

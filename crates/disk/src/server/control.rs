@@ -21,15 +21,12 @@ use super::pulse::Pulse;
 use super::superblock::{Sentry, State, Superblock, check_member, check_size};
 use crate::protocol::{self, ControlRequest, DurableRequest, MemoryRequest, Reply, RequestId};
 use crate::{
-    Ballot, BootId, Error, FenceRecord, Header, Notes, RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX,
+    Ballot, BootId, Error, FenceRecord, Header, RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX,
     Settings, Slot, Slots, Survey, Vote,
 };
 
 /// Beyond this many unanswered durable requests, more are turned away.
 const SLOW_REQUESTS_MAX: usize = 1024;
-
-/// How often a note is tried on a full device, a tenth of a second apart.
-const TRIES_WHILE_FULL: usize = 10;
 
 /// For how long a member's heartbeat keeps its slot. A machine that loses power closes no connection.
 const SLOT_TENURE: Duration = Duration::from_secs(1);
@@ -184,10 +181,6 @@ impl ControlLane {
                 encode(&self.beat(member, payload, connected)?)
             }
             MemoryRequest::Confirm { member } => encode(&self.gate.confirm(member)),
-            MemoryRequest::Notes => {
-                let state = self.memory.lock().state.clone();
-                encode(&(self.gate.status().boot, &state.notes))
-            }
         })
     }
 
@@ -210,10 +203,6 @@ impl ControlLane {
             DurableRequest::Accept { ballot, value } => {
                 self.vote(boot, Register::accept, ballot, value).await.map(|vote| encode(&vote))
             }
-            DurableRequest::RaiseNotes { member, notes } => {
-                self.raise_notes(boot, member, &notes).await?;
-                Ok(encode(&self.header()))
-            }
             DurableRequest::RaiseStamps { stamp, recorded } => {
                 let raise = |state: &mut State| {
                     state.stamp = stamp.max(state.stamp);
@@ -224,19 +213,6 @@ impl ControlLane {
                 Ok(encode(&self.header()))
             }
         }
-    }
-
-    /// Notes come just when this disk may have the last copy of something, and the end of its boot would
-    /// then evict every member. So a device that is full gets a moment to find room.
-    async fn raise_notes(&self, boot: BootId, member: Member, notes: &Notes) -> Result<(), Error> {
-        let raise = |state: &mut State| state.raise_notes(member, notes);
-        for _ in 0..TRIES_WHILE_FULL {
-            match self.change_judging(boot, raise, may_have_lost_writes).await {
-                Err(Error::Full) => self.runtime.sleep(self.settings.contents_check).await,
-                outcome => return outcome,
-            }
-        }
-        self.change(boot, raise).await
     }
 
     pub fn header(&self) -> Header {
@@ -395,16 +371,6 @@ impl ControlLane {
         boot: BootId,
         change: impl FnOnce(&mut State) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.change_judging(boot, change, |_| true).await
-    }
-
-    /// The same, where not every failure of the device `ends_the_boot`.
-    async fn change_judging<T>(
-        &self,
-        boot: BootId,
-        change: impl FnOnce(&mut State) -> Result<T, Error>,
-        ends_the_boot: fn(&io::Error) -> bool,
-    ) -> Result<T, Error> {
         let mut superblock = self.superblock.lock().await;
         if self.gate.status().boot != boot || self.sentry.replaced.get() {
             return Err(Error::Rebooted);
@@ -421,7 +387,7 @@ impl ControlLane {
         let stored = superblock.store(&after).await;
         let mut memory = self.memory.lock();
         memory.storing_since = None;
-        stored.map_err(|error| self.gate.device_failed(&error, ends_the_boot(&error)))?;
+        stored.map_err(|error| self.gate.device_failed(&error, true))?;
         self.gate.admit(&after);
         memory.state = Arc::new(after);
         Ok(result)

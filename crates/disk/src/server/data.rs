@@ -5,27 +5,23 @@
 //! sessions of one priority take turns.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::BLOCK_SIZE;
-use conclave_types::codec::{self, Malformed};
-use parking_lot::Mutex;
+use conclave_types::codec;
 use tokio::sync::Semaphore;
 
 use super::control::ControlLane;
 use super::gate::{Access, Admission, Gate, Stopped};
-use super::labels::Shelves;
 use super::pulse::Pulse;
 use super::superblock::Label;
-use super::turns::Turns;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
-use crate::{BlockLabel, Error, Notes, Priority, Receipt, Settings, Shelf, TRANSFER_MAX};
+use crate::{Error, Priority, Settings, TRANSFER_MAX};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -44,9 +40,6 @@ pub(super) struct DataLane {
     gate: Gate,
     pulse: Arc<Pulse>,
     written: Written,
-    receipts: Mutex<Notes>,
-    labels: Shelves,
-    turns: Turns,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -61,20 +54,8 @@ impl DataLane {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        let (written, receipts, labels, turns) = Default::default();
-        Self {
-            runtime,
-            settings,
-            label,
-            device,
-            gate,
-            pulse,
-            written,
-            receipts,
-            labels,
-            turns,
-            places,
-        }
+        let written = Written::default();
+        Self { runtime, settings, label, device, gate, pulse, written, places }
     }
 
     pub async fn serve(
@@ -127,9 +108,7 @@ impl DataLane {
     /// Checks a request, and says how many bytes it moves.
     fn measure(&self, request: DataRequest, payload: &[u8]) -> Result<u64, Error> {
         let (offset, length) = match request {
-            DataRequest::Read { offset, length }
-            | DataRequest::Labels { offset, length, .. }
-            | DataRequest::ReadWithLabels { offset, length } => (offset, length),
+            DataRequest::Read { offset, length } => (offset, length),
             DataRequest::Write { offset, times, .. } => {
                 (offset, payload.len() as u64 * u64::from(times))
             }
@@ -142,7 +121,7 @@ impl DataLane {
             DataRequest::WrittenSince { offset, length, .. } => {
                 return self.check_range(offset, length).map(|()| 0);
             }
-            DataRequest::Flush | DataRequest::Receipts => return Ok(0),
+            DataRequest::Flush => return Ok(0),
         };
         if length > TRANSFER_MAX as u64 {
             return Err(Error::too_large("a transfer", length, TRANSFER_MAX));
@@ -193,17 +172,13 @@ impl Session {
     }
 
     async fn answer(&self, id: RequestId, request: DataRequest, payload: Bytes) {
-        let (done, mut labels) = (|()| Bytes::new(), None);
+        let done = |()| Bytes::new();
         let outcome = match request {
             DataRequest::Read { offset, length } => self.read(offset, length).await,
-            DataRequest::ReadWithLabels { offset, length } => {
-                labels = Some(self.lane.labels.among(offset..offset + length));
-                self.read(offset, length).await
-            }
-            DataRequest::Write { offset, durable, times, receipt, shelf } => {
+            DataRequest::Write { offset, durable, times } => {
                 let data = if times == 1 { payload } else { payload.repeat(times.into()).into() };
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
-                self.write(offset, data, durability, (receipt, shelf)).await.map(done)
+                self.write(offset, data, durability).await.map(done)
             }
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
@@ -215,18 +190,11 @@ impl Session {
                 let parts = self.admission.enter(Access::Read { bytes: 0 }).map(written);
                 parts.map(|parts| codec::encode(&parts).into())
             }
-            DataRequest::Receipts => self.exchange_receipts(&payload),
-            DataRequest::Labels { offset, length, shelf } => {
-                self.exchange_labels(offset..offset + length, shelf, &payload)
-            }
         };
-        match (outcome, labels) {
-            (Ok(data), None) => protocol::answer(&self.outbox, id, Ok(data)),
-            (Ok(data), Some(labels)) => {
-                protocol::send(&self.outbox, &(Reply::Done(id), labels), &data)
-            }
-            (Err(Stopped::Refused(error)), _) => self.outbox.send(&Reply::Failed(id, error)),
-            (Err(Stopped::SessionEnded), _) => {}
+        match outcome {
+            Ok(data) => protocol::answer(&self.outbox, id, Ok(data)),
+            Err(Stopped::Refused(error)) => self.outbox.send(&Reply::Failed(id, error)),
+            Err(Stopped::SessionEnded) => {}
         }
         self.unanswered.update(|count| *count -= 1);
     }
@@ -237,36 +205,7 @@ impl Session {
         self.judge_read(result).await
     }
 
-    fn exchange_receipts(&self, payload: &[u8]) -> Result<Bytes, Stopped> {
-        let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
-        let (given, mut receipts) =
-            (codec::decode(payload).map_err(invalid)?, self.lane.receipts.lock());
-        receipts.merge(&given);
-        Ok(codec::encode(&*receipts).into())
-    }
-
-    fn exchange_labels(
-        &self,
-        bytes: Range<u64>,
-        shelf: Shelf,
-        payload: &[u8],
-    ) -> Result<Bytes, Stopped> {
-        // It counts as a write, so that a fenced member leaves no label on what has become another file's.
-        let _in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
-        let given: Vec<(u64, BlockLabel)> = codec::decode(payload).map_err(invalid)?;
-        if !self.lane.runtime.planted(Bug::NoLabels) {
-            self.lane.labels.raise(shelf, given.into_iter().filter(|(at, _)| bytes.contains(at)));
-        }
-        Ok(codec::encode(&self.lane.labels.among(bytes)).into())
-    }
-
-    async fn write(
-        &self,
-        offset: u64,
-        data: Bytes,
-        durability: Durability,
-        (receipt, shelf): (Option<Receipt>, Option<Shelf>),
-    ) -> Result<(), Stopped> {
+    async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
         self.lane.written.note(offset..offset + length, in_flight.epoch);
@@ -275,18 +214,9 @@ impl Session {
         {
             self.lane.runtime.sleep(std::time::Duration::from_millis(100)).await;
         }
-        let _turn = self.lane.turns.take(offset..offset + length, shelf.is_some()).await;
         let result =
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
-        match (shelf.filter(|_| !self.lane.runtime.planted(Bug::NoLabels)), &result) {
-            (Some(shelf), Ok(())) => self.lane.labels.keep(shelf, offset, &data),
-            (Some(_), Err(_)) => {}
-            (None, _) => self.lane.labels.forget(offset..offset + length),
-        }
         self.observe_write(offset, length, Some(data));
-        if let (Ok(()), Some((topic, note))) = (&result, receipt) {
-            self.lane.receipts.lock().raise(topic, note);
-        }
         if durability == Durability::Volatile || result.is_err() {
             self.lane.gate.note_exposure(&in_flight);
         }
@@ -299,8 +229,6 @@ impl Session {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             self.lane.written.note(start..start + length, in_flight.epoch);
-            let _turn = self.lane.turns.take(start..start + length, false).await;
-            self.lane.labels.forget(start..start + length);
             let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
             self.observe_write(start, length, None);
             if result.is_err() {
@@ -362,10 +290,6 @@ impl Session {
             }
         }
     }
-}
-
-fn invalid(error: Malformed) -> Stopped {
-    Stopped::Refused(Error::Invalid(error.to_string()))
 }
 
 /// Running out of space spoils only the write that hit it. After any other error, the operating

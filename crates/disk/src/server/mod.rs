@@ -3,10 +3,8 @@
 mod control;
 mod data;
 mod gate;
-mod labels;
 mod pulse;
 mod superblock;
-mod turns;
 mod written;
 
 use std::path::PathBuf;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pulse;
 use crate::{
-    Error, FenceRecord, NODES_MAX, Notes, RECORD_BYTES_MAX, Register, Stamp, StartError, VolumeId,
+    Error, FenceRecord, NODES_MAX, RECORD_BYTES_MAX, Register, Stamp, StartError, VolumeId,
 };
 
 /// How much of the start of its device a disk keeps for itself.
@@ -30,7 +30,8 @@ pub const RESERVED_BYTES: u64 = 1 << 20;
 const MAGIC: &[u8; 8] = b"CONCLDSK";
 const FORMAT_VERSION: u32 = 2;
 /// It is still read, so that an instance can say why it refuses what such a disk holds.
-const VERSION_WITHOUT_NOTES: u32 = 1;
+const VERSION_WITHOUT_TAIL: u32 = 1;
+const EMPTY_TAIL: &[u8] = &[0];
 const COPY_BYTES: usize = 256 << 10;
 const PREFIX_BYTES: usize = 28;
 const CHECKED_FROM: usize = 12;
@@ -57,7 +58,9 @@ pub(super) struct State {
     pub record: Option<FenceRecord>,
     pub revoked: Revoked,
     pub register: Register,
-    pub notes: Notes,
+    /// What follows on the device. It is unused, and kept as it is for a cluster that has yet to be upgraded.
+    #[serde(skip)]
+    tail: Vec<u8>,
 }
 
 /// For each node, the lowest incarnation that has not been fenced.
@@ -90,7 +93,7 @@ impl State {
             record: None,
             revoked: Revoked::default(),
             register: Register::default(),
-            notes: Notes::default(),
+            tail: EMPTY_TAIL.to_vec(),
         }
     }
 
@@ -100,17 +103,6 @@ impl State {
 
     pub fn members(&self) -> &[Member] {
         self.record.as_ref().map_or(&[], |record| &record.members)
-    }
-
-    pub fn raise_notes(&mut self, member: Member, notes: &Notes) -> Result<(), Error> {
-        if !self.members().contains(&member) {
-            return Err(Error::NotAdmitted { epoch: self.epoch() });
-        }
-        if !notes.are_in_range() {
-            return Err(Error::Invalid("a note is about a node that is out of range".to_owned()));
-        }
-        self.notes.merge(notes);
-        Ok(())
     }
 
     pub fn install(&mut self, record: FenceRecord) -> Result<(), Error> {
@@ -311,7 +303,7 @@ fn check_label(found: &Label, expected: &Label) -> Result<(), StartError> {
 }
 
 fn encode(sequence: u64, state: &State) -> Bytes {
-    let body = codec::encode(state);
+    let body = [&codec::encode(state)[..], &state.tail].concat();
     let mut copy = MAGIC.to_vec();
     copy.put_u32_le(0);
     copy.put_u32_le(FORMAT_VERSION);
@@ -334,12 +326,12 @@ fn decode(copy: &[u8]) -> Result<Option<(u64, State)>, StartError> {
     if checked.map(crc32c::crc32c) != Some(checksum) {
         return Ok(None);
     }
-    let body = match version {
-        FORMAT_VERSION => rest[..length].to_vec(),
-        VERSION_WITHOUT_NOTES => [&rest[..length], &codec::encode(&Notes::default())].concat(),
-        _ => return Err(StartError::UnknownVersion(version)),
-    };
-    Ok(codec::decode(&body).ok().map(|state| (sequence, state)))
+    if ![FORMAT_VERSION, VERSION_WITHOUT_TAIL].contains(&version) {
+        return Err(StartError::UnknownVersion(version));
+    }
+    let Ok((state, tail)) = codec::decode_prefix(&rest[..length]) else { return Ok(None) };
+    let tail = if version == FORMAT_VERSION { tail } else { EMPTY_TAIL };
+    Ok(Some((sequence, State { tail: tail.to_vec(), ..state })))
 }
 
 #[cfg(test)]
@@ -370,28 +362,24 @@ mod tests {
     }
 
     #[test]
-    fn notes_only_rise_and_a_fenced_member_raises_none() {
-        let member = Member { node: NodeId(1), incarnation: Incarnation(1) };
-        let record =
-            |epoch, members| FenceRecord { epoch: Epoch(epoch), members, payload: Bytes::new() };
-        let notes = |number| Notes::of(crate::Topic::Metadata, crate::Note([number, 0, 0]));
-        let mut state = blank();
-        state.install(record(1, vec![member])).unwrap();
-        [2, 1].iter().for_each(|number| state.raise_notes(member, &notes(*number)).unwrap());
-        state.install(record(2, Vec::new())).unwrap();
-        assert!(state.raise_notes(member, &notes(3)).is_err());
-        assert_eq!(state.notes, notes(2));
-    }
-
-    #[test]
-    fn a_header_from_before_the_notes_is_read() {
+    fn a_header_of_version_1_is_read() {
         let mut copy = encode(5, &blank()).to_vec();
-        let length = codec::encode(&blank()).len() - 1;
-        (&mut copy[CHECKED_FROM..]).put_u32_le(VERSION_WITHOUT_NOTES);
+        let length = codec::encode(&blank()).len();
+        (&mut copy[CHECKED_FROM..]).put_u32_le(VERSION_WITHOUT_TAIL);
         (&mut copy[LENGTH_AT..]).put_u32_le(length as u32);
         let checksum = crc32c::crc32c(&copy[CHECKED_FROM..PREFIX_BYTES + length]);
         (&mut copy[MAGIC.len()..]).put_u32_le(checksum);
         assert_eq!(decode(&copy).unwrap(), Some((5, blank())));
+    }
+
+    #[test]
+    fn the_tail_is_kept_and_a_copy_that_is_torn_between_its_sectors_is_none() {
+        let [old, new] = [7, 8].map(|byte| State { tail: vec![byte; 1000], ..blank() });
+        let [before, after] = [encode(5, &old), encode(6, &new)];
+        assert_eq!(decode(&after).unwrap(), Some((6, new)));
+        for (first, rest) in [(&before, &after), (&after, &before)] {
+            assert_eq!(decode(&[&first[..512], &rest[512..]].concat()).unwrap(), None);
+        }
     }
 
     #[test]

@@ -27,25 +27,6 @@ fn blocks_read_back_as_written_or_zeroed() {
 }
 
 #[test]
-fn no_label_outlives_a_block_that_was_zeroed_as_it_was_written() {
-    simulate(0..2, |world| async move {
-        let (rig, boot) = Rig::open(&world).await;
-        let (one, two) = (rig.client(ONE, boot), rig.client(TWO, boot));
-        let mut zeroed = 0;
-        for offset in (0..40).map(|it| it * BLOCK) {
-            let write = one.write_labelled(offset, block(7), Durable, Redo);
-            futures::future::try_join(write, two.zero(offset, BLOCK, Redo)).await.unwrap();
-            let found = one.read_with_labels(offset, BLOCK_SIZE, Read).await.unwrap();
-            if found.data == block(0) {
-                assert_eq!(found.labels, []);
-                zeroed += 1;
-            }
-        }
-        assert!(zeroed > 0);
-    });
-}
-
-#[test]
 fn durable_and_flushed_writes_survive_a_power_cut() {
     simulate(0..30, |world| async move {
         let (rig, boot) = Rig::open(&world).await;

@@ -157,11 +157,13 @@ impl Witness {
     }
 }
 
-/// Not if the operator has started the cluster without all those that are away.
+/// Not if the operator has started the cluster without all the vote disks that are away.
 fn expects_disks(membership: &Membership) -> bool {
-    let view = membership.view();
-    let mut behind = view.disks.values().filter_map(|disk| disk.behind);
-    !membership.settings().give_up_missing_disks || behind.any(|it| it.since > view.founded)
+    let (view, word) = (membership.view(), &membership.settings().given_up_disks);
+    view.seats().iter().filter(|seat| !seat.online).any(|seat| {
+        let is_named = word.as_ref().is_some_and(|word| word.disks.contains(&seat.disk));
+        !is_named || seat.changed > view.founded
+    }) || word.is_none()
 }
 
 /// The sender saw in `epoch` that this member is the control node, so any earlier one is fenced.

@@ -50,7 +50,11 @@ async fn scenario(world: World) {
         world.heal();
     }
     world.heal();
-    let outcome = match world.runtime().timeout(PATIENCE, rig.settled()).await {
+    let come_to_rest = async {
+        rig.settled().await;
+        rig.stop_clients().await;
+    };
+    let outcome = match world.runtime().timeout(PATIENCE, come_to_rest).await {
         Ok(()) => verdict(&rig, faults.has_hit_a_whole_pair()).await,
         Err(_) if faults.may_have_lost_a_pair() => return,
         Err(_) => Outcome::Stops,
@@ -59,7 +63,6 @@ async fn scenario(world: World) {
 }
 
 async fn verdict(rig: &Rig, may_lack_copies: bool) -> Outcome {
-    rig.stop_clients().await;
     rig.on(1, |pages, workload| async move {
         let report = pages.check(true).await.unwrap();
         let mut is_stopped = report.problems.iter().any(|it| it.flaw == Flaw::NoMark);

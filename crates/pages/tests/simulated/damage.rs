@@ -59,6 +59,10 @@ pub async fn check(rig: &Rig, repair: bool) -> CheckReport {
     rig.on(2, |pages, _| async move { pages.check(repair).await.unwrap() }).await
 }
 
+pub async fn trust_damaged_marks(rig: &Rig) -> u64 {
+    rig.on(2, |pages, _| async move { pages.trust_damaged_marks().await.unwrap() }).await
+}
+
 pub fn flaws(report: &CheckReport) -> Vec<(PageId, Flaw)> {
     report.problems.iter().map(|problem| (problem.page, problem.flaw)).collect()
 }

@@ -313,6 +313,10 @@ async fn scenario_of_healing(world: World, shape: Shape) {
     }
     restart_at_random(&world, &cluster.nodes()).await;
     world.heal_and_demand(PATIENCE, rig.settled()).await;
+    // The two faulty disks may be two of three that vote.
+    if view.seats().len() < 5 {
+        crate::damage::trust_damaged_marks(&rig).await;
+    }
     let report = rig.on(1, |pages, _| async move { pages.check(true).await.unwrap() }).await;
     assert!(report.is_sound(), "{report:?}");
     rig.heal_and_verify().await;
@@ -320,6 +324,7 @@ async fn scenario_of_healing(world: World, shape: Shape) {
 
 #[test]
 fn no_page_is_lost_on_sectors_that_heal() {
+    simulate(0..4, |world| scenario_of_healing(world, Shape { vote_disks: 5, ..Shape::new(3, 6) }));
     simulate(0..4, |world| scenario_of_healing(world, Shape::new(3, 4)));
 }
 

@@ -11,7 +11,7 @@ use conclave_storage::{Location, NewDisk, Reshape};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
-use crate::damage::{PAGE, check, checkpoint, restart_all};
+use crate::damage::{PAGE, check, checkpoint, restart_all, trust_damaged_marks};
 use crate::last_copy::stop;
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::change;
@@ -313,6 +313,9 @@ fn the_wait_for_a_sheet_ends_when_its_disk_is_replaced() {
             pages.checkpoint().await.unwrap();
         })
         .await;
+        // One of three copies was left of the sheet.
+        assert_eq!(change(rig, 2, PageId(0)).await, Err(Error::Corrupt(PageId(0))));
+        trust_damaged_marks(rig).await;
         rig.verify_on(1).await;
     });
 }
@@ -337,6 +340,8 @@ fn the_wait_for_a_sheet_names_its_disk_and_ends_when_that_is_given_up() {
         (1..=3).for_each(|node| rig.cluster.give_up_missing_disks(node));
         world.within(PATIENCE, rig.cluster.members(1..=3)).await;
         world.within(PATIENCE, checkpoint(rig)).await;
+        assert_eq!(change(rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
+        trust_damaged_marks(rig).await;
         assert_eq!(change(rig, 1, PAGE).await, Err(Error::Unavailable));
     });
 }

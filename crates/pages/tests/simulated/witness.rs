@@ -9,7 +9,9 @@ use conclave_storage::{Priority, invert_checksum};
 use conclave_types::BLOCK_SIZE;
 
 use crate::common::Workload;
-use crate::damage::{Mirror, PAGE, check, checkpoint, flaws, prepare, restart_all};
+use crate::damage::{
+    Mirror, PAGE, check, checkpoint, flaws, prepare, restart_all, trust_damaged_marks,
+};
 use crate::last_copy::{resync_in_full, roles, stop};
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::{change, quiet};
@@ -146,10 +148,7 @@ fn an_operator_can_have_the_last_copy_of_a_sheet_trusted() {
         sheets(&rig)[1..].iter().for_each(|(drive, offset)| drive.poke(*offset, &[0; BLOCK_SIZE]));
         mirrors.iter().filter(|_| has_gone_back).for_each(|it| it.drive.poke(it.offset, &it.old));
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
-        assert!(
-            rig.on(2, |pages, _| async move { pages.trust_damaged_marks().await.unwrap() }).await
-                > 0
-        );
+        assert!(trust_damaged_marks(&rig).await > 0);
         assert_eq!(check(&rig, true).await.is_sound(), !has_gone_back);
         assert_eq!(change(&rig, 1, PAGE).await.is_ok(), !has_gone_back);
     });

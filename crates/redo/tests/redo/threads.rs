@@ -19,7 +19,7 @@ const WRITERS: u32 = 64;
 const RECORDS_EACH: u32 = 100;
 
 async fn open(runtime: &Runtime, directory: &Path) -> (Redo, Vec<DiskServer>) {
-    let mut config = Shape::new(1, 2).config();
+    let mut config = Shape::new(1, 3).config();
     let mut servers = Vec::new();
     for (&disk, entry) in &mut config.disks {
         let path = directory.join(disk.to_string());

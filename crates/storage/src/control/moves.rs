@@ -70,14 +70,11 @@ impl Control {
         self.commit(Record::BeginMove { file: file.id, planned: planned.clone() }).await?;
         drop(changing);
         self.node.runtime.probe("storage: step move begun");
-        let is_log = file.options.format.is_log();
         let attempt = async {
             self.tell_of_map(file.id).await?;
             let file = File::from_id(&self.node, file.id).await?;
             let mover = Mover { control: self, view, file, planned: &planned };
-            Ok(mover.copy_beside_writers().await?
-                && (!is_log || mover.hand_on_receipts().await?)
-                && mover.switch().await?)
+            Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
         self.finish_move().await?;
@@ -165,11 +162,6 @@ impl Mover<'_> {
             }
         }
         Ok(true)
-    }
-
-    async fn hand_on_receipts(&self) -> Result<bool, Error> {
-        let hand_on = |target: Location| self.control.node.disks.hand_on_receipts(target.disk);
-        Ok(!try_join_all(self.planned.gained().map(hand_on)).await?.contains(&false))
     }
 
     /// Copies `window` in slices, spread over most of its time, unless writers are holding back for it.

@@ -132,9 +132,6 @@ impl Resync<'_> {
         let suspects = self.without_holes(suspects).await?;
         self.copy_all(suspects, Some(total_bytes)).await?;
         self.flush().await?;
-        if !node.disks.hand_on_receipts(self.disk).await? {
-            return Err(Stop::Interrupted);
-        }
 
         // The disk may become the copy that is read, so it must not lack what a dead writer left.
         self.control.after_dead_turns().await;

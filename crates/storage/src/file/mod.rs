@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_disk::{BlockLabel, Notes, Priority, Receipt};
+use conclave_disk::Priority;
 use conclave_types::BLOCK_SIZE;
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -47,8 +47,6 @@ pub struct Copies {
     pub complete: bool,
     /// Whether a move keeps further copies, which are never read.
     pub(crate) is_shadowed: bool,
-    /// What the servers of those copies remember having written, in the order of each block's index.
-    pub(crate) labels: Vec<(usize, BlockLabel)>,
 }
 
 impl Copies {
@@ -64,30 +62,7 @@ impl Copies {
         let count = pieces.iter().map(|piece| piece.current.len()).max().unwrap_or(1);
         let complete = pieces.iter().all(|piece| piece.complete);
         let is_shadowed = pieces.iter().any(|piece| piece.is_shadowed);
-        let (mut labels, mut first) = (Vec::new(), 0);
-        for piece in &pieces {
-            labels.extend(piece.labels.iter().map(|&(index, label)| (first + index, label)));
-            first += piece.current[0].len() / BLOCK_SIZE;
-        }
-        Self { current: (0..count).map(joined).collect(), complete, is_shadowed, labels }
-    }
-
-    /// A version that the block at `index`, which is `place` in a [`BlockFormat::Versioned`] file, had reached
-    /// before it was read, whatever the devices hold (invariant 12). Zero if no server remembers one.
-    pub fn receipted_version(&self, index: usize, place: u64) -> u64 {
-        let labels = self.labels_of(index).filter(|label| label.place == place);
-        labels.map(|label| label.version).max().unwrap_or(0)
-    }
-
-    /// Whether a server remembers having put this block of this life of a log at `index`, whatever its device
-    /// holds (invariant 12).
-    pub fn was_taken(&self, index: usize, life: u64, number: u64) -> bool {
-        self.labels_of(index).any(|label| (label.place, label.version) == (life, number))
-    }
-
-    fn labels_of(&self, index: usize) -> impl Iterator<Item = &BlockLabel> {
-        let from = &self.labels[self.labels.partition_point(|(at, _)| *at < index)..];
-        from.iter().take_while(move |(at, _)| *at == index).map(|(_, label)| label)
+        Self { current: (0..count).map(joined).collect(), complete, is_shadowed }
     }
 
     /// The copies of the block at `index` among those that were read.
@@ -113,13 +88,6 @@ pub(crate) struct Access<'a> {
 }
 
 impl Access<'_> {
-    fn payload(&self, data: Bytes) -> Payload {
-        match self.map.options.format {
-            BlockFormat::Versioned { .. } => Payload::Labelled(data),
-            _ => Payload::Data(data),
-        }
-    }
-
     /// Where some whole blocks of the file are.
     pub fn spans(&self, blocks: Range<u64>) -> SmallVec<[Span; 1]> {
         let span = |(index, bytes)| Span {
@@ -245,38 +213,19 @@ impl File {
         Ok(Copies::join(self.node.disks.read_copies(&spans, priority).await?))
     }
 
-    /// Writes `data` durably to every copy. Each block lands whole; a longer write may be torn by
-    /// the writer's death. Once polled, it runs to its end even if this future is dropped.
+    /// Writes `data` durably to every copy. Each sector lands whole; a longer write may be torn by
+    /// a power cut. Once polled, it runs to its end even if this future is dropped.
     pub async fn write(&self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
         match self.cached.kind {
-            Kind::Database => self.write_with_receipts(offset, data, |_| None, priority).await,
+            Kind::Database => {
+                unstoppable(&self.node.runtime, self.clone().write_blocks(offset, data, priority))
+                    .await
+            }
             Kind::Plain => {
                 unstoppable(&self.node.runtime, self.clone().write_plain(offset, data, priority))
                     .await
             }
         }
-    }
-
-    /// Like [`File::write`], for a database file. The write may go to the disks in pieces, and `receipt` is
-    /// given the offset at which each ends.
-    pub async fn write_with_receipts(
-        &self,
-        offset: u64,
-        data: Bytes,
-        receipt: impl Fn(u64) -> Option<Receipt> + Send + 'static,
-        priority: Priority,
-    ) -> Result<(), Error> {
-        assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
-        let write = self.clone().write_blocks(offset, data, receipt, priority);
-        unstoppable(&self.node.runtime, write).await
-    }
-
-    /// The highest receipts on the online disks that hold the block at `offset`. They cover every write
-    /// of it that has ended since [`conclave_cluster::Membership::last_reopening`] (invariant 10).
-    pub async fn receipts_at(&self, offset: u64) -> Result<Notes, Error> {
-        let access = self.access_to(offset, BLOCK_SIZE).await?;
-        let Span { mirrors, .. } = access.spans(offset..offset + BLOCK).remove(0);
-        self.node.disks.receipts(|disk| mirrors.iter().any(|copy| copy.disk == disk)).await
     }
 
     /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
@@ -315,32 +264,11 @@ impl File {
         unstoppable(&self.node.runtime, write).await
     }
 
-    async fn write_blocks(
-        self,
-        offset: u64,
-        mut data: Bytes,
-        receipt: impl Fn(u64) -> Option<Receipt>,
-        priority: Priority,
-    ) -> Result<(), Error> {
-        let access = self.access_to(offset, data.len()).await?;
-        let (blocks, mut puts) = (offset..offset + data.len() as u64, SmallVec::<[Put; 3]>::new());
-        for span in access.spans(blocks.clone()) {
-            let piece = data.split_to(span.len());
-            let payload = match receipt(blocks.end - data.len() as u64) {
-                Some(receipt) => Payload::Receipted(piece, receipt),
-                None => access.payload(piece),
-            };
-            puts.extend(self.node.disks.puts(&span, payload));
-        }
-        let was_alone = self.is_last_copy_of_a_log(&access, &blocks)?;
-        self.on_enough_disks(&access, || self.node.disks.write_noting_skips(&puts, priority))
-            .await?;
-        if was_alone || self.is_last_copy_of_a_log(&access, &blocks)? {
-            drop(access);
-            self.node.runtime.probe("storage: a write to the last copy of a log was stamped");
-            self.node.stamps.raise().await?;
-        }
-        Ok(())
+    async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
+        let (access, mut puts) =
+            (self.access_to(offset, data.len()).await?, SmallVec::<[Put; 3]>::new());
+        self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+        self.on_enough_disks(&access, || self.node.disks.write_noting_skips(&puts, priority)).await
     }
 
     /// Every write to all copies passes here (invariants 9 and 11).
@@ -367,18 +295,6 @@ impl File {
         self.node.disks.on_a_quorum(write_and_list).boxed().await
     }
 
-    /// Then no other disk could show that this one has gone back to before a write.
-    fn is_last_copy_of_a_log(&self, access: &Access, blocks: &Range<u64>) -> Result<bool, Error> {
-        if access.map.options.format.is_log() {
-            for span in access.spans(blocks.clone()) {
-                if self.node.disks.online_among(&span.mirrors)? < 2 {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
     /// Lists what writing some whole blocks takes, with the place of each copy among its mirrors.
     fn for_each_put(
         &self,
@@ -388,7 +304,7 @@ impl File {
         mut each: impl FnMut(usize, Put),
     ) {
         for span in access.spans(offset..offset + data.len() as u64) {
-            let puts = self.node.disks.puts(&span, access.payload(data.split_to(span.len())));
+            let puts = self.node.disks.puts(&span, Payload::Data(data.split_to(span.len())));
             puts.enumerate().for_each(|(place, put)| each(place, put));
         }
     }

@@ -67,6 +67,9 @@ impl Halves {
         vote_disks: &BTreeSet<DiskId>,
         size: u64,
     ) -> Result<Self, Error> {
+        if vote_disks.len() < 3 {
+            return Err(Error::CannotFormat("it needs at least three vote disks".to_owned()));
+        }
         let extent_size = geometry.extent_size;
         let count = size.max(METADATA_SIZE_MIN).div_ceil(extent_size).next_multiple_of(2);
         Ok(Self { extent_size, extents: space.plan_on(geometry, vote_disks, count)? })

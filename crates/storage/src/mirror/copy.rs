@@ -7,14 +7,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use conclave_disk::{BlockLabel, DataClient, Error as DiskError, Priority, Shelf};
+use conclave_disk::{Error as DiskError, Priority};
 use conclave_runtime::{Bug, Durability};
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 
 use super::{Blocks, Disks, Payload, Put, Span};
 use crate::blocks::{
-    MISSED, Quality, UNREADABLE, invert_checksum, is_same_write, is_set_aside, is_stray, to_stray,
+    MISSED, Quality, UNREADABLE, invert_checksum, is_same_write, is_stray, to_stray,
 };
 use crate::metadata::sums::Sums;
 use crate::register::{Answers, Register};
@@ -75,11 +75,8 @@ impl Verifier<'_> {
                 (true, Quality::Junk, BlockFormat::Versioned { .. }) if best != UNREADABLE => {
                     self.doubt(index, found, sources)
                 }
-                (true, Quality::Junk, format) if format.is_log() && is_same_write(best, found) => {
-                    found.into()
-                }
                 _ if !offered.is_sound()
-                    && self.is_witnessed()
+                    && self.format.is_labelled()
                     && (held >= Quality::SetAside || is_stray(found)) =>
                 {
                     to_stray(found).into()
@@ -99,7 +96,7 @@ impl Verifier<'_> {
             (false, _)
                 if (held, offered) == (Quality::Zeros, Quality::Junk)
                     && is_suspect
-                    && self.is_witnessed() =>
+                    && self.format.is_labelled() =>
             {
                 self.report_if_lost(index, offered, best);
                 MISSED[..].into()
@@ -116,11 +113,6 @@ impl Verifier<'_> {
         }
     }
 
-    /// Whether the owner can use a stray block, and make sense of [`MISSED`].
-    fn is_witnessed(&self) -> bool {
-        matches!(self.format, BlockFormat::Versioned { .. })
-    }
-
     /// What becomes of `found`, which is the last sound copy and may be out of date.
     fn doubt<'a>(&self, index: usize, found: &'a [u8], sources: &Copies) -> Cow<'a, [u8]> {
         let kept = match self.format {
@@ -129,45 +121,11 @@ impl Verifier<'_> {
                 UNREADABLE[..].into()
             }
             _ if sources.of_block(index).any(|it| is_same_write(it, found)) => return found.into(),
-            // A crash in its first write leaves just this. Set aside, it would pass for damage once it is alone.
-            BlockFormat::SparseLog { .. } if sources.of_block(index).any(|it| it == ZEROS) => {
-                return found.into();
-            }
-            BlockFormat::Versioned { .. }
-            | BlockFormat::Log { .. }
-            | BlockFormat::SparseLog { .. } => invert_checksum(found).into(),
+            BlockFormat::Versioned { .. } => invert_checksum(found).into(),
         };
         let (file, block) = (self.file, self.first + index as u64);
         tracing::warn!(file, block, "a block is sound only on a disk where it may be out of date");
         kept
-    }
-
-    /// The labels of the writes that some server has taken and that no copy shows, for a span at `offset`.
-    fn dropped_writes(&self, sources: &Copies, offset: u64) -> Vec<(u64, BlockLabel)> {
-        let is_dropped = |(index, BlockLabel { place, version }): &&(usize, BlockLabel)| {
-            let is_there = |block| self.quality(*index, block) >= Quality::Sound(*place, *version);
-            *place == self.first + *index as u64 && !sources.of_block(*index).any(is_there)
-        };
-        let dropped = sources.labels.iter().filter(|it| self.is_witnessed() && is_dropped(it));
-        dropped.map(|&(index, label)| (offset + (index * BLOCK_SIZE) as u64, label)).collect()
-    }
-
-    /// The labels of the `written` blocks, each with its index, for a span at `offset`. Only a source's sound
-    /// block has one: that of a damaged or a stray block might name a write that was never made.
-    fn copied_writes<'a>(
-        &self,
-        (sources, offset): (&Copies, u64),
-        written: impl Iterator<Item = (usize, &'a [u8])>,
-    ) -> Vec<(u64, BlockLabel)> {
-        let label = |(index, block): (usize, &[u8])| match self.quality(index, block) {
-            Quality::Sound(place, version) if sources.of_block(index).any(|it| it == block) => {
-                Some((offset + (index * BLOCK_SIZE) as u64, BlockLabel { place, version }))
-            }
-            _ => None,
-        };
-        let is_asked_for = self.is_witnessed() || self.format.is_log();
-        let labels = written.filter(|_| is_asked_for).filter_map(label);
-        labels.filter(|(_, label)| *label != BlockLabel::default()).collect()
     }
 
     /// What a new copy of a block should hold.
@@ -184,7 +142,7 @@ impl Verifier<'_> {
         }
         self.report_if_lost(index, quality, best);
         match best == UNREADABLE {
-            true if self.is_witnessed() => &MISSED,
+            true if self.format.is_labelled() => &MISSED,
             // Only the owner knows whether the place was ever written, and it tells that by the zeros.
             true if self.format != BlockFormat::Opaque => &ZEROS,
             _ => best,
@@ -221,7 +179,7 @@ impl Disks {
         let Some(client) = routes.client(disk) else { return Ok(false) };
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk).expect("it has a copy there");
         let offset = self.offset(*copy, span.bytes.start);
-        let found = client.read_with_labels(offset, span.len(), priority);
+        let found = client.read(offset, span.len(), priority);
         let sources = match verifier.register {
             Some(register) => {
                 Sources::Seats(register, self.seats_as_sources(span, priority).await?)
@@ -229,7 +187,7 @@ impl Disks {
             None => Sources::Mirrors(self.sources(span, priority).await?),
         };
         let found = match self.finish_read(client, (offset, span.len()), found, priority).await {
-            Ok(found) => found.data,
+            Ok(found) => found,
             // What it holds may be the last good copy, so it is not overwritten unseen.
             Err(error) => {
                 if !matches!(error, DiskError::Overloaded) {
@@ -252,9 +210,6 @@ impl Disks {
         };
         let wanted = Vec::from_iter(found.chunks(BLOCK_SIZE).enumerate().map(remedy));
         let runs = differing_runs(&found, &wanted);
-        if runs.iter().cloned().flatten().any(|index| is_set_aside(&wanted[index])) {
-            self.set_aside.update(|files| files.insert((disk, verifier.file.to_owned())));
-        }
         let at = |index: usize| offset + (index * BLOCK_SIZE) as u64;
         if !runs.is_empty() {
             let mut blocks = Blocks::default();
@@ -266,20 +221,8 @@ impl Disks {
             let payload = payload_of(wanted[run].concat().into());
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
-        let blocks = runs.iter().cloned().flatten().map(|index| (index, &*wanted[index]));
-        let copied = match &sources {
-            Sources::Mirrors(copies) => {
-                Some((copies, verifier.copied_writes((copies, offset), blocks)))
-            }
-            Sources::Seats(..) => None,
-        };
         let writes = Vec::from_iter(runs.into_iter().map(write));
-        let written = async {
-            join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
-            let Some((copies, copied)) = copied else { return Ok(()) };
-            hand_on_labels(client, offset, (verifier, copies), copied, priority).await
-        };
-        let written = written.await;
+        let written = join_all(writes).await.into_iter().collect::<Result<(), _>>();
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
@@ -305,14 +248,8 @@ impl Disks {
         let routes = self.routes()?;
         let Some(client) = routes.client(copy.disk) else { return Ok(false) };
         let offset = self.offset(copy, span.bytes.start);
-        let copied =
-            verifier.copied_writes((&sources, offset), data.chunks(BLOCK_SIZE).enumerate());
         let put = Put { disk: copy.disk, offset, payload: payload_of(data) };
-        let written = async {
-            put.send(client, Durability::Durable, priority).await?;
-            hand_on_labels(client, offset, (verifier, &sources), copied, priority).await
-        };
-        let written = written.await;
+        let written = put.send(client, Durability::Durable, priority).await;
         Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
     }
 
@@ -328,7 +265,7 @@ impl Disks {
     pub async fn can_read(&self, disk: DiskId) -> Result<bool, Error> {
         let routes = self.routes()?;
         let Some(client) = routes.client(disk) else { return Ok(false) };
-        let read = client.read_with_labels(0, BLOCK_SIZE, Priority::Read);
+        let read = client.read(0, BLOCK_SIZE, Priority::Read);
         Ok(self.finish_read(client, (0, BLOCK_SIZE), read, Priority::Read).await.is_ok())
     }
 
@@ -347,24 +284,6 @@ impl Disks {
     async fn sources(&self, span: &Span, priority: Priority) -> Result<Copies, Error> {
         Ok(self.read_copies(std::slice::from_ref(span), priority).await?.remove(0))
     }
-}
-
-/// Lets the server of a copy, which is at `offset`, know what was `copied` to it, and what `sources` lack (invariant 12).
-async fn hand_on_labels(
-    client: &DataClient,
-    offset: u64,
-    (verifier, sources): (&Verifier<'_>, &Copies),
-    copied: Vec<(u64, BlockLabel)>,
-    priority: Priority,
-) -> Result<(), DiskError> {
-    let bytes = offset..offset + sources.current[0].len() as u64;
-    let dropped = verifier.dropped_writes(sources, offset);
-    for (shelf, labels) in [(Shelf::LogsAndCopies, copied), (Shelf::Pages, dropped)] {
-        if !labels.is_empty() {
-            client.labels(bytes.clone(), (shelf, &labels), priority).await?;
-        }
-    }
-    Ok(())
 }
 
 /// Zeros are sent as such, which keeps a sparse device sparse.

@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Change;
-use conclave_disk::{
-    DataClient, Error as DiskError, Pending, Priority, Reading, Receipt, TRANSFER_MAX,
-};
+use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, TRANSFER_MAX};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -68,30 +66,13 @@ pub(crate) struct Put {
 #[derive(Clone, Debug)]
 pub(crate) enum Payload {
     Data(Bytes),
-    Receipted(Bytes, Receipt),
-    /// Of a [`crate::BlockFormat::Versioned`] file.
-    Labelled(Bytes),
     Zeros(u64),
-}
-
-impl Payload {
-    /// For a copy that is not yet read. If no other takes the write, a move or a resync may undo it.
-    fn at_second_hand(&self) -> Self {
-        match self {
-            Self::Receipted(data, (topic, note)) => {
-                Self::Receipted(data.clone(), (topic.at_second_hand(), *note))
-            }
-            other => other.clone(),
-        }
-    }
 }
 
 impl Put {
     fn bytes(&self) -> Range<u64> {
         match &self.payload {
-            Payload::Data(data) | Payload::Receipted(data, _) | Payload::Labelled(data) => {
-                self.offset..self.offset + data.len() as u64
-            }
+            Payload::Data(data) => self.offset..self.offset + data.len() as u64,
             Payload::Zeros(length) => self.offset..self.offset + length,
         }
     }
@@ -104,16 +85,6 @@ impl Put {
     ) -> Pending<()> {
         match &self.payload {
             Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
-            Payload::Receipted(data, receipt) => client.write_with_receipt(
-                self.offset,
-                data.clone(),
-                Some(*receipt),
-                durability,
-                priority,
-            ),
-            Payload::Labelled(data) => {
-                client.write_labelled(self.offset, data.clone(), durability, priority)
-            }
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
@@ -149,11 +120,7 @@ impl Disks {
         span.mirrors.iter().chain(&span.shadows).map(move |copy| Put {
             disk: copy.disk,
             offset: self.offset(*copy, span.bytes.start),
-            payload: if span.mirrors.contains(copy) {
-                payload.clone()
-            } else {
-                payload.at_second_hand()
-            },
+            payload: payload.clone(),
         })
     }
 
@@ -211,20 +178,16 @@ impl Disks {
                     let (client, offset) =
                         (routes.online(copy.disk)?, self.offset(*copy, span.bytes.start));
                     self.count_ios(1);
-                    Some((client, offset, client.read_with_labels(offset, span.len(), priority)))
+                    Some((client, offset, client.read(offset, span.len(), priority)))
                 };
                 span.mirrors.iter().filter_map(read).collect()
             };
             let mut all = Vec::new();
             for (span, reads) in spans.iter().zip(spans.iter().map(send).collect::<Vec<_>>()) {
-                let (mut current, mut labels) = (Vec::new(), Vec::new());
+                let mut current = Vec::new();
                 for (client, offset, read) in reads {
                     match self.finish_read(client, (offset, span.len()), read, priority).await {
-                        Ok(reading) => {
-                            let index = |at: u64| (at - offset) as usize / BLOCK_SIZE;
-                            labels.extend(reading.labels.iter().map(|&(at, it)| (index(at), it)));
-                            current.push(reading.data);
-                        }
+                        Ok(copy) => current.push(copy),
                         Err(DiskError::Device(_)) => self.distrust(&routes, client),
                         Err(error) => {
                             self.before_retry(&routes, Some(error)).await?;
@@ -236,13 +199,7 @@ impl Disks {
                     return Err(Error::Unreadable);
                 }
                 let complete = current.len() == span.mirrors.len();
-                labels.sort_unstable_by_key(|(index, _)| *index);
-                all.push(Copies {
-                    current,
-                    complete,
-                    is_shadowed: !span.shadows.is_empty(),
-                    labels,
-                });
+                all.push(Copies { current, complete, is_shadowed: !span.shadows.is_empty() });
             }
             return Ok(all);
         }
@@ -253,9 +210,9 @@ impl Disks {
         &self,
         client: &DataClient,
         bytes: (u64, usize),
-        read: Pending<Reading>,
+        read: Pending<Bytes>,
         priority: Priority,
-    ) -> Result<Reading, DiskError> {
+    ) -> Result<Bytes, DiskError> {
         match read.await {
             Err(DiskError::Device(_)) => {
                 Box::pin(self.read_round_bad_sectors(client, bytes, priority)).await
@@ -363,10 +320,6 @@ impl Disks {
             let mut sent = Few::new();
             for put in std::mem::take(&mut unwritten) {
                 match routes.client(put.disk) {
-                    Some(client) if routes.online(put.disk).is_none() => {
-                        let early = Put { payload: put.payload.at_second_hand(), ..*put };
-                        sent.push((put, client, early.send(client, Durability::Durable, priority)));
-                    }
                     Some(client) => {
                         sent.push((put, client, put.send(client, Durability::Durable, priority)));
                     }
@@ -430,12 +383,6 @@ impl Disks {
         let (disk, boot) = (client.disk(), client.boot());
         self.omissions.note(disk);
         self.complain(routes, disk, Change::Distrust { disk, boot });
-    }
-
-    /// How many of these copies are online.
-    pub fn online_among(&self, mirrors: &Mirrors) -> Result<usize, Error> {
-        let routes = self.routes()?;
-        Ok(mirrors.iter().filter(|copy| routes.online(copy.disk).is_some()).count())
     }
 
     /// Whether every copy of an extent that is not offline is known to be all zeros.

@@ -7,7 +7,6 @@ mod copy;
 mod hedge;
 mod io;
 mod omissions;
-mod receipts;
 mod routes;
 mod seats;
 mod sectors;

@@ -1,7 +1,7 @@
 //! Following the cluster's views: a client for each disk that is in the group, and the moment from
 //! which a write may skip one that is not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -33,8 +33,6 @@ pub(crate) struct Disks {
     pub(super) settings: Settings,
     pub grain: Grain,
     pub bequests: Bequests,
-    /// The files in which a resync by this member has set blocks aside, until their owner asks.
-    pub set_aside: Watched<BTreeSet<(DiskId, String)>>,
     pub(super) read_times: ReadTimes,
     /// Reads and writes of files and metadata, one for each copy.
     pub ios: AtomicU64,
@@ -139,7 +137,6 @@ impl Disks {
             settings: settings.clone(),
             grain,
             bequests: Bequests::default(),
-            set_aside: Watched::default(),
             read_times: ReadTimes::new(),
             ios: AtomicU64::default(),
             omissions: Omissions::default(),

@@ -14,18 +14,19 @@ use super::{Disks, Put, Span};
 use crate::Error;
 use crate::register::{Answers, span_of};
 
+/// In how many failure groups something must be found, so that one that lies cannot hide a write.
+const GROUPS_MIN: usize = 2;
+
 /// Whether the seats that are `present` are a majority, and lie in enough failure groups to be read.
 fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
     let seats = view.seats();
     let present = || seats.iter().filter(|seat| is_present(seat.disk));
-    present().count() > seats.len() / 2
-        && span_of(present().map(|seat| seat.group)) >= seats.len().min(2)
+    present().count() > seats.len() / 2 && span_of(present().map(|seat| seat.group)) >= GROUPS_MIN
 }
 
 impl Disks {
-    /// In how many failure groups something must be found, so that one that lies cannot hide a write.
-    pub fn groups_needed(&self, seats: &[VoteSeat]) -> usize {
-        if self.runtime.planted(Bug::OneVoteDiskIsBelieved) { 1 } else { seats.len().min(2) }
+    pub fn groups_needed(&self) -> usize {
+        if self.runtime.planted(Bug::OneVoteDiskIsBelieved) { 1 } else { GROUPS_MIN }
     }
 
     /// Repeats `write`, which skips the disks that are offline, until a quorum has been there throughout.
@@ -72,7 +73,7 @@ impl Disks {
             let mut awaited = routes.view.seats();
             let mut answers = Answers {
                 copies: Default::default(),
-                groups_needed: self.groups_needed(&awaited),
+                groups_needed: self.groups_needed(),
                 has_copy_away: awaited.iter().any(|seat| !seat.online),
             };
             awaited.retain(|seat| seat.online);
@@ -130,13 +131,13 @@ impl Disks {
         let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
         let offset = self.offset(*copy, span.bytes.start);
         self.count_ios(1);
-        let read = client.read_with_labels(offset, span.len(), priority);
+        let read = client.read(offset, span.len(), priority);
         match self.finish_read(client, (offset, span.len()), read, priority).await {
             Err(DiskError::Device(_)) => {
                 self.distrust(routes, client);
                 Ok(None)
             }
-            outcome => outcome.map(|found| Some(found.data)),
+            outcome => outcome.map(Some),
         }
     }
 

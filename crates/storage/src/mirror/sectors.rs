@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use conclave_disk::{DataClient, Error as DiskError, Priority, Reading, Shelf};
+use bytes::Bytes;
+use conclave_disk::{DataClient, Error as DiskError, Priority};
 use conclave_types::BLOCK_SIZE;
 
 use super::Disks;
@@ -22,27 +23,22 @@ impl Disks {
         client: &DataClient,
         (offset, length): (u64, usize),
         priority: Priority,
-    ) -> Result<Reading, DiskError> {
+    ) -> Result<Bytes, DiskError> {
         let capacity = self.view().ok().and_then(|it| Some(it.disks.get(&client.disk())?.capacity));
-        let (mut data, mut labels) = (vec![0; length], Vec::new());
+        let mut data = vec![0; length];
         let mut left: Vec<Range<usize>> = std::iter::once(0..length).collect();
         while let Some(part) = left.pop() {
             let (at, is_one_block) = (offset + part.start as u64, part.len() == BLOCK_SIZE);
             if is_one_block {
                 probe(client, capacity.unwrap_or(0), priority).await?;
             }
-            match client.read_with_labels(at, part.len(), priority).await {
-                Ok(reading) => {
-                    data[part].copy_from_slice(&reading.data);
-                    labels.extend(reading.labels);
-                }
+            match client.read(at, part.len(), priority).await {
+                Ok(found) => data[part].copy_from_slice(&found),
                 Err(DiskError::Device(_)) if is_one_block => {
                     probe(client, capacity.unwrap_or(0), priority).await?;
                     self.runtime.probe("storage: a bad sector was read round");
                     tracing::warn!(disk = %client.disk(), offset = at, "a block cannot be read");
                     data[part].copy_from_slice(&UNREADABLE);
-                    let block = at..at + BLOCK_SIZE as u64;
-                    labels.extend(client.labels(block, (Shelf::Pages, &[]), priority).await?);
                 }
                 Err(DiskError::Device(_)) => {
                     let middle = part.start + part.len() / BLOCK_SIZE / 2 * BLOCK_SIZE;
@@ -51,7 +47,7 @@ impl Disks {
                 Err(error) => return Err(error),
             }
         }
-        Ok(Reading { data: data.into(), labels })
+        Ok(data.into())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_cluster::{DiskState, NodeAddresses};
+use conclave_cluster::{DiskState, LogEnd, NodeAddresses};
 use conclave_disk::{Event, RESERVED_BYTES};
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug, simulate};
@@ -140,8 +140,8 @@ async fn refusal_to_open(cluster: &Cluster) -> Option<Error> {
 
 /// Restarts node 1 with the flag that `refusal` names.
 fn give_up(cluster: &Cluster, refusal: Error) {
-    assert!(refusal.to_string().contains("--give-up-damaged-log-ends"), "{refusal}");
-    cluster.restart_with(1, |settings| settings.give_up_damaged_log_ends = true);
+    let ends = Vec::from_iter(LogEnd::quoted_in(&refusal.to_string()));
+    cluster.restart_with(1, |settings| settings.given_up_log_ends = ends);
 }
 
 pub async fn refusal_of_a_newcomer(cluster: &Cluster) -> Option<Error> {

@@ -5,7 +5,7 @@ use conclave_simulator::{Drive, simulate};
 use conclave_storage::Options;
 
 use crate::mirrors::until_state;
-use crate::rot::{prepare, sealed_block, while_away};
+use crate::rot::{prepare, sealed_block, sealed_blocks, while_away};
 use crate::*;
 
 async fn first_block(file: &File) -> Result<Bytes, Error> {
@@ -107,7 +107,7 @@ fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
         copies.iter().for_each(|(disk, offset)| damage(&world, &cluster.drive(*disk), *offset));
         assert!(!cluster.group(2).await.check(true).await.unwrap().is_sound());
         assert!(first_block(&file).await.unwrap_err().to_string().contains("at offset 0"));
-        assert!(file.read(BLOCK, BLOCK_SIZE, Priority::Read).await == Ok(sealed_block(1)));
+        assert!(file.read(BLOCK, BLOCK_SIZE, Priority::Read).await == Ok(sealed_blocks([1], 1)));
         write_block(&file, 0, 5).await;
         assert_sound(&cluster).await;
     });

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_cluster::View;
 use conclave_cluster::testing::disk_address;
-use conclave_cluster::{Note, Topic, View};
 use conclave_runtime::Bug;
 use conclave_simulator::{LinkQuality, Probe, World, catch_bug, simulate};
-use conclave_storage::{BlockFormat, Mistake, NewDisk, Obstacle, Options, Rebalancing, Reshape};
-use conclave_types::{DiskId, NodeId};
+use conclave_storage::{Mistake, NewDisk, Obstacle, Options, Rebalancing, Reshape};
+use conclave_types::DiskId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -449,23 +449,5 @@ fn a_replacement_that_never_answers_holds_nothing_up_and_can_be_called_off() {
             after.disks.keys().eq(before.disks.keys()) && after.mirror_sets == before.mirror_sets
         );
         assert_sound(&cluster).await;
-    });
-}
-
-#[test]
-fn the_receipts_of_a_log_move_with_it() {
-    simulate(0..2, |world| async move {
-        let cluster = start(&world, 4, 3).await;
-        let (group, format) = (cluster.group(1).await, BlockFormat::SparseLog { writer: 1 });
-        let file = group.create("log", BLOCK, Options { format, ..Options::database() }).await;
-        let (file, topic, note) = (file.unwrap(), Topic::Log(NodeId(1)), Note([1, 2, 3]));
-        let receipt = move |_| Some((topic, note));
-        file.write_with_receipts(0, block_of(1), receipt, Priority::Redo).await.unwrap();
-        let copies = map_of(&group, "log").await.unwrap().extents().next().unwrap();
-        for (copy, new) in copies.iter().zip(5..) {
-            cluster.shape.start_disk(&world, new);
-            world.within(10 * PATIENCE, cluster.carry_out(&replace(copy.disk.0, new))).await;
-        }
-        assert_eq!(cluster.file(1, "log").await.receipts_at(0).await.unwrap().on(topic), note);
     });
 }

@@ -2,7 +2,7 @@
 
 use conclave_cluster::DiskState;
 use conclave_simulator::simulate;
-use conclave_storage::{BlockFormat, Mirrors, Options};
+use conclave_storage::{BlockFormat, Mirrors, Options, is_stray};
 
 use crate::mirrors::until_state;
 use crate::*;
@@ -12,13 +12,22 @@ fn settings() -> Settings {
     Settings { extent_size: 1 << 20, ..testing::settings() }
 }
 
-/// The format of a [`sealed_block`] of a small value.
-pub const LABELLED: Options = Options::database_of(BlockFormat::Log { writer: 0 });
+const TAG: u32 = 7;
+/// The format of [`sealed_blocks`].
+pub const LABELLED: Options = Options::database_of(BlockFormat::Versioned { tag: TAG });
 
-/// A block that begins with a checksum of the rest, as pages and redo do.
-pub fn sealed_block(value: u64) -> Bytes {
-    let rest = &block_of(value)[4..];
-    [&crc32c::crc32c(rest).to_le_bytes(), rest].concat().into()
+/// Blocks for these `places` of a file. Each begins with a checksum and a label, as pages do.
+pub fn sealed_blocks(places: impl IntoIterator<Item = u64>, version: u64) -> Bytes {
+    let block = |place: u64| {
+        let rest =
+            [&TAG.to_le_bytes()[..], &place.to_le_bytes(), &block_of(version)[16..]].concat();
+        [&crc32c::crc32c(&rest).to_le_bytes(), &rest[..]].concat()
+    };
+    places.into_iter().flat_map(block).collect()
+}
+
+pub fn sealed_block(version: u64) -> Bytes {
+    sealed_blocks([0], version)
 }
 
 /// A file of one extent whose first two blocks are at 1, and its copies.
@@ -26,7 +35,7 @@ pub async fn prepare(world: &World, options: Options) -> (Cluster, File, Vec<(u1
     let cluster = Cluster::start(world, Shape::new(2, 4), settings()).await;
     let group = cluster.group(1).await;
     let file = group.create("file", 1 << 20, options).await.unwrap();
-    file.write(0, sealed_block(1).repeat(2).into(), Priority::Read).await.unwrap();
+    file.write(0, sealed_blocks(0..2, 1), Priority::Read).await.unwrap();
     world.sleep(Duration::from_secs(6)).await;
     let mirrors = map_of(&group, "file").await.unwrap().extents().next().unwrap();
     let copies = mirrors.iter().map(|copy| (copy.disk.0, device_offset(&group, *copy))).collect();
@@ -47,11 +56,11 @@ fn a_resync_leaves_alone_the_neighbours_of_the_blocks_that_were_written() {
         let (cluster, file, copies) = prepare(&world, Options::database()).await;
         let [(away, target), (present, source)] = copies[..] else { panic!("two copies") };
         while_away(&cluster, away, async {
-            file.write(BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+            file.write(BLOCK, sealed_blocks([1], 2), Priority::Read).await.unwrap();
             cluster.drive(present).poke(source, &block_of(world.seed() % 2 * 77));
         })
         .await;
-        let expected = [sealed_block(1), sealed_block(2)].concat();
+        let expected = [sealed_block(1), sealed_blocks([1], 2)].concat();
         assert!(cluster.drive(away).peek(target, 2 * BLOCK_SIZE) == expected);
     });
 }
@@ -63,14 +72,14 @@ fn a_full_resync_keeps_a_block_whose_source_has_rotted_but_never_an_older_one() 
         let [(away, target), (present, source)] = copies[..] else { panic!("two copies") };
         let old = cluster.drive(away).snapshot();
         while_away(&cluster, away, async {
-            file.write(BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+            file.write(BLOCK, sealed_blocks([1], 2), Priority::Read).await.unwrap();
             cluster.drive(present).corrupt(source);
             cluster.drive(present).corrupt(source + BLOCK);
             cluster.drive(away).restore(old);
         })
         .await;
         assert!(cluster.drive(away).peek(target, BLOCK_SIZE) == sealed_block(1));
-        assert!(cluster.drive(away).peek(target + BLOCK, BLOCK_SIZE) != sealed_block(1));
+        assert!(cluster.drive(away).peek(target + BLOCK, BLOCK_SIZE) != sealed_blocks([1], 1));
     });
 }
 
@@ -123,7 +132,7 @@ fn a_rotten_copy_of_a_plain_file_is_passed_over() {
         let (disk, offset) = copies[world.seed() as usize / 2 % copies.len()];
         cluster.drive(disk).corrupt(offset + BLOCK);
         assert_eq!(file.read(0, BLOCK_SIZE, Priority::Read).await, Ok(sealed_block(1)));
-        let expected = Ok(sealed_block(1).slice(7..));
+        let expected = Ok(sealed_blocks([1], 1).slice(7..));
         assert_eq!(file.read(BLOCK + 7, BLOCK_SIZE - 7, Priority::Read).await, expected);
     });
 }
@@ -173,7 +182,7 @@ fn a_bad_sector_on_each_mirror_costs_neither_a_disk_nor_a_read() {
         let epoch = cluster.whole().await.epoch;
         for _ in 0..3 {
             let read = file.read(0, 2 * BLOCK_SIZE, Priority::Read).await;
-            assert!(read == Ok(sealed_block(1).repeat(2).into()));
+            assert!(read == Ok(sealed_blocks(0..2, 1)));
             world.sleep(Duration::from_secs(1)).await;
         }
         assert_eq!(world.within(PATIENCE, cluster.whole()).await.epoch, epoch);
@@ -218,7 +227,7 @@ fn what_an_earlier_database_left_on_a_disk_does_not_pass_for_newer() {
         };
         let (_, copy) = create().await;
         let (drive, offset) = (cluster.drive(copy.disk.0), device_offset(&group, copy));
-        let leave_old_blocks = || drive.poke(offset, &sealed_block(9).repeat(2));
+        let leave_old_blocks = || drive.poke(offset, &sealed_blocks(0..2, 9));
         while_away(&cluster, copy.disk.0, async {
             if world.seed() % 2 == 0 {
                 drive.wipe();
@@ -229,7 +238,8 @@ fn what_an_earlier_database_left_on_a_disk_does_not_pass_for_newer() {
             leave_old_blocks();
         })
         .await;
-        assert!(drive.peek(offset, 2 * BLOCK_SIZE) == [sealed_block(1), block_of(0)].concat());
+        assert!(drive.peek(offset, BLOCK_SIZE) == sealed_block(1));
+        assert!(is_stray(&drive.peek(offset + BLOCK, BLOCK_SIZE)));
     });
 }
 
@@ -240,7 +250,7 @@ fn a_clean_stop_of_every_member_does_not_put_a_good_copy_in_doubt() {
         let cluster = Cluster::start(&world, Shape::new(1, 4), settings()).await;
         let group = cluster.group(1).await;
         let file = group.create("file", 1 << 20, LABELLED).await.unwrap();
-        file.write(0, sealed_block(1).repeat(3).into(), Priority::Read).await.unwrap();
+        file.write(0, sealed_blocks(0..3, 1), Priority::Read).await.unwrap();
         world.sleep(Duration::from_secs(6)).await;
         let copies = map_of(&group, "file").await.unwrap().extents().next().unwrap();
         let [(away, target), (present, source)] =
@@ -250,7 +260,7 @@ fn a_clean_stop_of_every_member_does_not_put_a_good_copy_in_doubt() {
             for life in 1..=2 {
                 let (Life { membership, layers, .. }, file) =
                     (cluster.next_life(1).await, cluster.file(1, "file").await);
-                file.write(life * BLOCK, sealed_block(2), Priority::Read).await.unwrap();
+                file.write(life * BLOCK, sealed_blocks([life], 2), Priority::Read).await.unwrap();
                 if life != crashes {
                     layers.bequeath().await.unwrap();
                     membership.leave().await;
@@ -261,7 +271,7 @@ fn a_clean_stop_of_every_member_does_not_put_a_good_copy_in_doubt() {
         })
         .await;
         let found = cluster.drive(away).peek(target, 3 * BLOCK_SIZE);
-        assert!(found[BLOCK_SIZE..] == sealed_block(2).repeat(2));
+        assert!(found[BLOCK_SIZE..] == sealed_blocks(1..3, 2));
         assert_eq!(found[..BLOCK_SIZE] == sealed_block(1), crashes == 0);
     });
 }
@@ -272,7 +282,7 @@ fn a_block_that_is_set_aside_does_not_replace_the_zeros_of_its_mirror() {
     simulate(0..4, |world| async move {
         let (cluster, file, copies) = prepare(&world, LABELLED).await;
         let [(ahead, offset), (other, _)] = copies[..] else { panic!("two copies") };
-        cluster.drive(ahead).poke(offset + 2 * BLOCK, &sealed_block(2));
+        cluster.drive(ahead).poke(offset + 2 * BLOCK, &sealed_blocks([2], 2));
         crate::plain::resync_in_full(&cluster, ahead).await;
         if world.seed() % 2 == 0 {
             crate::plain::resync_in_full(&cluster, other).await;
@@ -316,12 +326,12 @@ async fn damage_beside_a_move(world: World, damage: &'static [u8]) {
     let file = cluster.group(1).await.open_file("file").await.unwrap();
     let found = file.read_copies(0, BLOCK_SIZE, Priority::Read).await.unwrap().current;
     // Nothing shows that zeros were once the same write, so beside them it may be out of date.
-    let kept = if damage == [0; BLOCK_SIZE] { set_aside(1) } else { sealed_block(1) };
+    let kept = if damage == [0; BLOCK_SIZE] { set_aside(0, 1) } else { sealed_block(1) };
     assert!(found.contains(&kept), "the last good copy is gone");
 }
 
-fn set_aside(value: u64) -> Bytes {
-    conclave_storage::invert_checksum(&sealed_block(value)).into()
+fn set_aside(place: u64, value: u64) -> Bytes {
+    conclave_storage::invert_checksum(&sealed_blocks([place], value)).into()
 }
 
 /// The disk goes back to before a move that gave it other parts of the file.
@@ -332,7 +342,9 @@ fn only_the_extents_that_a_move_brought_are_foreign_on_a_disk_that_has_gone_back
         let group = cluster.group(1).await;
         let file = group.create("file", 12 << 20, LABELLED).await.unwrap();
         for extent in 0..12 {
-            file.write(extent << 20, sealed_block(1), Priority::Read).await.unwrap();
+            file.write(extent << 20, sealed_blocks([extent << 8], 1), Priority::Read)
+                .await
+                .unwrap();
         }
         group.raise_stamp().await.unwrap();
         let extents = async || Vec::from_iter(map_of(&group, "file").await.unwrap().extents());
@@ -340,24 +352,25 @@ fn only_the_extents_that_a_move_brought_are_foreign_on_a_disk_that_has_gone_back
         cluster.carry_out(&crate::reshape::remove(4)).await;
         let after = extents().await;
         let copy_on_1 = |has_stayed: bool| {
-            let on_1 = |(before, after): (&Mirrors, &Mirrors)| {
+            let on_1 = |(extent, (before, after)): (u64, (&Mirrors, &Mirrors))| {
                 let copy = *after.iter().find(|copy| copy.disk.0 == 1)?;
                 let mirror = *after.iter().find(|copy| copy.disk.0 != 1)?;
-                (before.contains(&copy) == has_stayed).then_some((copy, mirror))
+                (before.contains(&copy) == has_stayed).then_some((copy, mirror, extent << 8))
             };
-            before.iter().zip(&after).find_map(on_1).unwrap()
+            (0..).zip(before.iter().zip(&after)).find_map(on_1).unwrap()
         };
-        let ((stayed, mirror), (gained, _)) = (copy_on_1(true), copy_on_1(false));
+        let ((stayed, mirror, old_place), (gained, _, new_place)) =
+            (copy_on_1(true), copy_on_1(false));
         let [stayed, gained] = [stayed, gained].map(|copy| device_offset(&group, copy));
         while_away(&cluster, 1, async {
             cluster.drive(1).restore(old);
-            cluster.drive(1).poke(gained, &sealed_block(9).repeat(2));
+            cluster.drive(1).poke(gained, &sealed_blocks(new_place..new_place + 2, 9));
             cluster.drive(mirror.disk.0).poke(device_offset(&group, mirror), &[0; BLOCK_SIZE]);
         })
         .await;
         let peek = |offset| cluster.drive(1).peek(offset, BLOCK_SIZE);
-        assert!(peek(stayed) == set_aside(1), "the last good copy is gone");
-        assert!(peek(gained) == sealed_block(1) && peek(gained + BLOCK) == block_of(0));
+        assert!(peek(stayed) == set_aside(old_place, 1), "the last good copy is gone");
+        assert!(peek(gained) == sealed_blocks([new_place], 1) && is_stray(&peek(gained + BLOCK)));
     });
 }
 
@@ -365,25 +378,27 @@ fn only_the_extents_that_a_move_brought_are_foreign_on_a_disk_that_has_gone_back
 fn a_disk_keeps_its_last_good_copy_in_an_extent_that_it_got_while_it_caught_up() {
     simulate(0..4, |world| async move {
         let slow = Settings { resync_bytes_per_second: 1 << 20, ..settings() };
-        let cluster = Cluster::start(&world, Shape::new(2, 2), slow).await;
+        let cluster = Cluster::start(&world, one_pair(), slow).await;
         let group = cluster.group(1).await;
         let file = group.create("file", 24 << 20, LABELLED).await.unwrap();
         for extent in 0..24 {
-            file.write(extent << 20, sealed_block(1), Priority::Read).await.unwrap();
+            file.write(extent << 20, sealed_blocks([extent << 8], 1), Priority::Read)
+                .await
+                .unwrap();
         }
         cluster.disk(2).kill();
         cluster.drive(2).wipe();
         cluster.disk(2).restart();
         until_state(&cluster, 2, DiskState::Resyncing, PATIENCE).await;
         group.extend("file", 25 << 20).await.unwrap();
-        file.write(24 << 20, sealed_block(2), Priority::Read).await.unwrap();
+        file.write(24 << 20, sealed_blocks([24 << 8], 2), Priority::Read).await.unwrap();
         let copies = map_of(&group, "file").await.unwrap().extents().last().unwrap();
         let offset_on =
             |disk| device_offset(&group, *copies.iter().find(|copy| copy.disk.0 == disk).unwrap());
-        cluster.drive(1).poke(offset_on(1), &[0; BLOCK_SIZE]);
+        cluster.drive(3).poke(offset_on(3), &[0; BLOCK_SIZE]);
         cluster.nodes().iter().for_each(|node| drop(node.restart()));
         world.within(PATIENCE, cluster.whole()).await;
         let found = cluster.drive(2).peek(offset_on(2), BLOCK_SIZE);
-        assert!(found == set_aside(2), "the last good copy is gone");
+        assert!(found == set_aside(24 << 8, 2), "the last good copy is gone");
     });
 }

@@ -20,7 +20,7 @@ pub async fn start(
     nodes: u16,
     (setup, settings): (Setup, Settings),
 ) -> (Vec<Forest>, Vec<DiskServer>) {
-    let (mut config, mut servers) = (Shape::new(nodes, 2).config(), Vec::new());
+    let (mut config, mut servers) = (Shape::new(nodes, 3).config(), Vec::new());
     for (&disk, entry) in &mut config.disks {
         let (listen, path) = ("127.0.0.1:0".into(), directory.join(disk.to_string()));
         let own = conclave_disk::Config { disk, listen, path, capacity: 4 << 30 };

@@ -13,7 +13,7 @@ mod read;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::{Need, View};
+use conclave_cluster::{LogEnd, Need, View};
 use conclave_disk::Priority;
 use conclave_types::{BLOCK_SIZE, Epoch, codec};
 
@@ -176,9 +176,9 @@ impl Log {
 /// Takes a log whose end is certain, or whose end the operator has given up.
 fn accept(node: &Node, found: Found) -> Result<Found, Error> {
     let last = found.catalog.contents().sequence;
-    // The operator's word counts only for the takeover with which this member begins.
-    let is_given_up = node.membership.settings().give_up_damaged_log_ends
-        && node.first_view.control == node.membership.me();
+    let CheckpointId { epoch, number } = found.checkpoint;
+    let end = LogEnd::new(format!("metadata-{epoch}.{number}"), last.0);
+    let is_given_up = node.membership.settings().given_up_log_ends.contains(&end);
     match found.end {
         End::Certain => Ok(found),
         End::InDoubt if is_given_up => {
@@ -186,7 +186,8 @@ fn accept(node: &Node, found: Found) -> Result<Found, Error> {
             Ok(found)
         }
         End::InDoubt => Err(Error::Damaged(format!(
-            "too few vote disks can tell whether its log ends at record {last}; see --give-up-damaged-log-ends"
+            "too few vote disks can tell whether its log ends at record {last}; see {}",
+            end.flag()
         ))),
         End::Broken => {
             Err(Error::Damaged(format!("no copy of the log is whole after record {last}")))
