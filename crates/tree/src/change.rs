@@ -221,6 +221,7 @@ pub(crate) fn store(bytes: &[u8], output: &mut Vec<u8>) {
     put_bytes(bytes, output);
 }
 
+#[inline]
 pub(crate) fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     put_length(bytes.len(), output);
     output.extend_from_slice(bytes);

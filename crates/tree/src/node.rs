@@ -217,6 +217,15 @@ impl<'a> Node<'a> {
         Cell::parse(&self.body[self.offset(index)..])
     }
 
+    /// All that a search needs of a cell.
+    #[inline]
+    fn suffix(self, index: usize) -> &'a [u8] {
+        match &self.body[self.offset(index)..] {
+            [length @ ..0x80, ..0x80, rest @ ..] => &rest[..usize::from(*length)],
+            cell => Cell::parse(cell).suffix,
+        }
+    }
+
     fn offset(self, index: usize) -> usize {
         get(&self.slots[index], 0)
     }
@@ -245,7 +254,7 @@ impl<'a> Node<'a> {
             let middle = start.midpoint(end);
             let [_, _, first, second] = self.slots[middle];
             let by_head = u16::from_be_bytes([first, second]).cmp(&wanted);
-            match by_head.then_with(|| compare(self.cell(middle).suffix, suffix)) {
+            match by_head.then_with(|| compare(self.suffix(middle), suffix)) {
                 Ordering::Less => start = middle + 1,
                 Ordering::Greater => end = middle,
                 Ordering::Equal => return Ok(middle),

@@ -25,6 +25,30 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("every type we encode has a known length");
 }
 
+/// Appends the encoding of a number, which is LEB128, more cheaply than [`encode_into`].
+#[inline]
+pub fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        buffer.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    buffer.push(number as u8);
+}
+
+/// Decodes a number from the start of `rest`, and moves past it.
+#[inline]
+pub fn try_take_number(rest: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *rest.split_off_first()?;
+        number |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
 /// Decodes a value that fills `bytes` exactly.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     match decode_prefix(bytes)? {

@@ -14,6 +14,7 @@
 use std::ops::RangeInclusive;
 
 use conclave_types::Epoch;
+use conclave_types::codec::{append_number, try_take_number};
 
 use crate::cache::image;
 use crate::clock::Position;
@@ -168,29 +169,8 @@ fn try_take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     rest.split_off(..length)
 }
 
-pub(crate) fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        buffer.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    buffer.push(number as u8);
-}
-
 pub(crate) fn take_number(rest: &mut &[u8]) -> u64 {
     try_take_number(rest).expect("a number lies within its message")
-}
-
-#[inline]
-fn try_take_number(rest: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *rest.split_off_first()?;
-        number |= u64::from(byte & 0x7F) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
 }
 
 #[cfg(test)]

@@ -140,7 +140,7 @@ impl Scan {
             for partition in Partition::all().filter(|&partition| heir(partition) == Some(node)) {
                 let entries = &mut findings.partitions[partition.index()];
                 if !entries.is_empty() {
-                    entry::append_number(&mut message, partition.0.into());
+                    conclave_types::codec::append_number(&mut message, partition.0.into());
                     entry::append_bytes(&mut message, entries);
                     entries.clear();
                 }

@@ -5,6 +5,7 @@ use conclave_pages::Mode;
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_tree::TreeId;
+use smallvec::SmallVec;
 
 use super::Attempt;
 use crate::commit::{Goal, LARGE_COMMIT_BYTES, MembershipProof, Obstacle, Proposal};
@@ -113,7 +114,7 @@ impl Transaction {
             let _waiting = self.stopwatch.wait(Wait::Space);
             Box::pin(self.database.committer().await_flushes()).await;
         }
-        self.attempt.proposal.request.note = note.into();
+        self.attempt.proposal.request.note = SmallVec::from_slice(note);
         let validated = self.propose(Goal::Apply).await?;
         self.note_rows();
         if self.is_awaited() {
