@@ -87,6 +87,7 @@ pub mod query;
 pub mod replay;
 pub mod routine;
 pub mod sequence;
+mod sizes;
 mod spill;
 pub mod statement;
 mod system;

@@ -140,3 +140,41 @@ fn stored_defaults_are_checked_and_listed_as_in_postgresql() {
         both.statement(sql);
     }
 }
+
+#[test]
+fn invented_names_of_constraints_are_unique_in_their_schema() {
+    let mut both = Comparison::start();
+    let posting = "posting (id int primary key, client int references client check (client > 0))";
+    for sql in [
+        "create table client (id int primary key, constraint posting_pkey1 check (id > 0))",
+        "create domain posting_client int check (value > 0); create schema old",
+        &format!("create table {posting}; alter table posting rename to posting_2025"),
+        &format!("create table {posting}; create table old.{posting}"),
+        "drop table posting_2025; alter table posting add foreign key (client) references client",
+        "alter table posting drop constraint posting_client_check2, add check (client > 1)",
+        "select conrelid::regclass::text, conname::text from pg_constraint
+            where connamespace::regnamespace::text in ('public', 'old') order by 1, 2",
+    ] {
+        assert!(!both.statement(sql).is_error(), "{sql}");
+    }
+}
+
+#[test]
+fn sizes_tell_full_tables_from_empty_ones() {
+    let mut both = Comparison::start();
+    both.statement(
+        "create table archive (id int primary key, note text unique); create table inbox (id int);
+        insert into archive select n, md5(n::text) from generate_series(1, 400000) n; analyze",
+    );
+    // This instance has read none of it.
+    both.ours = Peer::log_in(&both.cluster, 2);
+    for sql in [
+        "select relname, reltuples between 2e5 and 8e5, relpages > 0, pg_relation_size(oid) > 1e7,
+            pg_indexes_size(oid) > 0, pg_total_relation_size(oid) > pg_table_size(oid)
+            from pg_class where relname in ('archive', 'inbox', 'archive_note_key') order by 1",
+        "select pg_database_size(current_database()) > 2e7, pg_table_size(null)",
+        "begin; insert into inbox values (1); select pg_relation_size('inbox'); rollback",
+    ] {
+        assert!(!both.statement(sql).is_error(), "{sql}");
+    }
+}

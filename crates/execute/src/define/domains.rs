@@ -77,8 +77,13 @@ impl Definer<'_, '_> {
                 fail!(DUPLICATE_OBJECT, "constraint \"{name}\" already exists")
             }
             DomainAction::AddCheck { name, condition, is_unproven } => {
-                let invent =
-                    || invent_name(&[unqualified(&domain.name)], "check", |it| find(it).is_some());
+                let is_taken = |it: &str| {
+                    find(it).is_some()
+                        || self
+                            .catalog()
+                            .is_anothers_constraint(&beside(&domain.name, it), domain.oid)
+                };
+                let invent = || invent_name(&[unqualified(&domain.name)], "check", is_taken);
                 let (name, is_unproven) = (name.clone().unwrap_or_else(invent), *is_unproven);
                 let condition = domain.formula(&condition.text, context)?;
                 domain.checks.push(Check { oid: NEW_OID, name, condition, is_unproven });

@@ -425,7 +425,7 @@ pub(super) fn append_constraint(
             let only =
                 if let [(_, only)] = condition.columns[..] { vec![only] } else { Vec::new() };
             let (name, is_unproven) =
-                (constraint_name(table, given, &only, "check"), constraint.is_unproven);
+                (constraint_name(catalog, table, given, &only, "check"), constraint.is_unproven);
             table.checks.push(Check { oid: NEW_OID, name, condition, is_unproven });
             // The first by name is the one that is reported, as in PostgreSQL.
             table.checks.sort_by(|a, b| a.name.cmp(&b.name));
@@ -512,9 +512,24 @@ fn name_parts<'t>(table: &'t Table, columns: &[usize]) -> Vec<&'t str> {
         .collect()
 }
 
-fn constraint_name(table: &Table, given: Option<&str>, columns: &[usize], suffix: &str) -> String {
-    let invent =
-        || invent_name(&name_parts(table, columns), suffix, |name| table.has_constraint(name));
+/// In the table's schema.
+fn names_a_constraint(catalog: &Catalog, table: &Table, name: &str) -> bool {
+    table.has_constraint(name)
+        || catalog.is_anothers_constraint(&beside(&table.name, name), table.oid)
+}
+
+fn constraint_name(
+    catalog: &Catalog,
+    table: &Table,
+    given: Option<&str>,
+    columns: &[usize],
+    suffix: &str,
+) -> String {
+    let invent = || {
+        invent_name(&name_parts(table, columns), suffix, |name| {
+            names_a_constraint(catalog, table, name)
+        })
+    };
     given.map_or_else(invent, str::to_owned)
 }
 
@@ -536,7 +551,9 @@ pub(super) fn index_name(
         Some(name) => Ok(name.to_owned()),
         None => {
             // All but a plain index are constraints too.
-            let is_taken = |it: &str| is_taken(it) || (suffix != "idx" && table.has_constraint(it));
+            let is_taken = |it: &str| {
+                is_taken(it) || (suffix != "idx" && names_a_constraint(catalog, table, it))
+            };
             Ok(invent_name(&[&name_parts(table, &[]), words].concat(), suffix, is_taken))
         }
     }
@@ -597,7 +614,7 @@ fn foreign_key(
             parent.columns[parent_column].declared.base,
         ])?;
     }
-    let (name, parent) = (constraint_name(table, given, &own, "fkey"), key.parent.clone());
+    let (name, parent) = (constraint_name(catalog, table, given, &own, "fkey"), key.parent.clone());
     Ok(ForeignKey {
         oid: NEW_OID,
         deferral: key.deferral,

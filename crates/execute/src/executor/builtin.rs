@@ -43,6 +43,10 @@ impl Executor<'_> {
                 let key = self.values(operands, frame).await?;
                 Box::pin(self.is_unchanged(table, &key, frame.as_of)).await.map(Value::Bool)
             }
+            Task::Size(size) => {
+                let arguments = self.values(operands, frame).await?;
+                Box::pin(crate::sizes::estimate(self, *size, &arguments[0])).await
+            }
             Task::System(function) => {
                 let arguments = self.values(operands, frame).await?;
                 self.interrupts().run(|| function.call(self, &arguments))?

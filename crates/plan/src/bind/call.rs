@@ -164,6 +164,13 @@ impl Binder<'_> {
                 request.result(),
             )));
         }
+        if let Some((size, parameter)) = system::Size::of_function(name) {
+            if choose_overload(&[&[parameter]], &types).is_err() {
+                unsupported!("this form of the function {name}");
+            }
+            let arguments = self.convert_all(arguments, &[parameter])?;
+            return Ok(Called::Value(self.task(Task::Size(size), arguments, Type::Int8)));
+        }
         if let Some(function) = system::function(name, &types)? {
             let arguments = self.convert_all(arguments, function.parameters)?;
             let value = self.task(Task::System(function), arguments, function.result);
@@ -322,7 +329,11 @@ impl Binder<'_> {
             Task::Builtin(Clock) => self.uses.reads_clock = true,
             Task::Builtin(Random | RandomUuid | CurrentSetting | CurrentUser) => {}
             Task::Builtin(_) => self.uses.acts = true,
-            Task::Subquery(_) | Task::Routine { .. } | Task::IsUnchanged(_) | Task::System(_) => {}
+            Task::Subquery(_)
+            | Task::Routine { .. }
+            | Task::IsUnchanged(_)
+            | Task::System(_)
+            | Task::Size(_) => {}
         }
     }
 

@@ -14,7 +14,9 @@ use super::call::Called;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use super::spool::Sharing;
 use crate::catalog::{Object, Table, View, schema_name};
-use crate::plan::{Expression, JoinShape, ListSource, Modify, Node, Operation, Query, Scan, Slot};
+use crate::plan::{
+    Expression, JoinShape, ListSource, Modify, Node, Operation, Query, Scan, Slot, Task,
+};
 use crate::stop::{error, fail, unsupported};
 use crate::system;
 use crate::system::{Definition, SystemRelation};
@@ -465,11 +467,18 @@ impl Binder<'_> {
             Definition::View(query) => self.isolated(|binder| binder.query(query))?,
             Definition::Table(table) => {
                 let columns = table.columns.iter().map(|it| (it.name.to_owned(), it.base.into()));
-                let Called::Rows(node, columns) =
+                let Called::Rows(node, mut columns) =
                     self.unnest(ListSource::System(table), columns.collect())
                 else {
                     unreachable!("it gives rows")
                 };
+                // These are worked out only if the query reads them.
+                let subject = columns[0].1.clone();
+                for (name, value) in &mut columns {
+                    if let Some(size) = crate::system::Size::of_column(table.name, name) {
+                        *value = self.task(Task::Size(size), vec![subject.clone()], value.base());
+                    }
+                }
                 let oid = Expression::constant(Value::Int(relation.oid.into()), Type::Oid);
                 let (names, outputs) =
                     columns.into_iter().chain([(hidden("tableoid"), oid)]).unzip();

@@ -86,6 +86,8 @@ struct Contents {
     announcements: HashMap<u64, Arc<Announcement>>,
     /// A name, and an object that has it among its [`Object::used_names`].
     dependents: Set<(String, ObjectKey)>,
+    /// The name of each constraint, with its schema, and the table or domain that has it.
+    constraints: Set<(String, Oid)>,
     /// Whose each is.
     oids: HashMap<Oid, ObjectKey>,
     description: Arc<Description>,
@@ -154,6 +156,9 @@ impl Contents {
         for used in object.used_names() {
             self.dependents.insert_mut((used, object.key()));
         }
+        for name in object.constraint_keys() {
+            self.constraints.insert_mut((name, object.oid()));
+        }
         object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
         if let ObjectKey::Relation(name) = object.key() {
             self.edit(&name, |named| named.relation = Some(object.clone()));
@@ -198,6 +203,9 @@ impl Contents {
     fn withdraw(&mut self, object: &Object) {
         for used in object.used_names() {
             self.dependents.remove_mut(&(used, object.key()));
+        }
+        for name in object.constraint_keys() {
+            self.constraints.remove_mut(&(name, object.oid()));
         }
         for oid in object.oids() {
             if self.oids.get(&oid) == Some(&object.key()) {
@@ -373,6 +381,13 @@ impl Catalog {
 
     pub fn is_name_taken(&self, name: &str) -> bool {
         self.taker_of(name).is_some()
+    }
+
+    /// Whether a table or domain other than `owner` has a constraint of this name and schema. Only
+    /// invented names avoid those, and as in PostgreSQL two that race may get the same.
+    pub fn is_anothers_constraint(&self, key: &str, owner: Oid) -> bool {
+        let all = (key.to_owned(), Oid::MIN)..=(key.to_owned(), Oid::MAX);
+        self.contents.constraints.range(all).any(|(_, other)| *other != owner)
     }
 
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {

@@ -141,6 +141,16 @@ impl Object {
         names
     }
 
+    /// The names of its constraints, in its schema.
+    pub(super) fn constraint_keys(&self) -> Vec<String> {
+        let key = |name: &str| super::beside(self.name(), name).into_owned();
+        match self {
+            Self::Table(table) => table.constraints().map(|(name, _)| key(name)).collect(),
+            Self::Domain(domain) => domain.checks.iter().map(|check| key(&check.name)).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Those of its columns, fields or parameters.
     pub fn declarations(&self) -> Vec<DeclaredType> {
         match self {

@@ -85,6 +85,7 @@ pub enum Task {
     IsUnchanged(Arc<Table>),
     Builtin(Builtin),
     System(#[serde(serialize_with = "super::never_the_same")] &'static SystemFunction),
+    Size(#[serde(serialize_with = "super::never_the_same")] crate::system::Size),
 }
 
 /// The functions that depend on more than their arguments, the time zone and `now()`.
@@ -199,6 +200,7 @@ impl PartialEq for Expression {
                     self::Task::Routine { id: a, collation, .. },
                     self::Task::Routine { id: b, collation: other, .. },
                 ) => (a, collation) == (b, other),
+                (self::Task::Size(a), self::Task::Size(b)) => a == b,
                 (self::Task::Builtin(a), self::Task::Builtin(b)) => a == b,
                 (self::Task::System(a), self::Task::System(b)) => std::ptr::eq(*a, *b),
                 _ => Arc::ptr_eq(a, b),
@@ -324,7 +326,7 @@ impl Expression {
         use Builtin::*;
         self.any(&|part| match &part.operation {
             Operation::Task(task) => match **task {
-                Task::Subquery(_) | Task::System(_) => false,
+                Task::Subquery(_) | Task::System(_) | Task::Size(_) => false,
                 Task::Routine { is_volatile, .. } => is_volatile,
                 Task::Identity | Task::IsUnchanged(_) => true,
                 Task::Builtin(builtin) => matches!(

@@ -202,7 +202,11 @@ impl Walk<'_> {
             match &**task {
                 Task::Subquery(subquery) => self.query(&subquery.query, known),
                 Task::Routine { id, .. } => self.call(*id, &expression.operands, known),
-                Task::Identity | Task::IsUnchanged(_) | Task::Builtin(_) | Task::System(_) => {}
+                Task::Identity
+                | Task::IsUnchanged(_)
+                | Task::Builtin(_)
+                | Task::System(_)
+                | Task::Size(_) => {}
             }
         }
     }

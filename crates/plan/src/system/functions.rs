@@ -135,11 +135,7 @@ static FUNCTIONS: &[SystemFunction] = {
             |it, given| lookup(it).routine(oid(given)).and_then(|own| deparser(it, &[]).result(own));
 
         "pg_size_pretty"(Int8) -> Text => |_, given| size(given[0].as_int().unwrap_or_default());
-        // The sizes of trees are not known here.
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size"(RegClass) -> Int8 =>
-            |_, _| Value::Null;
 
-        "pg_database_size"(Name) -> Int8 => |_, _| Value::Null;
 
         // No object has what these describe.
         "pg_get_function_sqlbody" | "pg_get_partkeydef" | "pg_get_ruledef" | "pg_get_statisticsobjdef"

@@ -9,6 +9,7 @@ mod describe;
 mod functions;
 mod lookup;
 mod parts;
+mod sizes;
 
 use std::collections::BTreeMap;
 use std::sync::{LazyLock, Mutex};
@@ -21,6 +22,7 @@ pub use self::deparse::{default as default_text, formula as formula_text};
 use self::describe::Describer;
 pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub use self::parts::constraints;
+pub use self::sizes::Size;
 use crate::catalog::{Catalog, MAINTENANCE_DATABASE, Oid, Rights};
 use crate::configuration::Configuration;
 use crate::stop::Flow;
