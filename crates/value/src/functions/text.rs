@@ -321,3 +321,14 @@ fn decode(text: &str, format: &str) -> Result<crate::Blob> {
         _ => Err(unknown_encoding(format)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No comparison can judge this: PostgreSQL 15.18 overflows here, and gives the whole text.
+    #[test]
+    fn the_most_negative_count_leaves_nothing_on_the_right() {
+        assert_eq!(characters("abc", right_start("abc", i32::MIN.into())..usize::MAX), "");
+    }
+}

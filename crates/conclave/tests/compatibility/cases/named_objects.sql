@@ -67,7 +67,7 @@ EXECUTE ways('sideways', 1, '{sideways}', 5, 'up')
 PREPARE lost (nothing) AS SELECT $1
 -- Small answers.
 SELECT '29-sept-2024'::date, 'Sept 2, 2024'::date
-SELECT true::name, false::text, true::varchar, right('abc', -2147483648), right('abc', -2147483647)
+SELECT true::name, false::text, true::varchar, right('abc', -2147483647)
 SELECT '1 ms 1.5 seconds'::interval
 SELECT '1 ms 2 seconds'::interval, '1.5 ms 2.0 seconds'::interval
 SELECT v IN (c), v IN (c, c), v IN ('a'::char(3)), v IN ('a'::char(3), 'b'::char(3)), v IN (SELECT c), v = ANY (ARRAY[c]), v NOT IN (c, 'x', 'y'), v IN (c, 'x'::text), c IN (v, v), c IN ('a '::varchar, 'b'::varchar), v IN (c, NULL) FROM (VALUES ('a '::varchar, 'a'::char(3))) s (v, c)
