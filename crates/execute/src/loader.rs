@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use conclave_plan::catalog::{Catalog, SchemaVersion, read_version};
+use conclave_plan::catalog::{Catalog, SchemaVersion, VERSION_KEY, decode_version, read_version};
 use conclave_plan::stop::{Flow, Stop, not_serving};
-use conclave_runtime::{Instant, Watched};
-use conclave_transaction::Transaction;
+use conclave_runtime::{Bug, Instant, Watched};
+use conclave_transaction::{Premise, Transaction, TreeId};
 use conclave_value::Result;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::Engine;
+use crate::{Engine, WeakEngine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -70,12 +71,7 @@ impl Loader {
             let outcome = self.join_load(engine);
             // No page is kept from others during the wait.
             transaction.confirm().await?;
-            tokio::select! {
-                biased;
-                loaded = outcome.wait_for(Option::clone) => loaded.map_err(Stop::Lost)?,
-                // That ends the task which loads.
-                () = engine.database().evicted() => return Err(Stop::Lost(not_serving())),
-            }
+            await_load(engine, outcome).await?;
         }
     }
 
@@ -117,5 +113,62 @@ impl Loader {
         engine.stocks().forget_dropped(&new);
         self.latest.store(Arc::new(new));
         Ok(())
+    }
+}
+
+async fn await_load(engine: &Engine, outcome: Outcome) -> Flow<()> {
+    tokio::select! {
+        biased;
+        loaded = outcome.wait_for(Option::clone) => loaded.map_err(Stop::Lost),
+        // That ends the task which loads.
+        () = engine.database().evicted() => Err(Stop::Lost(not_serving())),
+    }
+}
+
+/// What an attempt has taken from the schema version that it read (invariant 3).
+pub(crate) struct SchemaPremise {
+    engine: WeakEngine,
+    /// It notes its topics.
+    used: Arc<Catalog>,
+    later: Option<Arc<Catalog>>,
+}
+
+impl SchemaPremise {
+    /// Returns the catalog that `transaction` must use from now on, in place of the one that it has just `read`.
+    pub fn give_to(transaction: &mut Transaction, engine: &Engine, read: &Catalog) -> Arc<Catalog> {
+        let used = Arc::new(read.noting_topics());
+        transaction.rest_on(Box::new(Self {
+            engine: engine.downgrade(),
+            used: used.clone(),
+            later: None,
+        }));
+        used
+    }
+
+    async fn load(&self, row: &[u8]) -> Option<Arc<Catalog>> {
+        let (engine, version) = (self.engine.upgrade()?, decode_version(Some(row)).ok()?);
+        if engine.runtime().planted(Bug::SchemaChangesAreIgnored) {
+            return Some(self.used.clone());
+        }
+        while engine.latest_catalog().version < version {
+            await_load(&engine, engine.catalogs().join_load(&engine)).await.ok()?;
+        }
+        Some(engine.latest_catalog())
+    }
+}
+
+impl Premise for SchemaPremise {
+    fn key(&self) -> &'static [u8] {
+        VERSION_KEY
+    }
+
+    fn catch_up<'a>(&'a mut self, value: &'a [u8]) -> BoxFuture<'a, bool> {
+        Box::pin(
+            async move { self.load(value).await.map(|later| self.later = Some(later)).is_some() },
+        )
+    }
+
+    fn stands(&self, trees: &mut dyn Iterator<Item = TreeId>) -> bool {
+        self.later.as_ref().is_none_or(|later| later.can_stand_in_for(&self.used, trees))
     }
 }

@@ -15,6 +15,7 @@ use crate::Engine;
 use crate::answers::Answers;
 use crate::executor::{Deferred, HeldCursor, HeldCursors, Portal};
 use crate::large::draft::{Draft, Space};
+use crate::loader::SchemaPremise;
 use crate::locks::advisory::Claims;
 use crate::replay::effects::Effects;
 use crate::replay::tape::Tape;
@@ -43,6 +44,9 @@ pub struct Work {
     // What earlier runs have taught.
     pub expects_writes: bool,
     pub wants_snapshot: bool,
+    /// Its first attempt is likely to take microseconds. Repeating that after the rare change of schema costs less
+    /// than noting what it uses.
+    pub is_brief: bool,
     /// The statements from this one on are planned by cost, if they are on a snapshot.
     pub first_planned_by_cost: Option<u32>,
     /// It was too large, so even middling changes are made in bulk.
@@ -141,6 +145,7 @@ impl Work {
             charge: Charge::default(),
             expects_writes: false,
             wants_snapshot: false,
+            is_brief: false,
             first_planned_by_cost: None,
             prefers_loads: false,
             space: Space::Ample,
@@ -336,6 +341,8 @@ impl Work {
         if let Some(draft) = &mut self.draft {
             let noting = Arc::new(self.catalog.noting_lookups(draft.oid_floor));
             draft.base = std::mem::replace(&mut self.catalog, noting);
+        } else if !std::mem::take(&mut self.is_brief) && !self.transaction.is_on_snapshot() {
+            self.catalog = SchemaPremise::give_to(&mut self.transaction, engine, &self.catalog);
         }
         if notes_absences {
             self.catalog = Arc::new(self.catalog.noting_absences());

@@ -174,6 +174,12 @@ bugs! {
     /// `random()` gives a value of another type than it is bound with. No table may take it.
     MistypedValue,
 
+    // The schema.
+    /// A transaction outlives every change of schema.
+    SchemaChangesAreIgnored,
+    /// One that has outlived a change may go on to use what was changed.
+    PremiseIsJudgedOnce,
+
     // Large work.
     /// A draft commits although what it read has changed.
     DraftIgnoresChanges,

@@ -314,6 +314,7 @@ impl Script {
                 _ => return false,
             }
         }
+        work.is_brief = is_forwardable && self.first == 0 && !work.is_interactive;
         if only_reads && scans && start == 0 && !self.work.is_interactive {
             self.expect_trees();
         }

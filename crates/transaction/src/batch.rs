@@ -26,7 +26,7 @@ const COLD_READS_AT_ONCE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Assumption {
-    tree: TreeId,
+    pub tree: TreeId,
     key: KeyBuffer,
     fact: Fact,
     /// A generation whose runs are known to agree, if it is not `NONE`.
@@ -94,6 +94,7 @@ impl Transaction {
     /// Appends a batch's reads for [`Self::import`], and its writes if it is to be committed.
     pub async fn export(&mut self, with_writes: bool, output: &mut Vec<u8>) -> Result<()> {
         assert!(self.is_batch(), "invariant 1: a scan cannot be exported");
+        self.require_premise()?;
         self.let_go();
         self.ask_runs().await?;
         let read = Vec::from_iter(self.attempt.proposal.reads.as_assumptions());

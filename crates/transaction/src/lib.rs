@@ -30,7 +30,8 @@
 //! 1. **A transaction takes effect at one instant**: when it holds the latches, and so the global locks,
 //!    of all its leaves, and finds its reads unchanged. That instant lies between its start and its
 //!    answer, which makes the history strictly serializable. Reads are compared by value, so a
-//!    change to a neighbouring row, or a split, is no conflict. (`commit`, `reads`)
+//!    change to a neighbouring row, or a split, is no conflict. Nor is a change of its [`Premise`] that the layer
+//!    above finds harmless. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member since the transaction began and since all that it saw came
 //!    into this cache: its own redo write proves both, and a reader asks the vote disks. A caller
@@ -111,7 +112,7 @@ pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
 pub use snapshot::Bequest;
 pub use stream::{Attachment, LoggedCommit, commits_of};
-pub use transaction::Transaction;
+pub use transaction::{Premise, Transaction};
 pub use writes::Savepoint;
 
 /// The longest key. It leaves room for the marks that an overflow value's pieces add to it.

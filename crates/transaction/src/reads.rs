@@ -115,6 +115,24 @@ impl ReadSet {
         self.points.last_mut().expect("there is a point").is_any_value = true;
     }
 
+    /// The first lookup of the same key as the latest, if that found something else.
+    pub fn contradicted_by_last(&self) -> Option<usize> {
+        let (last, place) =
+            (self.points.len() - 1, |at: usize| (self.points[at].tree, self.point_rows.row(at).0));
+        (0..last)
+            .find(|&at| place(at) == place(last))
+            .filter(|&at| self.value(at) != self.value(last))
+    }
+
+    /// Has the latest lookup take the place of an `earlier` one.
+    pub fn replace_by_last(&mut self, earlier: usize) {
+        self.points.swap_remove(earlier);
+        let (rows, last) = (std::mem::take(&mut self.point_rows), self.points.len());
+        for (key, value) in (0..last).map(|at| rows.row(if at == earlier { last } else { at })) {
+            self.point_rows.push(key, value);
+        }
+    }
+
     fn admits(&self, index: usize, now: Option<&[u8]>) -> bool {
         now == self.value(index) || (self.points[index].is_any_value && now.is_some())
     }

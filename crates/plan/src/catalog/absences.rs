@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Exclusion, Object, ObjectKey, Oid, is_temporary, schema_name};
+use super::{Catalog, Exclusion, Object, ObjectKey, Oid, Topic, is_temporary, schema_name};
 
 /// Whoever misses more names is taken to have listed them all.
 pub const ABSENCES_MAX: usize = 64;
@@ -58,7 +58,7 @@ impl Catalog {
 
     #[cold]
     pub(super) fn note_missing(&self, key: &str) {
-        if self.absences.is_some() || self.witness.is_some() {
+        if self.absences.is_some() || self.notes_topics() {
             Absence::of(key).into_iter().for_each(|it| self.note_absence(it));
         }
     }
@@ -95,10 +95,12 @@ impl Catalog {
 
     /// Must precede any answer that tells which relations there are, or what they are like.
     pub fn note_all_absent(&self) {
+        self.note_topic(|| Topic::LISTING);
         self.note_absence(Absence::ALL);
     }
 
     pub(super) fn note_absence(&self, absence: Absence) {
+        self.note_topic(|| Topic::ABSENCES);
         self.witness.iter().for_each(|it| _ = it.lock().absences.insert(absence));
         self.note_in_run(absence);
     }

@@ -1,7 +1,7 @@
 //! What a plan or a program was made from, so that it outlives changes to anything else.
 //!
 //! Nobody lists the dependencies. The catalog itself notes what it is asked, and has no other way
-//! to its contents than the two functions here.
+//! to its contents than the functions here.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use super::versions::{Topic, Topics};
 use super::{Absence, Catalog, Contents, Named, SearchPath};
 
 /// The lookups that something was made from, with their answers.
@@ -17,6 +18,7 @@ pub struct Basis {
     names: BTreeMap<String, Option<Arc<Named>>>,
     /// The relations that were missed, which each use misses again.
     pub(super) absences: BTreeSet<Absence>,
+    pub(super) topics: Topics,
     /// There was no lookup but by name.
     is_complete: bool,
     /// Absent if it has a search path of its own, to which only `temporary_schema` is added.
@@ -32,6 +34,9 @@ impl Basis {
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
         if catalog.lookups.is_some() || catalog.notes_absences() {
             self.note_in(catalog);
+        }
+        if catalog.notes_topics() {
+            catalog.note_topics(self.topics.iter());
         }
         let has_path = match &self.path {
             Some(path) => *path == catalog.path,
@@ -110,9 +115,32 @@ impl Catalog {
         found.map(|named| &**named)
     }
 
-    /// For any lookup but by name. What is derived from it holds in this version only.
+    /// For a lookup whose answer any change of an object may alter.
     #[inline]
     pub(super) fn whole(&self) -> &Contents {
+        self.part(|| Topic::LISTING)
+    }
+
+    /// For one whose answer changes only with the version of `topic`.
+    #[inline]
+    pub(super) fn part(&self, topic: impl FnOnce() -> Topic) -> &Contents {
+        self.note_topic(topic);
+        self.without_topic()
+    }
+
+    /// For one by an identifier. The caller must note the name of what is found.
+    #[inline]
+    pub(super) fn by_id<T>(&self, find: impl FnOnce(&Contents) -> Option<&T>) -> Option<&T> {
+        let found = find(self.without_topic());
+        if found.is_none() {
+            self.note_topic(|| Topic::LISTING);
+        }
+        found
+    }
+
+    /// Behind any lookup but by name. What is derived from it holds in this version only.
+    #[inline]
+    pub(super) fn without_topic(&self) -> &Contents {
         if let Some(witness) = &self.witness {
             witness.lock().is_complete = false;
         }

@@ -60,11 +60,11 @@ impl Catalog {
             matches!(it, Object::Role(_) | Object::Database(_) | Object::Defaults(_))
         };
         catalog.is_private = true;
-        catalog.contents = Contents { last_oid: self.contents.last_oid, ..Contents::default() };
+        let mut contents = Contents { last_oid: self.contents.last_oid, ..Contents::default() };
         for object in all.values().filter(is_shared) {
-            catalog.contents.set(object.key(), Some(object.clone()));
+            contents.set(object.key(), Some(object.clone()));
         }
-        catalog.contents.hidden = Some(all);
+        catalog.contents = Arc::new(Contents { hidden: Some(all), ..contents });
         catalog
     }
 

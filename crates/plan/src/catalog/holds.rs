@@ -101,32 +101,33 @@ impl Announcement {
     }
 }
 
+/// These note no topic, since a hold or an announcement raises the versions of all that it concerns.
 impl Catalog {
     pub fn hold_on(&self, target: impl Into<HoldTarget>) -> Option<Hold> {
-        self.whole().holds.get(&target.into()).copied()
+        self.without_topic().holds.get(&target.into()).copied()
     }
 
     #[inline]
     pub fn has_holds(&self) -> bool {
-        !self.whole().holds.is_empty()
+        !self.without_topic().holds.is_empty()
     }
 
     pub fn holds(&self) -> impl Iterator<Item = &Hold> {
-        self.whole().holds.values()
+        self.without_topic().holds.values()
     }
 
     pub fn announcement_of(&self, holder: Holder) -> Option<&Arc<Announcement>> {
-        self.whole().announcements.get(&holder.token)
+        self.without_topic().announcements.get(&holder.token)
     }
 
     pub fn announcements(&self) -> impl Iterator<Item = &Arc<Announcement>> {
-        self.whole().announcements.values()
+        self.without_topic().announcements.values()
     }
 
     /// Whether some draft minds which names are missed.
     #[inline]
     pub fn expects_newcomers(&self) -> bool {
-        !self.whole().announcements.is_empty()
+        !self.without_topic().announcements.is_empty()
             || (self.has_holds() && self.holds().any(Hold::is_on_a_name))
     }
 }

@@ -1,6 +1,7 @@
 //! What every change of the catalog must meet, whichever statement makes it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use conclave_value::Result;
 
@@ -72,7 +73,8 @@ impl Catalog {
     /// The same catalog, which will never give an identifier that `draft` has given.
     pub fn after_oids_of(&self, draft: &Self) -> Self {
         let mut catalog = self.with_path(self.path.clone());
-        catalog.contents.last_oid = self.contents.last_oid.max(draft.contents.last_oid);
+        Arc::make_mut(&mut catalog.contents).last_oid =
+            self.contents.last_oid.max(draft.contents.last_oid);
         catalog
     }
 }
@@ -91,8 +93,6 @@ fn require_distinct_constraints(table: &Table) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::catalog::{Grants, Oid, Schema};
 

@@ -8,7 +8,7 @@ use conclave_types::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid};
+use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Topic};
 
 /// A draft that has lost its identifiers leaves others so many times as many as they took meanwhile,
 /// within these limits. Those that they do not take are never given.
@@ -39,6 +39,7 @@ impl Catalog {
 
     #[inline]
     pub fn note_name(&self, name: &str) {
+        self.note_topic(|| Topic::name(name));
         if let Some(lookups) = &self.lookups {
             let names = &mut lookups.lock().names;
             if !names.contains(name) {

@@ -15,6 +15,7 @@ mod objects;
 mod rights;
 mod store;
 mod table;
+mod versions;
 
 use std::sync::Arc;
 
@@ -33,9 +34,10 @@ pub use objects::*;
 use parking_lot::Mutex;
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
-pub use store::{read_hold, read_version, write_change};
+pub use store::{VERSION_KEY, decode_version, read_hold, read_version, write_change};
 pub use table::*;
 
+use self::versions::{Topic, Versions};
 use crate::routine::Program;
 use crate::stop::fail;
 use crate::system::Description;
@@ -60,13 +62,14 @@ pub struct Catalog {
     pub changes: rpds::ListSync<String>,
     /// The name of the object of each change that is not committed, the latest first.
     changed_names: rpds::ListSync<String>,
-    contents: Contents,
+    contents: Arc<Contents>,
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
     lookups: lookups::Noted,
     /// A draft leaves the identifiers up to this to others, if they have taken its own before.
     oid_floor: Oid,
     absences: absences::Noted,
+    topics: versions::Noted,
 }
 
 #[derive(Clone, Default)]
@@ -76,6 +79,7 @@ struct Contents {
     last_oid: Oid,
     /// In the maintenance database, the objects of the real one.
     hidden: Option<Map<ObjectKey, Object>>,
+    versions: Versions,
 
     // The rest is derived from the objects.
     names: HashMap<String, Arc<Named>>,
@@ -256,6 +260,7 @@ impl Contents {
     fn edit(&mut self, name: &str, change: impl FnOnce(&mut Named)) {
         let mut named = self.names.get(name).map_or_else(Named::default, |it| Named::clone(it));
         change(&mut named);
+        self.versions.raise(Topic::name(name));
         match &named {
             Named { relation: None, indexed: None, overloads, referrers }
                 if overloads.is_empty() && referrers.is_empty() =>
@@ -293,8 +298,9 @@ impl Catalog {
         }
         object.iter().for_each(|new| self.note_object(new));
         let oids = object.iter().flat_map(Object::oids);
-        changed.contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
-        changed.contents.set(key, object);
+        let contents = Arc::make_mut(&mut changed.contents);
+        contents.last_oid = oids.fold(self.contents.last_oid, Oid::max);
+        contents.set(key, object);
         changed
     }
 
@@ -305,11 +311,16 @@ impl Catalog {
     }
 
     pub fn with_path(&self, path: SearchPath) -> Self {
+        // A witness will not see what the other is asked.
+        if self.witness.is_some() {
+            self.whole();
+        }
         Self {
             path,
             changes: self.changes.clone(),
             changed_names: self.changed_names.clone(),
-            contents: self.whole().clone(),
+            contents: self.contents.clone(),
+            topics: self.topics.clone(),
             witness: None,
             lookups: self.lookups.clone(),
             absences: self.absences.clone(),
@@ -330,12 +341,17 @@ impl Catalog {
     }
 
     pub fn object(&self, key: &ObjectKey) -> Option<&Object> {
-        self.whole().objects.get(key).inspect(|it| self.note_object(it))
+        let contents = match key {
+            ObjectKey::Relation(name) => self.part(|| Topic::name(name)),
+            ObjectKey::Role(name) => self.part(|| Topic::role(name)),
+            _ => self.whole(),
+        };
+        contents.objects.get(key).inspect(|it| self.note_object(it))
     }
 
     /// The object that has this identifier, or a part that has.
     pub fn owner_of(&self, oid: Oid) -> Option<&Object> {
-        self.object(self.whole().oids.get(&(oid - oid % OID_STRIDE))?)
+        self.object(self.by_id(|it| it.oids.get(&(oid - oid % OID_STRIDE)))?)
     }
 
     /// Those on an object or a part, on its columns, and on what goes with it.
@@ -423,7 +439,7 @@ impl Catalog {
     }
 
     pub fn sequence_by_id(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
-        self.whole().sequences.get(&id).inspect(|it| self.note_name(&it.name))
+        self.by_id(|it| it.sequences.get(&id)).inspect(|it| self.note_name(&it.name))
     }
 
     /// In no order. A draft does not depend on the answer, but only on those that it goes on to use.
@@ -473,7 +489,7 @@ impl Catalog {
     }
 
     pub fn routine(&self, id: RoutineId) -> Option<&Arc<Routine>> {
-        match &self.whole().routines.get(&id)?.subject {
+        match &self.by_id(|it| it.routines.get(&id))?.subject {
             Subject::Routine(routine) => Some(routine).inspect(|it| self.note_name(&it.name)),
             Subject::Trigger(table, at) => self.trigger_function(&table.triggers[*at].function),
             Subject::Condition(..) => None,
@@ -482,7 +498,7 @@ impl Catalog {
 
     /// The routine's compiled form, which is made when it is first wanted.
     pub fn program(&self, id: RoutineId) -> Result<Arc<Program>> {
-        let Some(compiled) = self.whole().routines.get(&id) else {
+        let Some(compiled) = self.by_id(|it| it.routines.get(&id)) else {
             fail!(UNDEFINED_FUNCTION, "a routine was dropped by the statement that calls it");
         };
         self.note_name(match &compiled.subject {
@@ -506,7 +522,7 @@ impl Catalog {
 
     pub fn role(&self, name: &str) -> Option<&Arc<Role>> {
         self.note_role(name);
-        self.whole().roles.get(name)
+        self.part(|| Topic::role(name)).roles.get(name)
     }
 
     pub fn role_count(&self) -> usize {

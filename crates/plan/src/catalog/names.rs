@@ -294,7 +294,7 @@ impl Catalog {
         let (dropped, live): (Vec<_>, Vec<_>) = columns.iter().partition(|it| it.is_dropped);
         let types = dropped.into_iter().chain(live).map(|column| column.declared.base);
         for object in types.filter_map(Type::user).map(|user| Object::Type(Type::User(user))) {
-            catalog.contents.set(object.key(), Some(object));
+            Arc::make_mut(&mut catalog.contents).set(object.key(), Some(object));
         }
         catalog
     }

@@ -21,12 +21,13 @@ use conclave_types::codec;
 
 use super::{
     Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion,
+    Topic, Versions,
 };
 use crate::stop::{Flow, error, fail};
 
 /// In 7, stored text gave a built-in function the schema of a user's function of the same name.
 const FORMAT: u8 = 8;
-const VERSION_KEY: &[u8] = &[0];
+pub const VERSION_KEY: &[u8] = &[0];
 const OBJECT_PREFIX: u8 = 1;
 const CHANGE_PREFIX: u8 = 2;
 const TRANSIENT_PREFIX: u8 = 4;
@@ -57,7 +58,12 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
 }
 
 pub async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> {
-    match transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await? {
+    decode_version(transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?)
+}
+
+#[inline]
+pub fn decode_version(row: Option<&[u8]>) -> Flow<SchemaVersion> {
+    match row {
         None => Ok(SchemaVersion::default()),
         Some([FORMAT, rest @ ..])
             if let Some((version, [_, _, _, _])) = rest.split_first_chunk() =>
@@ -94,7 +100,9 @@ impl Catalog {
             && version.0.checked_sub(self.version.0).is_some_and(|gap| gap <= LOGGED_CHANGES);
         let mut contents = match is_logged {
             true => self.read_changes(transaction, version).await?,
-            false => read_all(transaction).await?,
+            false => {
+                Contents { versions: Versions::all_at(version), ..read_all(transaction).await? }
+            }
         };
         let head = transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?;
         contents.last_oid =
@@ -106,7 +114,8 @@ impl Catalog {
             path: None,
             changes: Default::default(),
             changed_names: Default::default(),
-            contents,
+            contents: Arc::new(contents),
+            topics: None,
             witness: None,
             lookups: None,
             oid_floor: 0,
@@ -121,13 +130,15 @@ impl Catalog {
     ) -> Flow<Contents> {
         let [low, high] = [self.version, version].map(|version| change_key(version.next().0));
         let cursor = Cursor::new(TreeId::ROOT, &low, Some(&high), Direction::Forward, Intent::Read);
-        let (mut changed, mut contents) = (BTreeSet::new(), self.contents.clone());
+        let (mut changed, mut contents) = (BTreeSet::new(), Contents::clone(&self.contents));
         scan(transaction, cursor, |_, value| decode(value).map(|key| _ = changed.insert(key)))
             .await?;
+        let mut changes = Vec::new();
         for key in changed {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
-            contents.set(key, value.map(decode_object).transpose()?);
+            changes.push((key, value.map(decode_object).transpose()?));
         }
+        contents.advance(version, changes);
         Ok(contents)
     }
 }
@@ -165,6 +176,8 @@ pub async fn write_change(
     catalog: &Catalog,
     mut edit: Edit,
 ) -> Flow<Catalog> {
+    // Even one that is refused or rolled back has told its client something.
+    catalog.note_topic(|| Topic::LISTING);
     if let Edit::Put(object) = &mut edit {
         give_oids(catalog, object)?;
         prepare(object)?;

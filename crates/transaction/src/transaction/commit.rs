@@ -32,7 +32,7 @@ impl Transaction {
         self.note_activity();
         if !self.attempt.unconfirmed {
             self.let_go();
-            return Ok(());
+            return self.require_premise();
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
         let validated = match self.is_on_snapshot() {
@@ -162,6 +162,8 @@ impl Transaction {
     /// Offers the proposal to the committer, and waits out each obstacle that it meets.
     async fn propose(&mut self, goal: Goal) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
+        self.require_premise()?;
+        let mut renewals = 0..Self::RENEWALS_MAX;
         let is_batch = !self.attempt.proposal.assumptions.is_empty();
         if is_batch {
             Box::pin(self.settle_assumptions()).await?;
@@ -194,6 +196,8 @@ impl Transaction {
                     this.let_go();
                     return Ok(validated);
                 }
+                Err(Obstacle::Changed(TreeId::ROOT))
+                    if renewals.next().is_some() && Box::pin(this.renew_premise()).await? => {}
                 Err(Obstacle::Changed(tree)) => {
                     this.attempt.changed_tree = Some(tree);
                     return Err(Error::Conflict);

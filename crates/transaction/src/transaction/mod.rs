@@ -3,6 +3,7 @@
 
 mod commit;
 mod prefetch;
+mod premise;
 mod queueing;
 mod restart;
 mod snapshot;
@@ -17,6 +18,7 @@ use conclave_types::{HashMap, Member};
 use futures::FutureExt;
 use smallvec::SmallVec;
 
+pub use self::premise::Premise;
 use self::queueing::Courtesy;
 use crate::access_set::Landmarks;
 use crate::cold::Entry;
@@ -32,8 +34,9 @@ use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
 use crate::turns::Turn;
 use crate::writes::Savepoint;
-use crate::{Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED};
-use crate::{Result, fresh};
+use crate::{
+    Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED, Result, fresh,
+};
 
 /// A strictly serializable transaction. Dropping it rolls it back.
 pub struct Transaction {
@@ -72,6 +75,7 @@ pub(crate) struct Attempt {
     pub proposal: Proposal,
     pub snapshot: Option<Arc<Snapshot>>,
     pub read_ahead: ReadAhead,
+    premise: Option<Box<dyn Premise>>,
     pub draft: Option<Box<Draft>>,
     /// Whether anything was read since the last `confirm`.
     pub unconfirmed: bool,

@@ -11,6 +11,7 @@ mod rebuilds;
 mod reruns;
 mod shortcuts;
 mod space;
+mod table_versions;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,204 @@
+//! Each table's own schema version, and each name's and role's: that of the catalog in which it last changed.
+//!
+//! They are not stored. An instance works them out as it follows the log of changes, so they may be later than the
+//! truth, but never earlier. A catalog notes which [`Topic`]s it is asked about, and a lookup that names none counts as
+//! a listing. So a transaction need not mind a new schema version unless one of its own topics has it too.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash};
+use std::sync::Arc;
+
+use conclave_transaction::TreeId;
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
+
+use super::{Catalog, Contents, Exclusion, HashMap, HoldTarget, Object, ObjectKey, SchemaVersion};
+
+/// Dropped names keep their versions. Beyond so many in all, everything is taken to have changed, once.
+const VERSIONS_MAX: usize = 1 << 16;
+/// Whoever asks about more is taken to have asked about everything.
+const TOPICS_MAX: usize = 1 << 10;
+
+/// Something that has a version of its own, by its hash. Two that are taken for one only cost a conflict.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Topic(u64);
+
+impl Topic {
+    const EVERYTHING: Self = Self(0);
+    /// Which objects there are, and what they are like.
+    pub const LISTING: Self = Self(1);
+    /// Which drafts must hear of a name that is missed.
+    pub const ABSENCES: Self = Self(2);
+
+    fn of(subject: impl Hash) -> Self {
+        Self(FxBuildHasher.hash_one(subject))
+    }
+
+    /// All that it stands for, and the holds on that.
+    pub fn name(name: &str) -> Self {
+        Self::of(('n', name))
+    }
+
+    pub fn role(name: &str) -> Self {
+        Self::of(('r', name))
+    }
+
+    /// The table or sequence that has it, and the holds on that.
+    pub fn tree(tree: TreeId) -> Self {
+        Self::of(('t', tree))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Topics(BTreeSet<Topic>);
+
+pub(super) type Noted = Option<Arc<Mutex<Topics>>>;
+
+impl Topics {
+    fn add(&mut self, topics: impl Iterator<Item = Topic>) {
+        for topic in topics {
+            self.0.insert(if self.0.len() < TOPICS_MAX { topic } else { Topic::EVERYTHING });
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Topic> + Clone {
+        self.0.iter().copied()
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Versions {
+    /// That of every topic which is not listed.
+    floor: SchemaVersion,
+    listed: HashMap<Topic, SchemaVersion>,
+    /// Present while the committed changes up to it are being entered.
+    coming: Option<SchemaVersion>,
+}
+
+impl Versions {
+    pub fn all_at(floor: SchemaVersion) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    pub fn raise(&mut self, topic: Topic) {
+        match self.coming {
+            Some(version) if self.listed.size() >= VERSIONS_MAX => *self = Self::all_at(version),
+            Some(version) => self.listed.insert_mut(topic, version),
+            None => {}
+        }
+    }
+}
+
+fn trees_of(object: &Object) -> Vec<TreeId> {
+    match object {
+        Object::Table(table) => table.trees().collect(),
+        Object::Sequence(sequence) => vec![sequence.tree],
+        _ => Vec::new(),
+    }
+}
+
+impl Contents {
+    /// Enters the committed changes up to `version`. A hold that has come and gone counts, as its table may have
+    /// been patched meanwhile.
+    pub(super) fn advance(
+        &mut self,
+        version: SchemaVersion,
+        changes: Vec<(ObjectKey, Option<Object>)>,
+    ) {
+        self.versions.coming = Some(version);
+        let (mut held, mut has_newcomers) = (BTreeSet::new(), false);
+        for (key, new) in changes {
+            match &key {
+                ObjectKey::Hold(target) => match *target {
+                    HoldTarget::Table(tree) => _ = held.insert(tree),
+                    HoldTarget::Name(_) => has_newcomers |= new.is_some(),
+                    HoldTarget::Backup => {}
+                },
+                ObjectKey::Announcement(_) => {
+                    has_newcomers |= new.is_some() && !self.objects.contains_key(&key)
+                }
+                ObjectKey::Relation(name) => self.versions.raise(Topic::name(name)),
+                ObjectKey::Role(name) => self.versions.raise(Topic::role(name)),
+                _ => {}
+            }
+            if !key.is_transient() {
+                self.versions.raise(Topic::LISTING);
+            }
+            for tree in self.objects.get(&key).into_iter().chain(&new).flat_map(trees_of) {
+                self.versions.raise(Topic::tree(tree));
+            }
+            self.set(key, new);
+        }
+        if has_newcomers {
+            // From now on the name of a table that is held against readers counts as missed, too.
+            self.versions.raise(Topic::ABSENCES);
+            let barred = self.holds.values().filter(|hold| hold.excludes == Exclusion::Readers);
+            held.extend(barred.filter_map(|hold| hold.target.table()));
+        }
+        if !held.is_empty() {
+            self.raise_owners_of(&held);
+        }
+        self.versions.coming = None;
+    }
+
+    fn raise_owners_of(&mut self, held: &BTreeSet<TreeId>) {
+        for object in self.objects.values() {
+            let trees = trees_of(object);
+            if !trees.iter().any(|tree| held.contains(tree)) {
+                continue;
+            }
+            trees.into_iter().for_each(|tree| self.versions.raise(Topic::tree(tree)));
+            self.versions.raise(Topic::name(object.name()));
+            if let Object::Table(table) = object {
+                table.index_keys().for_each(|name| self.versions.raise(Topic::name(&name)));
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// The same catalog, but this one and those that are made from it note what they are asked about.
+    pub fn noting_topics(&self) -> Self {
+        Self { topics: Some(Arc::default()), ..self.with_path(self.path.clone()) }
+    }
+
+    #[inline]
+    pub(super) fn notes_topics(&self) -> bool {
+        self.topics.is_some() || self.witness.is_some()
+    }
+
+    #[inline]
+    pub(super) fn note_topic(&self, topic: impl FnOnce() -> Topic) {
+        if self.notes_topics() {
+            self.note_topics([topic()].into_iter());
+        }
+    }
+
+    pub(super) fn note_topics(&self, topics: impl Iterator<Item = Topic> + Clone) {
+        self.topics.iter().for_each(|noted| noted.lock().add(topics.clone()));
+        self.witness.iter().for_each(|basis| basis.lock().topics.add(topics.clone()));
+    }
+
+    pub(super) fn is_unchanged_since(&self, version: SchemaVersion, topic: Topic) -> bool {
+        assert!(
+            !self.is_private && self.version >= version,
+            "invariant 3: only a later committed catalog can tell"
+        );
+        let Versions { floor, listed, .. } = &self.contents.versions;
+        let own = if topic == Topic::EVERYTHING {
+            &self.version
+        } else {
+            listed.get(&topic).unwrap_or(floor)
+        };
+        *own <= version
+    }
+
+    /// Whether this catalog would have served a transaction just as the `earlier` one has, which notes its topics.
+    /// The transaction has used these `trees`.
+    pub fn can_stand_in_for(&self, earlier: &Self, trees: impl Iterator<Item = TreeId>) -> bool {
+        let noted = earlier.topics.as_ref().expect("it notes its topics").lock();
+        let mut last = None;
+        let trees = trees.filter(|&tree| last.replace(tree) != Some(tree)).map(Topic::tree);
+        noted.iter().chain(trees).all(|topic| self.is_unchanged_since(earlier.version, topic))
+    }
+}
