@@ -42,6 +42,7 @@
 //!     and only one command changes a directory at a time. (`series`, `folder`)
 
 mod base;
+mod contents;
 mod cursors;
 mod encrypted;
 mod folder;
@@ -62,10 +63,11 @@ use conclave_pages::PageId;
 use conclave_runs::RunId;
 use conclave_runtime::{Runtime, Task};
 
+pub use contents::{Contents, Conversion, PageStream};
 pub use encrypted::{Key, encrypt_if_empty, unlock};
 pub use folder::Folder;
 pub use manifest::Manifest;
-pub use rebuild::{Rebuild, verify};
+pub use rebuild::{Rebuild, verify, verify_contents};
 pub use restore::{Bookmark, restore};
 pub use series::Series;
 pub use service::{LargeWork, Refusal, Request, Service};

@@ -4,13 +4,16 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use conclave_pages::{PageCopy, PageId, Version};
+use conclave_pages::{Apply, PageCopy, PageId, Version};
 use conclave_runtime::Watched;
 use conclave_tree::Muster;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::part::{Kind, Reader};
 use crate::run::batches;
-use crate::{Error, Manifest, Progress, Result, Settings, Store, Tally, base};
+use crate::{
+    Contents, Error, Manifest, PageStream, Progress, Result, Settings, Store, Tally, base,
+};
 
 /// Reads all of a backup and rebuilds every page, as a restore would, but writes nothing.
 pub async fn verify(
@@ -19,32 +22,59 @@ pub async fn verify(
     settings: &Settings,
     progress: &Watched<Progress>,
 ) -> Result<()> {
+    verify_contents((&store, manifest).into(), settings, progress).await
+}
+
+/// The same for one that may be converted.
+pub async fn verify_contents(
+    contents: Contents<'_>,
+    settings: &Settings,
+    progress: &Watched<Progress>,
+) -> Result<()> {
+    let Contents { store, manifest, .. } = contents;
     let run_blocks = Tally { total: manifest.run_blocks(), ..Tally::default() };
-    progress.set(Progress { total_pages: manifest.page_count, run_blocks, ..Progress::default() });
+    progress.set(Progress {
+        total_pages: contents.page_count(),
+        run_blocks,
+        ..Progress::default()
+    });
     let files = store.list().await?;
     for piece in manifest.runs.iter().flat_map(|run| run.pieces(&files)) {
         for blocks in batches(piece.blocks.clone(), settings.batch_pages) {
-            piece.read(&*store, blocks.clone()).await?;
+            piece.read(&**store, blocks.clone()).await?;
             progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
         }
     }
     let report = |pages| progress.update(|progress| progress.done_pages = pages);
-    read_through(&store, manifest, settings, report).await
+    read_through(contents, settings, report).await
 }
 
 /// Rebuilds every page, and now and then reports how many are done.
 pub(crate) async fn read_through(
-    store: &Arc<dyn Store>,
-    manifest: &Manifest,
+    contents: Contents<'_>,
     settings: &Settings,
     report: impl Fn(u64),
 ) -> Result<()> {
-    let mut rebuild = Rebuild::start(store, manifest, PageId(0), settings).await?;
-    while let Some(last) = rebuild.next_pages(settings.batch_pages).await?.last() {
+    let mut pages = contents.pages_from(PageId(0), settings);
+    while let Some(last) = next_batch(&mut pages, settings).await?.last() {
         report(last.page().0 + 1);
     }
-    report(manifest.page_count);
+    report(contents.page_count());
     Ok(())
+}
+
+/// It is empty at the end.
+pub(crate) async fn next_batch(
+    pages: &mut PageStream<'_>,
+    settings: &Settings,
+) -> Result<Vec<PageCopy>> {
+    let mut batch = Vec::new();
+    while (batch.len() as u64) < settings.batch_pages
+        && let Some(page) = pages.try_next().await?
+    {
+        batch.push(page);
+    }
+    Ok(batch)
 }
 
 /// Gives the pages as they were at the backup's instant, in order, leaving out the blank ones.
@@ -54,7 +84,9 @@ pub struct Rebuild {
     heads: BinaryHeap<Reverse<(PageId, Version, usize)>>,
     first: PageId,
     page_count: u64,
-    muster: Muster,
+    apply: Apply,
+    /// Absent for trees of another format.
+    muster: Option<Muster>,
 }
 
 impl Rebuild {
@@ -70,11 +102,27 @@ impl Rebuild {
         let mut prelude = Self::open(store, manifest, PageId(0), settings).await?;
         let end = first.min(Muster::FIRST_SKIPPABLE);
         prelude.next_pages_before(end, u64::MAX).await?;
-        let mut muster = std::mem::take(&mut prelude.muster);
+        let mut muster = prelude.muster.take().unwrap_or_default();
         drop(prelude);
         muster.reach(end).map_err(Error::MissingPage)?;
         muster.skip_to(first);
-        Ok(Self { muster, ..Self::open(store, manifest, first, settings).await? })
+        Ok(Self { muster: Some(muster), ..Self::open(store, manifest, first, settings).await? })
+    }
+
+    /// For a backup whose trees have an earlier format, the changes of which `apply` knows.
+    pub async fn start_with(
+        apply: Apply,
+        (store, manifest): (&Arc<dyn Store>, &Manifest),
+        settings: &Settings,
+    ) -> Result<Self> {
+        Ok(Self { apply, muster: None, ..Self::open(store, manifest, PageId(0), settings).await? })
+    }
+
+    pub fn into_stream(self) -> PageStream<'static> {
+        let next = |mut rebuild: Self| async move {
+            Ok(rebuild.next_pages(1).await?.pop().map(|page| (page, rebuild)))
+        };
+        stream::try_unfold(self, next).fuse().boxed()
     }
 
     async fn open(
@@ -88,8 +136,9 @@ impl Rebuild {
         let redo_bytes = settings.read_ahead_bytes / redo.len().max(1);
         let redo = redo.into_iter().map(|it| Reader::new(store.clone(), [it].into(), redo_bytes));
         let readers = redo.chain(base::readers(store, pages, settings.read_ahead_bytes)).collect();
-        let (page_count, muster) = (manifest.page_count, Muster::default());
-        let mut rebuild = Self { readers, heads: BinaryHeap::new(), first, page_count, muster };
+        let (page_count, muster) = (manifest.page_count, Some(Muster::default()));
+        let (heads, apply) = (BinaryHeap::new(), conclave_tree::apply);
+        let mut rebuild = Self { readers, heads, first, page_count, apply, muster };
         for index in 0..rebuild.readers.len() {
             rebuild.readers[index].fill().await?;
             rebuild.enter(index);
@@ -101,7 +150,7 @@ impl Rebuild {
     pub async fn next_pages(&mut self, count: u64) -> Result<Vec<PageCopy>> {
         let pages = self.next_pages_before(PageId(u64::MAX), count).await?;
         if self.heads.is_empty() {
-            self.muster.finish().map_err(Error::MissingPage)?;
+            self.muster.as_mut().map_or(Ok(()), Muster::finish).map_err(Error::MissingPage)?;
         }
         Ok(pages)
     }
@@ -121,7 +170,10 @@ impl Rebuild {
                 let missing = copy.version().next();
                 return Err(Error::Damaged(format!("change {missing} of page {page} is missing")));
             }
-            self.muster.count(&copy).map_err(Error::MissingPage)?;
+            self.muster
+                .as_mut()
+                .map_or(Ok(()), |it| it.count(&copy))
+                .map_err(Error::MissingPage)?;
             pages.push(copy);
         }
         Ok(pages)
@@ -136,7 +188,7 @@ impl Rebuild {
             self.heads.pop();
             let reader = &mut self.readers[index];
             let change = reader.peek().expect("a head is a reader's next change");
-            copy.advance(conclave_tree::apply, &change);
+            copy.advance(self.apply, &change);
             latest = version;
             reader.skip(change.encoded.len());
             reader.fill().await?;

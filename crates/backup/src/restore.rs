@@ -12,8 +12,9 @@ use conclave_types::{BLOCK_SIZE, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use crate::rebuild::next_batch;
 use crate::run::{BLOCK, Piece, Run, batches};
-use crate::{Error, Manifest, Progress, Rebuild, Result, Settings, Store, Tally, outcome_of};
+use crate::{Contents, Error, Progress, Result, Settings, Tally, outcome_of};
 
 /// Exists from before the first page is restored until after the last.
 const BOOKMARK_FILE: &str = "db/restore";
@@ -59,11 +60,12 @@ impl Bookmark {
 /// refused unless `spare_bytes` of the disks remain free. It may be dropped at any point.
 pub async fn restore(
     runtime: &Runtime,
-    (store, manifest): (&Arc<dyn Store>, &Manifest),
+    contents: Contents<'_>,
     (group, spare_bytes): (&DiskGroup, u64),
     settings: &Settings,
     progress: &Watched<Progress>,
 ) -> Result<()> {
+    let manifest = contents.manifest;
     let (bookmark, file) = match Bookmark::find(group).await? {
         Some(bookmark) => {
             assert_eq!(
@@ -75,8 +77,8 @@ pub async fn restore(
             (bookmark, group.open_file(BOOKMARK_FILE).await?)
         }
         None => {
-            require_room(group, manifest, spare_bytes).await?;
-            let size = size_of_file(group, manifest.page_count);
+            require_room(group, contents, spare_bytes).await?;
+            let size = size_of_file(group, contents.page_count());
             Import::create(group, size).await?;
             let bookmark = Bookmark { backup: Some(manifest.id), ..Bookmark::default() };
             (bookmark, group.create(BOOKMARK_FILE, BLOCK, Options::database()).await?)
@@ -86,25 +88,24 @@ pub async fn restore(
     let found = manifest.runs[..bookmark.next_run].iter().map(|run| run.blocks).sum();
     progress.set(Progress {
         done_pages: bookmark.next_page.0,
-        total_pages: manifest.page_count,
+        total_pages: contents.page_count(),
         resumed_pages: bookmark.next_page.0,
         run_blocks: Tally { done: found, total: manifest.run_blocks(), found },
         ..Progress::default()
     });
-    let restore = Restore { runtime, store, manifest, group, settings, progress };
+    let restore = Restore { runtime, contents, group, settings, progress };
     let mut place = Place { bookmark, file, saved_at: runtime.now() };
     restore.write_runs(&mut place).await?;
     restore.write_pages(&mut place).await?;
     group.raise_stamp().await?;
     group.delete(BOOKMARK_FILE).await?;
-    progress.update(|progress| progress.done_pages = manifest.page_count);
+    progress.update(|progress| progress.done_pages = contents.page_count());
     Ok(())
 }
 
 struct Restore<'a> {
     runtime: &'a Runtime,
-    store: &'a Arc<dyn Store>,
-    manifest: &'a Manifest,
+    contents: Contents<'a>,
     group: &'a DiskGroup,
     settings: &'a Settings,
     progress: &'a Watched<Progress>,
@@ -127,8 +128,8 @@ impl Restore<'_> {
     }
 
     async fn write_runs(&self, place: &mut Place) -> Result<()> {
-        let files = self.store.list().await?;
-        let runs = self.manifest.runs[place.bookmark.next_run..].to_vec();
+        let files = self.contents.store.list().await?;
+        let runs = self.contents.manifest.runs[place.bookmark.next_run..].to_vec();
         let write = |run: Run| self.write_run(run, run.pieces(&files));
         let mut writes = stream::iter(runs).map(write).buffered(RUNS_AT_ONCE);
         while writes.try_next().await?.is_some() {
@@ -160,22 +161,20 @@ impl Restore<'_> {
     }
 
     async fn write_blocks(&self, file: &File, piece: &Piece, blocks: Range<u64>) -> Result<()> {
-        let bytes = piece.read(&**self.store, blocks.clone()).await?;
+        let bytes = piece.read(&**self.contents.store, blocks.clone()).await?;
         file.write(blocks.start * BLOCK, bytes, Priority::Read).await?;
         self.progress.update(|progress| progress.run_blocks.done += blocks.end - blocks.start);
         Ok(())
     }
 
     async fn write_pages(&self, place: &mut Place) -> Result<()> {
-        let Self { runtime, store, manifest, settings, .. } = *self;
+        let Self { runtime, contents, settings, .. } = *self;
         let import = Arc::new(Import::open(self.group).await?);
-        let mut rebuild =
-            Rebuild::start(store, manifest, place.bookmark.next_page, settings).await?;
+        let mut source = contents.pages_from(place.bookmark.next_page, settings);
         let mut writes = VecDeque::new();
         loop {
             while writes.len() < settings.writes {
-                let (pages, import) =
-                    (rebuild.next_pages(settings.batch_pages).await?, import.clone());
+                let (pages, import) = (next_batch(&mut source, settings).await?, import.clone());
                 let Some(next_page) = pages.last().map(|last| last.page().next()) else { break };
                 let write = async move { Ok(import.write(pages).await?) };
                 writes.push_back((next_page, runtime.spawn_owned(write)));
@@ -193,11 +192,12 @@ fn size_of_file(group: &DiskGroup, blocks: u64) -> u64 {
     (blocks * BLOCK).next_multiple_of(group.extent_size())
 }
 
-async fn require_room(group: &DiskGroup, manifest: &Manifest, spare_bytes: u64) -> Result<()> {
-    let files = manifest.runs.iter().map(|run| run.blocks).chain([manifest.page_count, 1]);
+async fn require_room(group: &DiskGroup, contents: Contents<'_>, spare_bytes: u64) -> Result<()> {
+    let files =
+        contents.manifest.runs.iter().map(|run| run.blocks).chain([contents.page_count(), 1]);
     let size: u64 = files.map(|blocks| size_of_file(group, blocks)).sum();
     let free = group.status().await?.free_bytes();
-    let witness = Import::witness_bytes(group, size_of_file(group, manifest.page_count));
+    let witness = Import::witness_bytes(group, size_of_file(group, contents.page_count()));
     let needed = size * u64::from(Options::database().copies) + witness + spare_bytes;
     if needed > free { Err(Error::NoRoom { needed, free }) } else { Ok(()) }
 }

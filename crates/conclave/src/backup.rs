@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use conclave_backup::{
     Folder, Key, Manifest, Progress, Series, Settings, Store, encrypt_if_empty, unlock,
 };
@@ -26,7 +27,8 @@ const THREADS: usize = 4;
 
 #[derive(clap::Args)]
 struct Place {
-    /// The backup's directory.
+    /// The backup's directory, on this machine.
+    #[arg(value_parser = PathBufValueParser::new().try_map(refuse_url))]
     path: PathBuf,
     /// Encrypt, or decrypt, with the key in this file: 64 hexadecimal digits, such as
     /// `openssl rand -hex 32` prints.
@@ -35,6 +37,23 @@ struct Place {
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
+}
+
+/// As a path it would name a directory here, and the backup would be lost with this machine.
+fn refuse_url(path: PathBuf) -> Result<PathBuf, String> {
+    let text = path.to_string_lossy();
+    // A colon before a digit is rather that of a time of day.
+    let names_a_place = text.split_once(':').is_some_and(|(before, after)| {
+        !before.contains('/') && !after.starts_with(|it: char| it.is_ascii_digit())
+    });
+    match names_a_place || text.contains("://") {
+        true => Err(format!(
+            "backups are kept only in directories, and this looks like a URL or another host; mount \
+             that storage, or copy the directory there. If a local name has a colon, write ./{}",
+            path.components().collect::<PathBuf>().display()
+        )),
+        false => Ok(path),
+    }
 }
 
 #[derive(clap::Args)]
@@ -89,6 +108,7 @@ pub fn back_up(
         let store = unlock(folder, key).await?;
         let manifest =
             conclave_backup::take(runtime, cluster, store.clone(), &settings, progress).await?;
+        conclave_instance::backup::require_catalog((&store, &manifest).into(), &settings).await?;
         if let Some(count) = keep {
             Series::read_after(&*store, &manifest).await?.keep_latest(&store, count.get()).await?;
         }
@@ -157,7 +177,7 @@ impl Choice {
 pub fn verify(choice: &Choice) -> Result<()> {
     choice.place.run(("verify", "Verified"), async |_, progress| {
         let (store, manifest) = choice.open().await?;
-        conclave_backup::verify(store, &manifest, &Settings::default(), progress).await?;
+        conclave_instance::backup::verify((&store, &manifest).into(), progress).await?;
         Ok(manifest)
     })
 }

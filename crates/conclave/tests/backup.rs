@@ -51,6 +51,24 @@ fn outcome_of(cluster: &Testbed, arguments: &[&str]) -> Result<(), String> {
 }
 
 #[test]
+fn a_url_is_never_taken_for_a_directory() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
+    let place = tempfile::tempdir().unwrap();
+    let run = |arguments| cluster.command(arguments).current_dir(&place).output().unwrap();
+    for command in ["backup", "backups", "verify-backup", "restore"] {
+        for url in ["s3://ledger/daily", "s3:/ledger", "file:///backups", "me@vault:ledger"] {
+            let output = run([command, url]);
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.code() == Some(2) && said.contains("URL"), "{url}: {said}");
+        }
+    }
+    assert!(files_in(place.path()).is_empty());
+    for path in ["./s3:/ledger", "daily-23:00"] {
+        assert!(run(["backup", path]).status.success(), "{path}");
+    }
+}
+
+#[test]
 fn commands_that_are_under_way_outlive_a_change_of_the_cluster_key() {
     let options = Options { instances: 1, disks: 4, ..Options::default() };
     let (cluster, place) = (Testbed::start(PROGRAM, options), tempfile::tempdir().unwrap());

@@ -112,3 +112,34 @@ fn unknown_formats_are_refused() {
     cluster.restart_everything();
     assert_eq!(psql("SELECT n FROM t"), b"43\n");
 }
+
+#[test]
+fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
+    let (disk_size, redo) = (128 << 20, 4 << 20);
+    let options = Options { instances: 1, disks: 3, disk_size, redo, ..Options::default() };
+    let cluster = Testbed::start(PROGRAM, options.clone());
+    cluster.client("psql", 1).args(["-c", "CREATE TABLE t (n int)"]).output().unwrap();
+    assert!(cluster.terminate(Process::Instance(1)).success());
+    // In the root tree's page, the row with a key of one zero has 13 bytes, and the first is the format.
+    for block in find(&cluster, |block| block[4..16] == [1, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]) {
+        let mut bytes = block.bytes.clone();
+        let row = bytes.windows(4).rposition(|it| it[..3] == [1, 13, 0] && it[3] > 0).unwrap();
+        bytes[row + 3] = FUTURE;
+        let checksum = crc32c::crc32c(&bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        block.write(&bytes);
+    }
+    cluster.launch(Process::Instance(1));
+    cluster.await_all_serving();
+    let (status, complaint) = (cluster.succeed(["status"]), "the catalog has format 99");
+    assert!(status.contains("Damaged") && status.contains(complaint), "{status}");
+    let readiness = cluster.get(Process::Instance(1), "/ready").unwrap();
+    assert_eq!(readiness, (503, "cannot read the catalog\n".into()));
+
+    let (path, target) = (cluster.scratch_path("backup"), Testbed::new(PROGRAM, options));
+    assert!(!cluster.run(["backup", path.to_str().unwrap()], &[]).status.success());
+    for outcome in [cluster.verify_backup(&path), target.try_restore(&path)] {
+        assert!(outcome.as_ref().is_err_and(|why| why.contains(complaint)), "{outcome:?}");
+    }
+    assert_eq!(target.status().epoch, None);
+}

@@ -2,38 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use conclave_instance::status::DiskState;
 use conclave_testbed::{Options, Process, Testbed};
-use conclave_types::{DiskId, NodeId};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
 
-/// The status and the body, unless the process is not listening.
-fn get(cluster: &Testbed, process: Process, path: &str) -> Option<(u16, String)> {
-    let config = &cluster.deployment().config;
-    let address = match process {
-        Process::Instance(id) => &config.instance(NodeId(id))?.monitor,
-        Process::Disk(id) => &config.disk(DiskId(id))?.monitor,
-    };
-    let (mut stream, mut answer) =
-        (TcpStream::connect(address.as_ref()?.to_string()).ok()?, String::new());
-    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: conclave\r\n\r\n").as_bytes()).ok()?;
-    stream.read_to_string(&mut answer).ok()?;
-    let (head, body) = answer.split_once("\r\n\r\n")?;
-    Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
-}
-
 fn await_readiness(cluster: &Testbed, process: Process, status: u16, reasons: &[&str]) {
     cluster.await_until(&format!("{process} is one of {reasons:?}"), || {
-        get(cluster, process, "/ready")
-            .filter(|it| it.0 == status && reasons.contains(&it.1.trim()))
+        cluster.get(process, "/ready").filter(|it| it.0 == status && reasons.contains(&it.1.trim()))
     });
 }
 
@@ -98,7 +80,7 @@ fn readiness_follows_an_instance_through_its_life() {
     cluster.isolate(first);
     await_readiness(&cluster, first, 503, &["cut off"]);
     cluster.await_serving(&[2, 3]);
-    assert_eq!(get(&cluster, first, "/ready").unwrap().0, 503);
+    assert_eq!(cluster.get(first, "/ready").unwrap().0, 503);
     cluster.heal();
     await_readiness(&cluster, first, 200, &["ready"]);
 
@@ -167,7 +149,7 @@ fn top_the_metrics_and_status_show_the_load_and_the_faults() {
 
     let scrapes = cluster.await_until("every metric of an alert is there", || {
         let processes = [Process::Instance(1), Process::Instance(3), Process::Disk(1)];
-        let scrapes = processes.map(|it| get(&cluster, it, "/metrics").unwrap().1);
+        let scrapes = processes.map(|it| cluster.get(it, "/metrics").unwrap().1);
         let lines = scrapes.iter().flat_map(|scrape| scrape.lines());
         let shown: BTreeSet<_> = lines.filter_map(|line| line.split([' ', '{']).next()).collect();
         words(ALERTS, "conclave_").is_subset(&shown).then(|| scrapes.clone())

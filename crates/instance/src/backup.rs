@@ -1,11 +1,11 @@
 //! Backing up a cluster through its admin service, and restoring in place of a format.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use conclave_backup::{Manifest, Progress, Refusal, Request, Source, Store};
+use conclave_backup::{Contents, Progress, Refusal, Request, Source};
+use conclave_plan::catalog::Catalog;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::NodeId;
 use futures::FutureExt;
@@ -83,15 +83,36 @@ impl Source for Cluster {
     }
 }
 
+/// Reads all of a backup, and fails unless this release could restore and serve it.
+pub async fn verify(contents: Contents<'_>, progress: &Watched<Progress>) -> Result<()> {
+    let settings = conclave_backup::Settings::default();
+    require_catalog(contents, &settings).await?;
+    Ok(conclave_backup::verify_contents(contents, &settings, progress).await?)
+}
+
+/// Fails unless an instance could load the backup's catalog.
+pub async fn require_catalog(
+    contents: Contents<'_>,
+    settings: &conclave_backup::Settings,
+) -> Result<()> {
+    let catalog = Catalog::of_rows(&contents.root_rows(settings).await?);
+    catalog.map(drop).map_err(|stop| {
+        let why = &stop.into_error().message;
+        anyhow!("no instance could serve it, as {why}")
+    })
+}
+
 /// Makes running, blank disks into a disk group with the database of a backup. Until it has
 /// succeeded no instance can join. Run again, it goes on from where it was.
-pub async fn restore(
+pub async fn restore<'a>(
     runtime: &Runtime,
     deployment: &Deployment,
     settings: &Settings,
-    (store, manifest): (&Arc<dyn Store>, &Manifest),
+    contents: impl Into<Contents<'a>>,
     progress: &Watched<Progress>,
 ) -> Result<()> {
+    let contents @ Contents { manifest, .. } = contents.into();
+    require_catalog(contents, &settings.backup).await?;
     let aim = Aim::Restore { backup: manifest.id };
     let Formatting { scope, membership, group } =
         Formatting::begin(runtime, deployment, settings, aim).await.map_err(|error| match error
@@ -110,14 +131,8 @@ pub async fn restore(
         ring.context("cannot make the redo logs; if they lack room, use more or larger disks")?;
     }
     let target = (&group, SPARE_EXTENTS * group.extent_size());
-    conclave_backup::restore(
-        &scope.runtime(),
-        (store, manifest),
-        target,
-        &settings.backup,
-        progress,
-    )
-    .await?;
+    conclave_backup::restore(&scope.runtime(), contents, target, &settings.backup, progress)
+        .await?;
     membership.finish_format_after(manifest.latest_lives.clone()).await?;
     Ok(())
 }

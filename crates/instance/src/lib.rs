@@ -23,6 +23,7 @@
 
 pub mod admin;
 pub mod backup;
+mod catalog;
 pub mod check;
 pub mod config;
 mod departure;

@@ -9,7 +9,7 @@ use conclave_compaction::{Compactor, Gate, Prefixers};
 use conclave_pages::{EmptyCache, Pages};
 use conclave_profile::Profiler;
 use conclave_routing::Router;
-use conclave_runtime::Runtime;
+use conclave_runtime::{Runtime, Watched};
 use conclave_session::Engine;
 use conclave_storage::DiskGroup;
 use conclave_transaction::Database;
@@ -17,6 +17,7 @@ use conclave_tree::Forest;
 use futures::future::BoxFuture;
 
 use crate::Settings;
+use crate::catalog::{self, CatalogState};
 use crate::scrub::Scrubber;
 
 /// The open layers of one incarnation. Cheap to clone. A clone that outlives the incarnation is of
@@ -36,6 +37,7 @@ pub struct Stack {
     pub compactor: Compactor,
     pub backups: conclave_backup::Service,
     pub scrubber: Scrubber,
+    pub(crate) catalog: Watched<CatalogState>,
 }
 
 impl Stack {
@@ -63,6 +65,7 @@ impl Stack {
         let compactor =
             Compactor::start(&router, prefixers_of(&engine), gate_of(&engine), settings.compaction);
         let scrubber = Scrubber::start(&database, &compactor, settings.scrub);
+        let catalog = catalog::load(&runtime, &engine);
         Ok(Self {
             runtime,
             membership,
@@ -76,6 +79,7 @@ impl Stack {
             compactor,
             backups,
             scrubber,
+            catalog,
         })
     }
 }

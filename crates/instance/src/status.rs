@@ -86,6 +86,8 @@ pub struct InstanceStatus {
     pub heartbeat_ms: Option<f64>,
     /// How it is slower than the others. If it is no member, that is why it is kept out.
     pub slow: Option<Slowness>,
+    /// Why it cannot read the SQL catalog, and so fails every statement.
+    pub catalog_error: Option<String>,
     pub progress: Option<Progress>,
     pub activity: Option<Activity>,
 }
@@ -444,6 +446,7 @@ fn instance_status(
         slow: node.slowness.filter(|_| state != InstanceState::Down),
         progress: report.and_then(|report| report.as_ref().ok()?.progress),
         activity: report.and_then(|report| report.as_ref().ok()?.activity.clone()),
+        catalog_error: report.and_then(|report| report.as_ref().ok()?.catalog_error.clone()),
     }
 }
 

@@ -104,6 +104,7 @@ pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::Manifest;
+pub use overflow::{RowMap, cut_long_values, join_long_values};
 pub use patch::{FlushRequest, Patch, PatchReader};
 pub use retention::{RetentionHorizon, RowAge};
 pub use rows::{Cursor, Rows, prefix_end};

@@ -5,6 +5,8 @@
 //! value's own row holds a header instead: `MARK`, the length, and a checksum. A short value is
 //! stored as it is, unless it begins with `MARK` and so might be taken for a header or a tombstone.
 
+use std::collections::BTreeMap;
+
 use conclave_tree::{ENTRY_SIZE_MAX, TreeId};
 
 use crate::cold::TOMBSTONE;
@@ -14,6 +16,8 @@ use crate::{Error, Intent, KeyBuffer, RESERVED, Result};
 /// Rare as the first byte of a row.
 pub(crate) const MARK: u8 = 0xF7;
 const HEADER_BYTES: usize = 9;
+
+const PIECE_PREFIX: [u8; 2] = [RESERVED, b'v'];
 
 /// Four of these fill a leaf.
 const PIECE_BYTES: usize = 976;
@@ -96,9 +100,39 @@ pub(crate) fn cut<'a>(
         .map(|(number, piece)| (piece_key(key, number), piece))
 }
 
+/// All rows of a tree, outside any database.
+pub type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// From the entries of a tree that has no runs, makes the rows that a transaction would see.
+pub fn join_long_values(entries: RowMap) -> Result<RowMap> {
+    let (pieces, mut rows): (RowMap, RowMap) =
+        entries.into_iter().partition(|(key, _)| key.starts_with(&PIECE_PREFIX));
+    for (key, value) in &mut rows {
+        if let Some(header) = Header::parse(value) {
+            let [low, high] = [0, header.piece_count()].map(|it| piece_key(key, it).to_vec());
+            *value =
+                header.verify(pieces.range(low..high).flat_map(|it| it.1).copied().collect())?;
+        }
+    }
+    Ok(rows)
+}
+
+/// The reverse of [`join_long_values`].
+pub fn cut_long_values(rows: RowMap) -> Result<RowMap> {
+    let mut entries = RowMap::new();
+    for (key, mut value) in rows {
+        if let Some(header) = Header::for_value(&key, &value)? {
+            entries.extend(cut(&key, &value).map(|(key, piece)| (key.to_vec(), piece.to_vec())));
+            value = header.to_bytes().into();
+        }
+        entries.insert(key, value);
+    }
+    Ok(entries)
+}
+
 /// The key's length comes first, so that no other row's pieces sort between those of one row.
 pub(crate) fn piece_key(key: &[u8], number: u32) -> KeyBuffer {
-    let mut piece_key = KeyBuffer::from_slice(&[RESERVED, b'v']);
+    let mut piece_key = KeyBuffer::from_slice(&PIECE_PREFIX);
     piece_key.extend_from_slice(&(key.len() as u16).to_be_bytes());
     piece_key.extend_from_slice(key);
     piece_key.extend_from_slice(&number.to_be_bytes());

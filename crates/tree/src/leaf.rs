@@ -109,6 +109,11 @@ impl ExactSizeIterator for Entries<'_> {}
 pub struct LeafCopy(pub(crate) PageCopy);
 
 impl LeafCopy {
+    /// `None` unless the page is a leaf of `tree`.
+    pub fn of(page: PageCopy, tree: crate::TreeId) -> Option<Self> {
+        (Node::of(page.body(), tree)?.level() == 0).then_some(Self(page))
+    }
+
     pub fn leaf(&self) -> Leaf<'_> {
         Leaf {
             node: Node::new(self.0.body()),

@@ -26,6 +26,7 @@ mod adopt;
 mod backup;
 mod disks;
 mod instances;
+mod monitor;
 mod network;
 
 use std::collections::BTreeMap;

@@ -168,7 +168,7 @@ impl Job {
     async fn read_back(&self, manifest: &Manifest) -> Result<()> {
         let total = manifest.page_count;
         let report = |pages| self.progress.update(|it| it.read_back = Some((pages, total)));
-        let outcome = read_through(&self.store, manifest, &self.settings, report).await;
+        let outcome = read_through((&self.store, manifest).into(), &self.settings, report).await;
         if let Err(Error::MissingPage(_) | Error::Damaged(_)) = outcome {
             // No later run must go on from these files.
             self.discard_draft().await?;

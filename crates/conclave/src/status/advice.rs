@@ -49,6 +49,7 @@ pub fn headline(status: &Status) -> String {
     let health = match status.serving {
         Some(false) => "Not serving",
         _ if status.stalled => "Stalled",
+        _ if status.instances.iter().any(|it| it.catalog_error.is_some()) => "Damaged",
         _ if status.scrub.as_ref().is_some_and(|scrub| scrub.unrepairable() > 0) => "Damaged",
         None => "Not known",
         _ if serving + online + unknown < instances + disks => "Degraded",
@@ -220,6 +221,9 @@ fn about_instance(status: &Status, instance: &InstanceStatus) -> Option<String> 
     }
     let trouble = match (instance.state, pages) {
         _ if let Some(release) = &instance.other_release => runs_other_release(release),
+        _ if let Some(why) = &instance.catalog_error => {
+            format!("cannot read the catalog, and so answers no statement: {why}.")
+        }
         (InstanceState::Down, _) => {
             format!("is down: {}.", how_to_start(status, "instance", id.0, &instance.sql.host))
         }

@@ -84,6 +84,7 @@ pub(crate) struct Report {
     pub progress: Option<Progress>,
     pub serving: bool,
     pub draining: bool,
+    pub catalog_error: Option<String>,
     pub activity: Option<Activity>,
     /// Only the control node gives this.
     pub storage: Option<conclave_storage::Status>,

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use super::{Answer, Error, Opening, Report, Request, TRANSFER_MAX};
+use crate::catalog::CatalogState;
 use crate::life::Phase;
 use crate::monitor::Vitals;
 use crate::scrub::Order;
@@ -110,13 +111,15 @@ impl Service {
             }
             Phase::Serving(stack) | Phase::Draining(stack) => {
                 let activity = Some(Activity::of(&stack));
-                let Stack { membership, group, scrubber, .. } = stack;
+                let Stack { membership, group, scrubber, catalog, .. } = stack;
                 let (me, mut storage) = (membership.me(), None);
                 if membership.view().control == me {
                     let usage = self.runtime.timeout(USAGE_PATIENCE, group.status()).await;
                     storage = usage.ok().and_then(Result::ok);
                 }
-                let serving = membership.in_contact() && !draining;
+                let catalog = catalog.get();
+                let serving =
+                    membership.in_contact() && !draining && catalog != CatalogState::Loading;
                 let scrub = scrubber.order(Order::Look);
                 let (member, epoch) = (Some(me), Some(membership.view().epoch));
                 let progress = Some(self.vitals.progress());
@@ -127,6 +130,7 @@ impl Service {
                     progress,
                     serving,
                     draining,
+                    catalog_error: catalog.error(),
                     activity,
                     storage,
                     scrub,

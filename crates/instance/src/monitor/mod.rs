@@ -32,6 +32,7 @@ pub(crate) use self::instance::serve_instance;
 pub use self::progress::Progress;
 use crate::Stack;
 pub use crate::admin::ask_for_reading;
+use crate::catalog::CatalogState;
 use crate::life::Phase;
 use crate::status::Activity;
 
@@ -50,6 +51,7 @@ pub enum Readiness {
     Evicted,
     CutOff,
     Draining,
+    NoCatalog,
 }
 
 impl fmt::Display for Readiness {
@@ -60,6 +62,7 @@ impl fmt::Display for Readiness {
             Self::Evicted => "evicted",
             Self::CutOff => "cut off",
             Self::Draining => "draining",
+            Self::NoCatalog => "cannot read the catalog",
         })
     }
 }
@@ -142,7 +145,11 @@ impl Vitals {
             Phase::Joining | Phase::Opening(_) => Readiness::Joining,
             Phase::Serving(stack) if stack.membership.is_evicted() => Readiness::Evicted,
             Phase::Serving(stack) if stack.membership.in_contact() && takes_work => {
-                Readiness::Ready
+                match stack.catalog.get() {
+                    CatalogState::Loading => Readiness::Joining,
+                    CatalogState::Loaded => Readiness::Ready,
+                    CatalogState::Unreadable(_) => Readiness::NoCatalog,
+                }
             }
             Phase::Serving(_) => Readiness::CutOff,
             Phase::Draining(_) => Readiness::Draining,

@@ -16,7 +16,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
+use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeId};
 use conclave_types::codec;
 
 use super::{
@@ -61,6 +61,10 @@ pub async fn read_version(transaction: &mut Transaction) -> Flow<SchemaVersion> 
     decode_version(transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?)
 }
 
+fn decode_last_oid(row: Option<&[u8]>) -> Oid {
+    row.and_then(<[u8]>::last_chunk).map_or(0, |it| Oid::from_le_bytes(*it))
+}
+
 #[inline]
 pub fn decode_version(row: Option<&[u8]>) -> Flow<SchemaVersion> {
     match row {
@@ -72,7 +76,7 @@ pub fn decode_version(row: Option<&[u8]>) -> Flow<SchemaVersion> {
         }
         Some([format, ..]) if *format != FORMAT => fail!(
             DATA_CORRUPTED,
-            "the catalog has format {format}, and this program knows only format {FORMAT}: move the data as SQL, with the program that made it"
+            "the catalog has format {format}, and this program knows only format {FORMAT}"
         ),
         Some(_) => fail!(DATA_CORRUPTED, "the catalog's version is damaged"),
     }
@@ -88,6 +92,18 @@ pub async fn read_hold(transaction: &mut Transaction, tree: TreeId) -> Flow<Opti
 }
 
 impl Catalog {
+    /// What an instance would load from a root tree with these `rows`.
+    pub fn of_rows(rows: &RowMap) -> Flow<Self> {
+        let (head, mut catalog) = (rows.get(VERSION_KEY).map(Vec::as_slice), Self::default());
+        catalog.version = decode_version(head)?;
+        for (_, value) in rows.range(vec![OBJECT_PREFIX]..vec![OBJECT_PREFIX + 1]) {
+            let object = decode_object(value)?;
+            catalog.contents.set(object.key(), Some(object));
+        }
+        catalog.contents.last_oid = decode_last_oid(head);
+        Ok(catalog)
+    }
+
     /// From this committed catalog, makes that of `version`, which the transaction has just read.
     /// What is read is known to belong together only once it has been confirmed, so that is done here.
     pub async fn catch_up(
@@ -105,8 +121,7 @@ impl Catalog {
             }
         };
         let head = transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?;
-        contents.last_oid =
-            head.and_then(<[u8]>::last_chunk).map_or(0, |it| Oid::from_le_bytes(*it));
+        contents.last_oid = decode_last_oid(head);
         transaction.confirm().await?;
         Ok(Self {
             version,
