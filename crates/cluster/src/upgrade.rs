@@ -39,7 +39,11 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<(
     let seen = observe(runtime, config).await?;
     for (disk, header) in seen.disks {
         if seen.view.as_ref().is_none_or(|view| view.disks.contains_key(&disk)) {
-            header.map_err(|source| Error::DiskUnreachable { disk, source })?;
+            let header = header.map_err(|source| Error::DiskUnreachable { disk, source })?;
+            // An epoch would record that, and the right device would then have to catch up.
+            if seen.formatted && header.epoch.is_none() {
+                return Err(Error::DiskBehind(disk));
+            }
         }
     }
     let view = seen.view.filter(|view| seen.formatted && view.level == Level::LEGACY);

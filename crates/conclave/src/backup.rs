@@ -189,7 +189,7 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
         let config = &deployment.config;
         let settings = conclave_instance::Settings::of(config, &config.instances[0]);
         let (store, manifest) = choice.open().await?;
-        let _disks = local::borrow_disks(runtime, directory, &deployment).await?;
+        let _disks = local::borrow_disks(runtime, directory, &deployment, |_| true).await?;
         let backup = (&store, &manifest);
         conclave_instance::backup::restore(runtime, &deployment, &settings, backup, progress)
             .await?;

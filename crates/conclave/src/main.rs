@@ -17,6 +17,7 @@ mod service;
 mod status;
 mod table;
 mod top;
+mod upgrade;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -115,9 +116,14 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
-    /// Take the cluster to this release.
-    #[command(subcommand)]
-    Upgrade(finalize::Step),
+    /// After `down`, bring the disks of release 0.1 (20d960c) to this release's formats.
+    ///
+    /// Disk servers of this machine are started if need be. If it is interrupted, run it again. Until
+    /// it has succeeded the old release can still use the disks, and afterwards it cannot.
+    Upgrade {
+        #[command(subcommand)]
+        step: Option<finalize::Step>,
+    },
     /// Change the certificates, the cluster key or the administrator's password, while all serves.
     #[command(subcommand)]
     Secrets(secrets::Command),
@@ -146,6 +152,7 @@ fn main() -> ExitCode {
     }
     ExitCode::from(match error.downcast_ref() {
         Some(admin::Error::Unknown(_)) => 3,
+        _ if matches!(error.downcast_ref(), Some(conclave_upgrade::Error::Unsettled(_))) => 3,
         _ if error.is::<WrongUsage>() => 2,
         _ => 1,
     })
@@ -185,10 +192,11 @@ fn run(directory: &Directory, command: Command) -> Result<()> {
         Command::Backups(listing) => backup::list(&listing),
         Command::VerifyBackup(choice) => backup::verify(&choice),
         Command::Restore(choice) => backup::restore(directory, &choice),
+        Command::Upgrade { step: None } => upgrade::run(directory),
         Command::Scrub(arguments) => {
             block_on(async |it| scrub::run(it, directory, arguments).await)
         }
-        Command::Upgrade(finalize::Step::Finalize) => {
+        Command::Upgrade { step: Some(finalize::Step::Finalize) } => {
             block_on(async |it| finalize::run(it, directory).await)
         }
         Command::Secrets(command) => {

@@ -15,7 +15,7 @@ use conclave_transport::Credentials;
 use conclave_types::{ClusterId, Level, NodeId};
 use parking_lot::Mutex;
 
-use crate::config::{DiskConfig, Layout};
+use crate::config::{Config, DiskConfig, Layout};
 use crate::status::Status;
 use crate::{Deployment, Instance, Settings, Stack, Stop};
 
@@ -66,11 +66,15 @@ impl SimulatedCluster {
 
     /// Starts only the disks, and leaves them blank.
     pub fn blank(world: &World, layout: Layout, settings: Settings) -> Self {
+        let layout = Layout { tls: Some(false), ..layout };
+        Self::with_config(world, layout.plan(ClusterId(1)).expect("a valid shape"), settings)
+    }
+
+    /// Starts only the disks, with whatever their drives hold.
+    pub fn with_config(world: &World, mut config: Config, settings: Settings) -> Self {
         let fences = conclave_cluster::testing::install_checkers(world);
         conclave_storage::testing::install_checkers(world);
         conclave_pages::testing::install_checkers(world);
-        let layout = Layout { tls: Some(false), ..layout };
-        let mut config = layout.plan(ClusterId(1)).expect("a valid shape");
         for disk in &mut config.disks {
             disk.address.host = format!("disk{}", disk.id);
         }

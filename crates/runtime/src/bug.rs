@@ -19,6 +19,12 @@ macro_rules! bugs {
 }
 
 bugs! {
+    // Upgrades.
+    /// An upgrade takes an old log for empty although a hedge log has more.
+    UpgradeIgnoresHedgeLogs,
+    /// An upgrade takes marks and checksums from their first copy.
+    UpgradeBelievesOneCopy,
+
     // Disks and membership.
     /// A disk server accepts writes from a member that it has fenced.
     SkipFence,

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_cluster::Stamp;
+use conclave_cluster::{Stamp, View};
 use conclave_types::{BLOCK_SIZE, DiskId, Epoch, codec};
 
+use crate::headroom::leave_headroom;
 use crate::metadata::catalog::{Catalog, Contents, NewExtents, Record, RequestId};
 use crate::metadata::frame::{self, CheckpointId};
 use crate::metadata::layout::{DiskShape, Geometry, Halves, Root};
@@ -16,7 +17,7 @@ use crate::metadata::space::Space;
 use crate::metadata::sums;
 use crate::metadata::tenure::Zeroing;
 use crate::register::Register;
-use crate::{Edition, Error, FileMap, Kind, Location, Mirrors, Options, Placement};
+use crate::{Edition, Error, FileMap, Kind, Location, Mirrors, Options, Placement, Purpose};
 
 /// Some bytes for a disk, and where in its data they go.
 pub type DiskWrite = (DiskId, u64, Bytes);
@@ -105,25 +106,43 @@ impl Import {
 
     /// What puts `edition` in block `number` of a register.
     pub fn write(&self, map: &FileMap, number: u64, edition: &Edition) -> Vec<DiskWrite> {
-        let (mut block, offset) = (Vec::new(), number * BLOCK_SIZE as u64);
+        let mut block = Vec::new();
         let register = Register::of(map, self.root.salt).expect("only a register has editions");
         register.encode(number, edition, &mut block);
-        let copies = map.extents.mirrors(offset / self.root.extent_size);
-        self.writes_to(&copies, offset % self.root.extent_size, &block.into())
+        self.write_block(map, number, &block.into())
     }
 
-    /// How many extents of `disk` will be free once the new root is in force, apart from the metadata's few.
-    pub fn free_extents(&mut self, disk: DiskId) -> Result<u32, Error> {
+    /// The same for zeros, which are a sound block of checksums.
+    pub fn write_zeros(&self, map: &FileMap, number: u64) -> Vec<DiskWrite> {
+        self.write_block(map, number, &Bytes::from_static(&[0; BLOCK_SIZE]))
+    }
+
+    fn write_block(&self, map: &FileMap, number: u64, block: &Bytes) -> Vec<DiskWrite> {
+        let offset = number * BLOCK_SIZE as u64;
+        let copies = map.extents.mirrors(offset / self.root.extent_size);
+        self.writes_to(&copies, offset % self.root.extent_size, block)
+    }
+
+    /// Fails unless files of `count` extents can be made on the vote disks once the new root is in force.
+    pub fn require_room(&mut self, view: &View, count: u64) -> Result<(), Error> {
         self.list_kept()?;
-        Ok(self.geometry.disks[&disk].extents.saturating_sub(self.catalog.space().taken_on(disk)))
+        let count =
+            count + self.plan_halves(&codec::encode(self.catalog.contents()))?.extents.len();
+        let geometry = Geometry::of(view, self.root.extent_size);
+        self.catalog.space().plan_on(&geometry, &self.vote_disks, count)?;
+        let copies = self.vote_disks.len() as u8;
+        leave_headroom(&self.catalog, &geometry, (count, copies), Purpose::Growth)
+    }
+
+    fn plan_halves(&self, contents: &[u8]) -> Result<Halves, Error> {
+        Halves::plan(&self.taken, &self.geometry, &self.vote_disks, 16 * contents.len() as u64)
     }
 
     /// The root for the epoch record, and the writes that must be durable before it.
     pub fn finish(mut self) -> Result<(Bytes, Vec<DiskWrite>), Error> {
         self.list_kept()?;
         let (contents, salt) = (codec::encode(self.catalog.contents()), self.root.salt);
-        let size = 16 * contents.len() as u64;
-        let halves = Halves::plan(&self.taken, &self.geometry, &self.vote_disks, size)?;
+        let halves = self.plan_halves(&contents)?;
         let checkpoint = CheckpointId { epoch: self.epoch, number: 0 };
         let filler = frame::filler(salt, checkpoint);
         let start = [frame::encode(salt, checkpoint, &contents), filler.clone()].concat();

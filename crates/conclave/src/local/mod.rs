@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use conclave_cluster::Error::AlreadyFormatted;
-use conclave_instance::config::{Config, Layout};
+use conclave_instance::config::{Config, DiskConfig, Layout};
 use conclave_instance::status::{InstanceState, Status};
 use conclave_instance::{Deployment, Directory, Settings};
 use conclave_runtime::Runtime;
@@ -87,20 +87,22 @@ pub async fn down(runtime: &Runtime, directory: &Directory) -> Result<()> {
 /// Disk servers that run for as long as one command needs them.
 pub struct BorrowedDisks(Vec<(Process, Child)>);
 
-/// Starts the disk servers that do not answer, if the whole cluster is on this machine.
+/// Starts the servers of the `wanted` disks that do not answer, if the whole cluster is on this machine.
 pub async fn borrow_disks(
     runtime: &Runtime,
     directory: &Directory,
     deployment: &Deployment,
+    wanted: impl Fn(&DiskConfig) -> bool,
 ) -> Result<BorrowedDisks> {
-    let disks = Process::disks(directory, &deployment.config);
+    let disks = deployment.config.disks.iter().filter(|disk| wanted(disk));
+    let disks = disks.map(|disk| Process::disk(directory, disk));
     let mut borrowed = BorrowedDisks(Vec::new());
-    if disks.iter().all(is_local) {
+    if Process::disks(directory, &deployment.config).iter().all(is_local) {
         let status = status::collect(runtime, directory, deployment).await?;
         let answers = |disk: &Process| {
             status.disks.iter().any(|it| it.address == disk.address && it.unreachable.is_none())
         };
-        for disk in disks.into_iter().filter(|disk| !answers(disk)) {
+        for disk in disks.filter(|disk| !answers(disk)) {
             borrowed.0.extend(disk.start()?.map(|child| (disk, child)));
         }
     }

@@ -1,6 +1,7 @@
 //! What earlier releases stored opens whole in this one.
 
 mod backups;
+mod disks;
 
 use std::fs::{self, File};
 

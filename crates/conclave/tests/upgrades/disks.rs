@@ -1,0 +1,158 @@
+//! The disks of 20d960c are upgraded in place, or refused and left as they are.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use conclave_disk::RESERVED_BYTES;
+use conclave_fixtures::{Fixture, blocks_of, plain_files};
+use conclave_testbed::{Options, Process, Testbed};
+
+use crate::{PROGRAM, assert_whole, launch_all};
+
+fn adopt(name: &str) -> (Fixture, Testbed) {
+    let fixture = Fixture::unpack("20d960c", name);
+    let cluster = Testbed::adopt(PROGRAM, &fixture.path("cluster"));
+    (fixture, cluster)
+}
+
+fn assert_opens_whole(cluster: &Testbed, fixture: &Fixture, name: &str) {
+    launch_all(cluster);
+    for (name, contents) in plain_files() {
+        let read = || cluster.run(["fs", "read", name, "0", &contents.len().to_string()], &[]);
+        assert!(read().status.success() && read().stdout == contents, "{name}");
+        cluster.succeed(["fs", "extend", name, "13MiB"]);
+        assert!(cluster.run(["fs", "write", name, "12000000"], b"more").status.success());
+        assert!(read().stdout == contents, "{name}");
+    }
+    assert_whole(cluster, fixture, name);
+}
+
+fn assert_upgrades(name: &str) -> Testbed {
+    let (fixture, cluster) = adopt(name);
+    assert!(cluster.succeed(["upgrade"]).contains("Upgraded"));
+    assert!(cluster.succeed(["upgrade"]).contains("already"));
+    assert_opens_whole(&cluster, &fixture, name);
+    cluster.restart_everything();
+    cluster.succeed(["bench", "--quiet", "--accounts=200", "--steps=verify"]);
+    cluster
+}
+
+/// All that the disks hold, but for their superblocks.
+fn data_of(cluster: &Testbed) -> Vec<(u64, Vec<u8>)> {
+    let paths = cluster.config().disks.into_iter().map(|disk| cluster.disk_path(disk.id.0));
+    let blocks = paths.filter(|path| path.exists()).flat_map(|path| blocks_of(&path));
+    blocks.filter(|(offset, _)| *offset >= RESERVED_BYTES).collect()
+}
+
+#[track_caller]
+fn assert_refused(cluster: &Testbed, command: &[&str], reason: &str) {
+    let (before, output) = (data_of(cluster), cluster.run(command, &[]));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(reason), "{}: {said}", output.status);
+    assert!(data_of(cluster) == before, "{command:?} has written to the disks");
+}
+
+#[test]
+fn disks_are_upgraded_after_a_clean_stop_and_can_then_be_removed() {
+    let cluster = assert_upgrades("clean");
+    cluster.remove_disk(1, &[]).finish();
+    cluster.succeed(["check"]);
+}
+
+#[test]
+fn the_old_release_s_backups_are_built_upon_after_an_upgrade() {
+    let ((fixture, cluster), backups) = (adopt("clean"), Fixture::unpack("20d960c", "backup"));
+    cluster.succeed(["upgrade"]);
+    launch_all(&cluster);
+    let [path, key] = ["backup", "key"].map(|it| backups.path(it).display().to_string());
+    let said = cluster.succeed(["backup", &path, "--key-file", &key]);
+    assert!(said.contains("was there already") && said.contains("Backup 3"), "{said}");
+    let restored = Testbed::new(PROGRAM, Options { instances: 1, ..Options::default() });
+    restored.succeed(["restore", &path, "--key-file", &key]);
+    launch_all(&restored);
+    assert_whole(&restored, &fixture, "clean");
+}
+
+#[test]
+fn three_disks_are_upgraded() {
+    assert_upgrades("three-disks");
+}
+
+#[test]
+fn after_kills_disks_are_upgraded_only_once_the_old_release_has_recovered() {
+    assert_refused(&adopt("killed").1, &["upgrade"], "not stopped cleanly");
+    assert_upgrades("recovered");
+}
+
+#[test]
+fn disks_are_upgraded_only_once_a_move_has_ended() {
+    assert_refused(&adopt("moving").1, &["upgrade"], "being moved");
+    assert_upgrades("moved");
+}
+
+#[test]
+fn full_disks_are_refused() {
+    assert_refused(&adopt("full").1, &["upgrade"], "lack room");
+}
+
+#[test]
+fn a_disk_that_is_missing_or_blank_is_waited_for() {
+    let (fixture, cluster) = adopt("clean");
+    let (path, elsewhere) = (cluster.disk_path(6), cluster.scratch_path("unmounted"));
+    fs::rename(&path, &elsewhere).unwrap();
+    assert_refused(&cluster, &["upgrade"], "disk 6 does not answer");
+    assert!(!path.exists());
+    cluster.launch(Process::Disk(6));
+    assert_refused(&cluster, &["upgrade"], "disk 6 is blank or behind");
+    cluster.kill(Process::Disk(6));
+    fs::rename(elsewhere, path).unwrap();
+    cluster.succeed(["upgrade"]);
+    assert_opens_whole(&cluster, &fixture, "clean");
+}
+
+#[test]
+fn no_other_command_touches_old_disks() {
+    let ((fixture, cluster), backup) = (adopt("clean"), Fixture::unpack("20d960c", "backup"));
+    assert_refused(&cluster, &["up", "--detach"], "conclave upgrade");
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    assert_refused(&cluster, &["instance", "1"], "conclave upgrade");
+    assert_refused(&cluster, &["format"], "already");
+    let [path, key] = ["backup", "key"].map(|it| backup.path(it).display().to_string());
+    assert_refused(&cluster, &["restore", &path, "--key-file", &key], "never overwrites");
+    cluster.succeed(["upgrade"]);
+    assert_opens_whole(&cluster, &fixture, "clean");
+}
+
+#[test]
+fn blank_disks_are_refused() {
+    let cluster = Testbed::new(PROGRAM, Options { disks: 3, ..Options::default() });
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    assert_refused(&cluster, &["upgrade"], "no database");
+}
+
+/// The simulator has each write in turn. Here the time until the kill grows, until an upgrade has ended.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
+fn an_upgrade_and_its_disks_can_be_killed_again_and_again() {
+    let (fixture, cluster) = adopt("clean");
+    let (disks, mut life, mut kills) = (cluster.disks(), Duration::from_millis(2), 0);
+    loop {
+        disks.iter().filter(|&&it| cluster.pid(it).is_none()).for_each(|&it| cluster.launch(it));
+        let mut command = cluster.command(["upgrade"]).stdout(Stdio::null()).spawn().unwrap();
+        let deadline = Instant::now() + life;
+        while command.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        command.kill().unwrap();
+        if kills % 2 == 1 {
+            cluster.kill_all(&disks);
+        }
+        if let Some(code) = command.wait().unwrap().code() {
+            assert!(code == 0 && kills > 3, "it ended with {code} after {kills} kills");
+            break;
+        }
+        (life, kills) = (life.mul_f64(1.15), kills + 1);
+    }
+    assert_opens_whole(&cluster, &fixture, "clean");
+}

@@ -1,0 +1,77 @@
+//! Which files stay where they are, and where the new ones go. Nothing is written here.
+
+use conclave_cluster::View;
+use conclave_instance::config::Config;
+use conclave_pages::{SHEET_PAGES, WITNESS_FILE, WITNESS_OPTIONS};
+use conclave_storage::{Import, Options};
+use conclave_types::DiskId;
+
+use super::Result;
+use super::catalog::{BlockFormat, File, Kind};
+use super::io::BLOCK;
+use super::metadata::OldGroup;
+use super::registers::{Contents, Register};
+
+pub struct Plan<'a> {
+    pub import: Import,
+    pub registers: Vec<Register<'a>>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn make(old: &'a OldGroup, view: &View, config: &Config) -> Result<Self> {
+        let capacities = view.disks.iter().map(|(&id, disk)| (id, disk.capacity)).collect();
+        let voters: Vec<DiskId> = view.seats().iter().map(|seat| seat.disk).collect();
+        let mut import = Import::new(old.extent_size, old.salt, capacities, voters, view.epoch);
+        let dropped = old.catalog.files().filter(|file| options_to_keep(file).is_none());
+        for extents in dropped.map(|file| &file.extents).chain([&old.metadata]) {
+            extents.runs().for_each(|(disk, extents)| import.reserve(disk, extents));
+        }
+        for file in old.catalog.files() {
+            if let Some(options) = options_to_keep(file) {
+                import.keep(&file.name, options, file.size, file.extents.stripes())?;
+            }
+        }
+        let registers = place_registers(old, &mut import)?;
+        // An instance makes its log when it first starts. If none could, no disk could be added either.
+        let logs = config.instances.iter().map(|it| it.redo.0.div_ceil(old.extent_size));
+        import.require_room(view, logs.sum())?;
+        Ok(Self { import, registers })
+    }
+}
+
+/// `None` for logs, marks and checksums.
+fn options_to_keep(file: &File) -> Option<Options> {
+    let options = match (file.options.kind, file.options.format) {
+        (_, BlockFormat::Log { .. } | BlockFormat::SparseLog { .. }) => return None,
+        _ if file.options.vouches => return None,
+        (Kind::Plain, _) => Options::plain(),
+        (Kind::Database, BlockFormat::Opaque) => Options::database(),
+        (Kind::Database, BlockFormat::Versioned { tag }) => {
+            Options::database_of(conclave_storage::BlockFormat::Versioned { tag })
+        }
+        (Kind::Database, BlockFormat::WriteOnce { seed }) => {
+            Options::database_of(conclave_storage::BlockFormat::WriteOnce { seed })
+        }
+    };
+    Some(Options { copies: file.options.copies, ..options })
+}
+
+fn place_registers<'a>(old: &'a OldGroup, import: &mut Import) -> Result<Vec<Register<'a>>> {
+    let pages = old.catalog.named("db/pages")?.size / BLOCK;
+    let size = (pages.div_ceil(SHEET_PAGES) * BLOCK).next_multiple_of(old.extent_size);
+    let mut registers = vec![Register {
+        contents: Contents::Marks,
+        old: old.catalog.named("db/witness")?,
+        new: import.create(WITNESS_FILE, WITNESS_OPTIONS, size)?,
+        entries: pages,
+    }];
+    for plain in old.catalog.files().filter(|file| file.options.kind == Kind::Plain) {
+        registers.push(Register {
+            contents: Contents::Checksums,
+            old: old.catalog.sums_of(plain)?,
+            new: import.sums_of(&plain.name)?,
+            entries: plain.size.div_ceil(BLOCK),
+        });
+    }
+    Ok(registers)
+}

@@ -1,0 +1,318 @@
+//! Upgrades of the fixtures' disks in the simulator.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use conclave_disk::RESERVED_BYTES;
+use conclave_fixtures::{Fixture, blocks_of};
+use conclave_instance::admin::Session;
+use conclave_instance::config::Config;
+use conclave_instance::testing::{PATIENCE, SimulatedCluster};
+use conclave_instance::{Directory, Settings};
+use conclave_pages::{DATA_FILE, SHEET_PAGES, WITNESS_FILE, sheet_of_marks};
+use conclave_runtime::Bug;
+use conclave_simulator::{BlocksWritten, World, catch_bug_by, simulate};
+use conclave_storage::Priority;
+use conclave_types::BLOCK_SIZE;
+use parking_lot::Mutex;
+
+use super::extents::ExtentMap;
+use super::io::{BLOCK, Disks, number_at};
+use super::metadata::{self, OldGroup};
+use super::{Error, Outcome, Result, upgrade};
+
+/// A disk, and an offset on its drive.
+type Place = (u16, u64);
+
+struct Image {
+    config: Config,
+    /// Those that are not zeros.
+    blocks: BTreeMap<Place, Vec<u8>>,
+}
+
+static IMAGES: LazyLock<[Image; 4]> =
+    LazyLock::new(|| ["clean", "recovered", "moved", "three-disks"].map(Image::of));
+
+impl Image {
+    fn of(name: &str) -> Self {
+        let fixture = Fixture::unpack("20d960c", name);
+        let config = Directory::new(fixture.path("cluster")).read_config().unwrap();
+        let blocks = config.disks.iter().map(|disk| disk.id.0).flat_map(|disk| {
+            let blocks = blocks_of(&fixture.path(&format!("cluster/disks/{disk}")));
+            blocks.into_iter().map(move |(offset, block)| ((disk, offset), block))
+        });
+        Self { blocks: blocks.collect(), config }
+    }
+}
+
+struct Rig {
+    cluster: SimulatedCluster,
+    settings: Settings,
+    image: &'static Image,
+}
+
+impl Rig {
+    /// Also returns where the old files are.
+    async fn start(world: &World) -> (Self, OldGroup) {
+        let image = &IMAGES[world.seed() as usize % IMAGES.len()];
+        let settings = Settings::of(&image.config, &image.config.instances[0]);
+        let cluster = SimulatedCluster::with_config(world, image.config.clone(), settings.clone());
+        let rig = Self { cluster, settings, image };
+        rig.reset();
+        let scope = world.runtime().scope();
+        let config = rig.cluster.deployment.cluster_config(&rig.settings.cluster);
+        let member = conclave_cluster::join_to_upgrade(&scope.runtime(), &config).await.unwrap();
+        let disks = Disks::new(&scope.runtime(), &member, &rig.settings.storage.disk);
+        let old = metadata::read(&disks, &member.view().storage_root).await.unwrap();
+        drop(scope);
+        rig.reset();
+        (rig, old)
+    }
+
+    /// Puts the disks back as the old release left them.
+    fn reset(&self) {
+        let cluster = &self.cluster;
+        cluster.world.drop_observers();
+        cluster.disks().iter().for_each(|disk| disk.cut_power());
+        self.image.config.disks.iter().for_each(|disk| cluster.drive(disk.id.0).wipe());
+        for (&(disk, offset), block) in &self.image.blocks {
+            cluster.drive(disk).poke(offset, block);
+        }
+        conclave_cluster::testing::install_checkers(&cluster.world);
+        cluster.disks().iter().for_each(|disk| disk.revive());
+    }
+
+    /// `None` if it was killed.
+    async fn upgrade(&self) -> Option<Result<Outcome>> {
+        let runtime = self.cluster.world.process("upgrade").restart();
+        let own = (runtime.clone(), self.cluster.deployment.clone(), self.settings.clone());
+        let task = runtime.spawn_owned(async move { upgrade(&own.0, &own.1, &own.2).await });
+        self.cluster.world.within(PATIENCE, task).await.ok()
+    }
+
+    fn peek(&self, (disk, offset): Place) -> Bytes {
+        self.cluster.drive(disk).peek(offset, BLOCK_SIZE)
+    }
+
+    fn poke(&self, (disk, offset): Place, block: &[u8]) {
+        self.cluster.drive(disk).poke(offset, block);
+    }
+
+    /// Changes a block that begins with its checksum, and leaves it sound.
+    fn forge(&self, place: Place, change: impl FnOnce(&mut [u8])) {
+        let mut block = self.peek(place).to_vec();
+        change(&mut block);
+        let checksum = crc32c::crc32c(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+        self.poke(place, &block);
+    }
+
+    /// Invariant 1.
+    fn assert_old_files_are_untouched(&self, old: &OldGroup) {
+        let maps = old.catalog.files().map(|file| &file.extents).chain([&old.metadata]);
+        let runs = Vec::from_iter(maps.flat_map(ExtentMap::runs));
+        let used = self.image.config.disks.iter().map(|disk| disk.id.0).flat_map(|disk| {
+            self.cluster.drive(disk).used_blocks().into_iter().map(move |offset| (disk, offset))
+        });
+        for place @ (disk, offset) in used.chain(self.image.blocks.keys().copied()) {
+            let Some(offset) = offset.checked_sub(RESERVED_BYTES) else { continue };
+            let extent = (offset / old.extent_size) as u32;
+            if runs.iter().any(|(id, extents)| id.0 == disk && extents.contains(&extent)) {
+                let before = self.image.blocks.get(&place).map_or(&[0; BLOCK_SIZE][..], |it| it);
+                assert!(self.peek(place) == before, "{place:?} was the old release's");
+            }
+        }
+    }
+
+    /// Instances serve, find all sound, and have each page's own mark and the plain files' contents.
+    async fn assert_whole(&self) {
+        let cluster = &self.cluster;
+        cluster.start_instances().await;
+        let runtime = cluster.world.runtime();
+        let mut session = Session::attach(&runtime, &cluster.deployment, None).await.unwrap();
+        for (name, contents) in conclave_fixtures::plain_files() {
+            assert_eq!(session.open(name.into()).await.unwrap(), contents.len() as u64);
+            for (offset, piece) in (0..).step_by(1 << 20).zip(contents.chunks(1 << 20)) {
+                assert!(session.read(offset, piece.len()).await.unwrap() == piece, "{name}");
+            }
+        }
+        self.assert_marks().await;
+        let report = session.check(false).await.unwrap();
+        assert!(report.sound, "{report:?}");
+    }
+
+    async fn assert_marks(&self) {
+        let stack = self.cluster.stack(1).unwrap();
+        stack.pages.checkpoint().await.unwrap();
+        let pages = stack.group.open_file(DATA_FILE).await.unwrap();
+        let witness = stack.group.open_file(WITNESS_FILE).await.unwrap();
+        let bytes = pages.read(0, pages.size() as usize, Priority::Read).await.unwrap();
+        let mark = |page: &[u8]| [&page[16..24], &page[..4]].concat().try_into().unwrap();
+        let marks: Vec<[u8; 12]> = bytes.chunks(BLOCK_SIZE).map(mark).collect();
+        assert!(marks[339..].iter().any(|mark| *mark != [0; 12]), "one old sheet has all marks");
+        for (number, marks) in (0..).zip(marks.chunks(SHEET_PAGES as usize)) {
+            let heard = witness.read_editions(number..number + 1, Priority::Read).await.unwrap();
+            assert!(heard[0].newest.parts == sheet_of_marks(marks).parts, "a mark is wrong");
+        }
+    }
+}
+
+/// Of each copy of a block.
+fn places(old: &OldGroup, extents: &ExtentMap, block: u64) -> Vec<Place> {
+    let (index, within) = (block * BLOCK / old.extent_size, block * BLOCK % old.extent_size);
+    let offset = |extent| RESERVED_BYTES + u64::from(extent) * old.extent_size + within;
+    extents.copies(index).iter().map(|copy| (copy.disk.0, offset(copy.extent))).collect()
+}
+
+fn places_in(old: &OldGroup, file: &str, block: u64) -> Vec<Place> {
+    places(old, &old.catalog.named(file).unwrap().extents, block)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Kill,
+    PowerCut,
+    PowerCutOfOneDisk,
+}
+
+/// Has `fault` follow the so manyth write from now, and returns how many are left until then.
+fn arm(cluster: &SimulatedCluster, writes: u32, fault: Fault) -> Arc<Mutex<u32>> {
+    let (left, disks) = (Arc::new(Mutex::new(writes)), cluster.disks());
+    let (counter, command) = (left.clone(), cluster.world.process("upgrade"));
+    let one = cluster.world.choose(&disks).clone();
+    cluster.world.observe(move |_, _: &BlocksWritten| {
+        let mut left = counter.lock();
+        let is_due = *left == 1;
+        *left = left.saturating_sub(1);
+        drop(left);
+        match fault {
+            _ if !is_due => {}
+            Fault::Kill => command.kill(),
+            Fault::PowerCut => disks.iter().chain([&command]).for_each(|it| it.cut_power()),
+            Fault::PowerCutOfOneDisk => one.cut_power(),
+        }
+    });
+    left
+}
+
+fn fail_at_every_write(fault: Fault) {
+    simulate(0..4, |world| async move {
+        let (rig, old) = Rig::start(&world).await;
+        for step in 1.. {
+            rig.reset();
+            let left = arm(&rig.cluster, step, fault);
+            let first = rig.upgrade().await;
+            if std::mem::take(&mut *left.lock()) > 0 {
+                assert!(step > 40 && matches!(first, Some(Ok(Outcome::Upgraded))), "{step}");
+                return;
+            }
+            rig.cluster.disks().iter().for_each(|disk| disk.revive());
+            let second = rig.upgrade().await.unwrap();
+            rig.assert_old_files_are_untouched(&old);
+            match second {
+                // Only the old release can show that the disk has lost nothing.
+                Err(Error::DiskBehind(_)) if fault == Fault::PowerCutOfOneDisk => {
+                    assert!(!matches!(first, Some(Ok(_))));
+                }
+                Err(error) => panic!("after write {step}: {error}"),
+                Ok(_) => rig.assert_whole().await,
+            }
+            rig.cluster.nodes().iter().for_each(|node| node.kill());
+        }
+    });
+}
+
+#[test]
+fn an_upgrade_can_be_killed_at_every_write() {
+    fail_at_every_write(Fault::Kill);
+}
+
+#[test]
+fn the_power_can_be_cut_at_every_write_of_an_upgrade() {
+    fail_at_every_write(Fault::PowerCut);
+}
+
+#[test]
+fn a_disk_can_fail_at_every_write_of_an_upgrade() {
+    fail_at_every_write(Fault::PowerCutOfOneDisk);
+}
+
+/// One disk has dropped every write of marks and checksums, and its other small files have rotted.
+async fn upgrade_beside_a_bad_disk(world: World) {
+    let (rig, old) = Rig::start(&world).await;
+    let (bad, _) = *world.choose(&places_in(&old, "db/witness", 0));
+    let on_bad = |places: Vec<Place>| places.into_iter().find(|(disk, _)| *disk == bad);
+    for file in old.catalog.files().filter(|it| it.options.vouches && it.extents.len() > 0) {
+        let all = (0..8).filter_map(|block| on_bad(places(&old, &file.extents, block)));
+        for place in all.filter(|&place| number_at(&rig.peek(place), 16) > 0) {
+            rig.forge(place, |block| block[16..].fill(0));
+        }
+    }
+    let half = old.metadata.len() * old.extent_size / BLOCK / 2;
+    let metadata = [0, 1, half, half + 1].map(|block| places(&old, &old.metadata, block));
+    let rings = [0, 1].map(|block| places_in(&old, "db/redo-1", block));
+    for (_, offset) in metadata.into_iter().chain(rings).filter_map(on_bad) {
+        let drive = rig.cluster.drive(bad);
+        if world.chance(0.5) { drive.corrupt(offset) } else { drive.spoil_sector(offset) }
+    }
+    assert_eq!(rig.upgrade().await.unwrap().unwrap(), Outcome::Upgraded);
+    rig.assert_whole().await;
+}
+
+#[test]
+fn one_bad_disk_changes_nothing() {
+    simulate(0..16, upgrade_beside_a_bad_disk);
+    catch_bug_by(
+        Bug::UpgradeBelievesOneCopy,
+        &["a mark is wrong"],
+        0..32,
+        upgrade_beside_a_bad_disk,
+    );
+}
+
+/// Each instance seems to have stopped cleanly, but one more block of its log lies in a hedge log.
+async fn upgrade_with_a_commit_in_a_hedge_log(world: World) {
+    let (rig, old) = Rig::start(&world).await;
+    for node in [1, 2] {
+        let (ring, hedge_logs) = (format!("db/redo-{node}"), format!("db/sidings-{node}"));
+        let cut_mark = rig.peek(places_in(&old, &ring, 1)[0]);
+        let next = number_at(&cut_mark, 16).div_ceil(BLOCK);
+        let length = old.catalog.named(&hedge_logs).unwrap().size / BLOCK / 2;
+        let copies = places_in(&old, &hedge_logs, world.random_in(0..2) * length + next % length);
+        let life = number_at(&cut_mark, 8);
+        rig.forge(*world.choose(&copies), |block| {
+            let header = [&[b'L', 5, node, 0][..], &life.to_le_bytes(), &next.to_le_bytes()];
+            block[4..24].copy_from_slice(&header.concat());
+        });
+    }
+    assert!(matches!(rig.upgrade().await, Some(Err(Error::NotClean(_)))));
+}
+
+#[test]
+fn a_commit_that_is_only_in_a_hedge_log_is_not_dropped() {
+    simulate(0..8, upgrade_with_a_commit_in_a_hedge_log);
+    catch_bug_by(
+        Bug::UpgradeIgnoresHedgeLogs,
+        &["NotClean"],
+        0..8,
+        upgrade_with_a_commit_in_a_hedge_log,
+    );
+}
+
+#[test]
+fn what_has_one_sound_copy_is_left_for_the_old_release_to_repair() {
+    simulate(0..4, async |world| {
+        let (rig, old) = Rig::start(&world).await;
+        let sums = old.catalog.sums_of(old.catalog.named("sparse").unwrap()).unwrap();
+        for (file, block) in
+            [("db/witness", 1), (&sums.name, 0), ("db/redo-1", 0), ("db/redo-2", 1)]
+        {
+            rig.reset();
+            for (disk, offset) in places_in(&old, file, block).into_iter().skip(1) {
+                rig.cluster.drive(disk).corrupt(offset);
+            }
+            assert!(matches!(rig.upgrade().await, Some(Err(Error::Damaged(_)))), "{file}");
+        }
+    });
+}

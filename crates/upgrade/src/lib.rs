@@ -1,0 +1,21 @@
+//! Bringing what earlier releases stored to this release's formats.
+//!
+//! Only this crate knows the formats that are no longer written. Its decoders are frozen: they use no
+//! type of another crate that could change, and are tested on what the old programs themselves wrote.
+//!
+//! [`upgrade`] takes the disks of release 20d960c across, in place (`disks`).
+//!
+//! # Invariants
+//!
+//! 1. **Until one epoch switches, the disks are the old release's.** Before it, only extents that the old
+//!    metadata gives to no file are written. So an upgrade can die anywhere, and either program can follow.
+//! 2. **No log that is dropped holds a commit.** Each has been cut to its end, so the pages on disk have
+//!    all of it. Two copies must show that end, and no copy or hedge log may have more. (`disks::logs`)
+//! 3. **No single copy is believed.** Metadata, directories, marks and checksums are the newest of at least
+//!    two sound copies, so a disk that has dropped a write changes nothing.
+//! 4. **An upgraded cluster can start.** The vote disks have room for every instance's log. (`disks::plan`)
+//! 5. **Pages, runs and the data of plain files are neither read nor written.**
+
+mod disks;
+
+pub use disks::{Error, Outcome, upgrade};
