@@ -9,13 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use conclave_backup::{
-    Folder, Key, Manifest, Progress, Series, Settings, Store, encrypt_if_empty, unlock,
+    Folder, Key, Manifest, Progress, Series, Settings, encrypt_if_empty, unlock,
 };
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_instance::config::ByteSize;
 use conclave_runtime::{Runtime, Watched};
 use conclave_types::{BLOCK_SIZE, NodeId};
+use conclave_upgrade::Backup;
 use serde::Serialize;
 use serde_json::json;
 
@@ -167,18 +168,22 @@ impl Listed {
 }
 
 impl Choice {
-    async fn open(&self) -> Result<(Arc<dyn Store>, Manifest)> {
+    async fn open(&self) -> Result<Backup> {
         let store = unlock(Arc::new(Folder::open(&self.place.path)?), self.place.key()?).await?;
-        let manifest = Manifest::open_number(&*store, self.number).await?;
-        Ok((store, manifest))
+        let backup = Backup::open(store, self.number).await?;
+        backup
+            .warnings
+            .iter()
+            .for_each(|warning| eprintln!("conclave: after a restore, {warning}"));
+        Ok(backup)
     }
 }
 
 pub fn verify(choice: &Choice) -> Result<()> {
     choice.place.run(("verify", "Verified"), async |_, progress| {
-        let (store, manifest) = choice.open().await?;
-        conclave_instance::backup::verify((&store, &manifest).into(), progress).await?;
-        Ok(manifest)
+        let backup = choice.open().await?;
+        conclave_instance::backup::verify(backup.contents(), progress).await?;
+        Ok(backup.manifest)
     })
 }
 
@@ -188,12 +193,12 @@ pub fn restore(directory: &Directory, choice: &Choice) -> Result<()> {
         let deployment = crate::secrets::load_and_follow(runtime, directory)?;
         let config = &deployment.config;
         let settings = conclave_instance::Settings::of(config, &config.instances[0]);
-        let (store, manifest) = choice.open().await?;
+        let backup = choice.open().await?;
         let _disks = local::borrow_disks(runtime, directory, &deployment, |_| true).await?;
-        let backup = (&store, &manifest);
-        conclave_instance::backup::restore(runtime, &deployment, &settings, backup, progress)
+        let contents = backup.contents();
+        conclave_instance::backup::restore(runtime, &deployment, &settings, contents, progress)
             .await?;
-        Ok(manifest)
+        Ok(backup.manifest)
     })?;
     if !place.json {
         print("Start it with `conclave up`, or with `conclave instance ID` on each machine.\n")?;

@@ -58,7 +58,7 @@ pub struct PageCopy {
 }
 
 impl PageCopy {
-    pub(crate) fn new(page: PageId, version: Version, body: &Body) -> Self {
+    pub fn new(page: PageId, version: Version, body: &Body) -> Self {
         Self { page, version, body: Box::new(*body) }
     }
 

@@ -1,9 +1,10 @@
 //! Bringing what earlier releases stored to this release's formats.
 //!
-//! Only this crate knows the formats that are no longer written. Its decoders are frozen: they use no
-//! type of another crate that could change, and are tested on what the old programs themselves wrote.
+//! Only this crate knows the formats that are no longer written. Its decoders are frozen,
+//! and are tested on what the old programs themselves wrote.
 //!
-//! [`upgrade`] takes the disks of release 20d960c across, in place (`disks`).
+//! [`upgrade`] takes the disks of release 20d960c across, in place (`disks`). [`Backup`] opens a backup of
+//! any release, and converts those of bd4fd95 and 4faee0d as they are restored (`backups`).
 //!
 //! # Invariants
 //!
@@ -15,7 +16,10 @@
 //!    two sound copies, so a disk that has dropped a write changes nothing.
 //! 4. **An upgraded cluster can start.** The vote disks have room for every instance's log. (`disks::plan`)
 //! 5. **Pages, runs and the data of plain files are neither read nor written.**
+//! 6. **A backup is never changed, and converts to the same pages each time.** So a restore can be resumed.
 
+mod backups;
 mod disks;
 
+pub use backups::Backup;
 pub use disks::{Error, Outcome, upgrade};

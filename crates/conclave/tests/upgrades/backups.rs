@@ -30,3 +30,13 @@ fn an_encrypted_incremental_backup_of_20d960c_restores_whole() {
 fn the_backup_of_20d960c_before_that_one_restores_whole() {
     assert_restores("20d960c", "backup-1", &["--number=1"]);
 }
+
+#[test]
+fn a_backup_of_4faee0d_restores_whole() {
+    assert_restores("4faee0d", "backup", &[]);
+}
+
+#[test]
+fn a_backup_of_bd4fd95_restores_whole() {
+    assert_restores("bd4fd95", "backup", &[]);
+}

@@ -27,6 +27,7 @@ use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement, unqualifi
 use conclave_value::{SqlError, Value};
 
 use self::meanings::Fate;
+pub use self::names::{TextKind, resolve_text};
 use crate::change::Changer;
 use crate::executor::{Executor, Frame};
 

@@ -22,6 +22,26 @@ pub(super) fn resolve_names(catalog: &Catalog, statement: &mut Statement) -> Res
     Resolver(catalog).statement(statement)
 }
 
+pub enum TextKind<'t> {
+    Query,
+    Default,
+    /// Of a trigger on this table.
+    Condition(&'t conclave_plan::catalog::Table),
+}
+
+/// `text` as a definition would store it.
+pub fn resolve_text(catalog: &Catalog, text: &str, kind: TextKind) -> Result<String> {
+    let (resolver, source) = (Resolver(catalog), &mut Sourced { tree: (), text: text.to_owned() });
+    match kind {
+        TextKind::Query => resolver.text_by(source, false, |text| trace_query(catalog, text)),
+        TextKind::Default => resolver.text(source),
+        TextKind::Condition(table) => {
+            resolver.text_by(source, false, |text| trace_condition(catalog, table, text))
+        }
+    }?;
+    Ok(std::mem::take(&mut source.text))
+}
+
 impl Resolver<'_> {
     fn old(&self, name: &mut String) {
         *name = self.0.resolve(name).into_owned();

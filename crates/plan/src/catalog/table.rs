@@ -361,7 +361,7 @@ impl Table {
             .chain(self.triggers.iter_mut().map(|it| &mut it.oid))
     }
 
-    pub(super) fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
         let defaults = self.columns.iter_mut().filter_map(|it| match it.default.as_mut()? {
             ColumnDefault::Text(text) | ColumnDefault::Generated(Formula { text, .. }) => {
                 Some(text)
