@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use conclave_testbed::{Options, Process, Testbed};
 use conclave_types::BLOCK_SIZE;
@@ -113,6 +113,30 @@ fn unknown_formats_are_refused() {
     assert_eq!(psql("SELECT n FROM t"), b"43\n");
 }
 
+/// The catalog's format begins a value of 13 bytes, whose key is one zero.
+fn forge_catalog(bytes: &mut [u8]) {
+    while let Some(cell) = bytes.windows(4).position(|it| it == [1, 13, 0, 8]) {
+        bytes[cell + 3] = FUTURE;
+    }
+}
+
+fn forge_catalog_in_backup(directory: &Path) {
+    for file in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let name = file.file_name().into_string().unwrap();
+        let Some(salt) = name.strip_prefix("pages-") else { continue };
+        let salt = u64::from_str_radix(salt, 16).unwrap();
+        let (mut bytes, mut offset) = (std::fs::read(file.path()).unwrap(), 0);
+        while let Some((header, rest)) = bytes[offset..].split_first_chunk_mut::<8>() {
+            let frame = &mut rest[..u64::from_le_bytes(*header) as u32 as usize];
+            forge_catalog(frame);
+            let place = crc32c::crc32c([salt, offset as u64].map(u64::to_le_bytes).as_flattened());
+            header[4..].copy_from_slice(&crc32c::crc32c_append(place, frame).to_le_bytes());
+            offset += header.len() + frame.len();
+        }
+        std::fs::write(file.path(), bytes).unwrap();
+    }
+}
+
 #[test]
 fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     let (disk_size, redo) = (128 << 20, 4 << 20);
@@ -120,11 +144,15 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     let cluster = Testbed::start(PROGRAM, options.clone());
     cluster.client("psql", 1).args(["-c", "CREATE TABLE t (n int)"]).output().unwrap();
     assert!(cluster.terminate(Process::Instance(1)).success());
-    // In the root tree's page, the row with a key of one zero has 13 bytes, and the first is the format.
+    cluster.restart_everything();
+    let path = cluster.scratch_path("backup");
+    cluster.back_up(&path);
+    forge_catalog_in_backup(&path);
+    assert!(cluster.terminate(Process::Instance(1)).success());
+    // The root tree is in page 3.
     for block in find(&cluster, |block| block[4..16] == [1, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]) {
         let mut bytes = block.bytes.clone();
-        let row = bytes.windows(4).rposition(|it| it[..3] == [1, 13, 0] && it[3] > 0).unwrap();
-        bytes[row + 3] = FUTURE;
+        forge_catalog(&mut bytes);
         let checksum = crc32c::crc32c(&bytes[4..]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
         block.write(&bytes);
@@ -136,8 +164,7 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     let readiness = cluster.get(Process::Instance(1), "/ready").unwrap();
     assert_eq!(readiness, (503, "cannot read the catalog\n".into()));
 
-    let (path, target) = (cluster.scratch_path("backup"), Testbed::new(PROGRAM, options));
-    assert!(!cluster.run(["backup", path.to_str().unwrap()], &[]).status.success());
+    let target = Testbed::new(PROGRAM, options);
     for outcome in [cluster.verify_backup(&path), target.try_restore(&path)] {
         assert!(outcome.as_ref().is_err_and(|why| why.contains(complaint)), "{outcome:?}");
     }

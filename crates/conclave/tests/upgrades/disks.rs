@@ -49,7 +49,12 @@ fn data_of(cluster: &Testbed) -> Vec<(u64, Vec<u8>)> {
 fn assert_refused(cluster: &Testbed, command: &[&str], reason: &str) {
     let (before, output) = (data_of(cluster), cluster.run(command, &[]));
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && said.contains(reason), "{}: {said}", output.status);
+    assert!(
+        output.status.code() == Some(if command[0] == "instance" { 2 } else { 1 })
+            && said.contains(reason),
+        "{}: {said}",
+        output.status
+    );
     assert!(data_of(cluster) == before, "{command:?} has written to the disks");
 }
 

@@ -96,9 +96,9 @@ impl Catalog {
     pub fn of_rows(rows: &RowMap) -> Flow<Self> {
         let (head, mut catalog) = (rows.get(VERSION_KEY).map(Vec::as_slice), Self::default());
         catalog.version = decode_version(head)?;
-        for (_, value) in rows.range(vec![OBJECT_PREFIX]..vec![OBJECT_PREFIX + 1]) {
-            let object = decode_object(value)?;
-            catalog.contents.set(object.key(), Some(object));
+        for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
+            let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
+            objects.try_for_each(|(key, value)| add_row(&mut catalog.contents, key, value))?;
         }
         catalog.contents.last_oid = decode_last_oid(head);
         Ok(catalog)
@@ -162,13 +162,16 @@ async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
     let mut contents = Contents::default();
     for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
         let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
-        let add = |key: &[u8], value: &[u8]| match key.starts_with(VOID_HOLDS) {
-            true => Ok(()),
-            false => decode_object(value).map(|it| contents.set(it.key(), Some(it))),
-        };
-        scan(transaction, cursor, add).await?;
+        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value)).await?;
     }
     Ok(contents)
+}
+
+fn add_row(contents: &mut Contents, key: &[u8], value: &[u8]) -> Flow<()> {
+    match key.starts_with(VOID_HOLDS) {
+        true => Ok(()),
+        false => decode_object(value).map(|it| contents.set(it.key(), Some(it))),
+    }
 }
 
 async fn scan(

@@ -20,10 +20,13 @@ use conclave_value::{Context, Result};
 use super::{OBJECT_PREFIX, VERSION_KEY, damaged};
 
 const FORMAT: u8 = 8;
+/// They have ended with their instances.
+const HOLDS: &[u8] = &[OBJECT_PREFIX, 3];
 
 /// Returns a warning for each object with a text that no longer binds.
 pub fn restate(rows: &mut RowMap) -> conclave_backup::Result<Vec<String>> {
     rows.entry(VERSION_KEY.into()).and_modify(|head| head[0] = FORMAT);
+    rows.retain(|key, _| !key.starts_with(HOLDS));
     let mut objects = BTreeMap::new();
     for (key, value) in rows.iter_mut().filter(|(key, _)| key[0] == OBJECT_PREFIX) {
         let mut object = codec::decode(value).map_err(damaged)?;

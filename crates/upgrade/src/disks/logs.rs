@@ -28,13 +28,21 @@ const LEADING_BLOCKS: u64 = 2;
 const WINDOW: u64 = 256;
 
 #[derive(Deserialize)]
-struct Directory {
+pub struct Directory {
     _order: [u64; 2],
     /// Those that recovery has yet to retire.
     sealed: Vec<Span>,
     open_life: Option<u64>,
     _opened_in: u64,
     open_start: u64,
+}
+
+impl Directory {
+    /// The life whose log is not sealed, and the position from which that is needed.
+    pub fn open_log(&self, (cut_life, cut): (u64, u64)) -> Option<(u64, u64)> {
+        let life = self.open_life?;
+        Some((life, self.open_start.max(if cut_life == life { cut } else { 0 })))
+    }
 }
 
 #[derive(Deserialize)]
@@ -74,14 +82,13 @@ impl Ring<'_> {
     async fn is_empty(&self) -> Result<bool> {
         let leading = self.group.read(self.disks, self.file, 0..LEADING_BLOCKS).await?;
         let directory: Directory = self.register(b'D', &leading[0])?;
-        let (cut_life, cut): (u64, u64) = self.register(b'C', &leading[1])?;
+        let open_log = directory.open_log(self.register(b'C', &leading[1])?);
         for Span { life, start, end, .. } in directory.sealed {
             if end > start.next_multiple_of(BLOCK) || !self.ends_its_block(life, start).await? {
                 return Ok(false);
             }
         }
-        let Some(life) = directory.open_life else { return Ok(true) };
-        let start = directory.open_start.max(if cut_life == life { cut } else { 0 });
+        let Some((life, start)) = open_log else { return Ok(true) };
         Ok(self.ends_its_block(life, start).await?
             && self.has_no_block_from(life, start.div_ceil(BLOCK)).await?)
     }

@@ -14,13 +14,13 @@ use conclave_pages::{DATA_FILE, SHEET_PAGES, WITNESS_FILE, sheet_of_marks};
 use conclave_runtime::Bug;
 use conclave_simulator::{BlocksWritten, World, catch_bug_by, simulate};
 use conclave_storage::Priority;
-use conclave_types::BLOCK_SIZE;
+use conclave_types::{BLOCK_SIZE, codec};
 use parking_lot::Mutex;
 
 use super::extents::ExtentMap;
 use super::io::{BLOCK, Disks, number_at};
 use super::metadata::{self, OldGroup};
-use super::{Error, Outcome, Result, upgrade};
+use super::{Error, Outcome, Result, logs, upgrade};
 
 /// A disk, and an offset on its drive.
 type Place = (u16, u64);
@@ -177,11 +177,15 @@ enum Fault {
 }
 
 /// Has `fault` follow the so manyth write from now, and returns how many are left until then.
-fn arm(cluster: &SimulatedCluster, writes: u32, fault: Fault) -> Arc<Mutex<u32>> {
+fn arm(cluster: &SimulatedCluster, writes: u64, fault: Fault) -> Arc<Mutex<u64>> {
     let (left, disks) = (Arc::new(Mutex::new(writes)), cluster.disks());
     let (counter, command) = (left.clone(), cluster.world.process("upgrade"));
     let one = cluster.world.choose(&disks).clone();
-    cluster.world.observe(move |_, _: &BlocksWritten| {
+    cluster.world.observe(move |_, write: &BlocksWritten| {
+        // A server keeps a pulse there, whatever else goes on.
+        if (RESERVED_BYTES / 2..RESERVED_BYTES).contains(&write.offset) {
+            return;
+        }
         let mut left = counter.lock();
         let is_due = *left == 1;
         *left = left.saturating_sub(1);
@@ -196,31 +200,34 @@ fn arm(cluster: &SimulatedCluster, writes: u32, fault: Fault) -> Arc<Mutex<u32>>
     left
 }
 
+/// Each seed fails at one write, and together they must go beyond the last.
 fn fail_at_every_write(fault: Fault) {
-    simulate(0..4, |world| async move {
+    const WRITES_MAX: u64 = 201;
+    const UNHARMED: &str = "test: the upgrade ended before its fault";
+    let coverage = simulate(0..WRITES_MAX, |world| async move {
         let (rig, old) = Rig::start(&world).await;
-        for step in 1.. {
-            rig.reset();
-            let left = arm(&rig.cluster, step, fault);
-            let first = rig.upgrade().await;
-            if std::mem::take(&mut *left.lock()) > 0 {
-                assert!(step > 40 && matches!(first, Some(Ok(Outcome::Upgraded))), "{step}");
-                return;
+        let left = arm(&rig.cluster, 1 + world.seed() % WRITES_MAX, fault);
+        let first = rig.upgrade().await;
+        if std::mem::take(&mut *left.lock()) > 0 {
+            assert_eq!(first.unwrap().unwrap(), Outcome::Upgraded);
+            if rig.image.config.disks.len() == 6 {
+                world.runtime().probe(UNHARMED);
             }
-            rig.cluster.disks().iter().for_each(|disk| disk.revive());
-            let second = rig.upgrade().await.unwrap();
-            rig.assert_old_files_are_untouched(&old);
-            match second {
-                // Only the old release can show that the disk has lost nothing.
-                Err(Error::DiskBehind(_)) if fault == Fault::PowerCutOfOneDisk => {
-                    assert!(!matches!(first, Some(Ok(_))));
-                }
-                Err(error) => panic!("after write {step}: {error}"),
-                Ok(_) => rig.assert_whole().await,
+            return;
+        }
+        rig.cluster.disks().iter().for_each(|disk| disk.revive());
+        let second = rig.upgrade().await.unwrap();
+        rig.assert_old_files_are_untouched(&old);
+        match second {
+            // Only the old release can show that the disk has lost nothing.
+            Err(Error::DiskBehind(_)) if fault == Fault::PowerCutOfOneDisk => {
+                assert!(!matches!(first, Some(Ok(_))));
             }
-            rig.cluster.nodes().iter().for_each(|node| node.kill());
+            Err(error) => panic!("{error}"),
+            Ok(_) => rig.assert_whole().await,
         }
     });
+    coverage.assert_reached(&[UNHARMED]);
 }
 
 #[test]
@@ -276,11 +283,13 @@ async fn upgrade_with_a_commit_in_a_hedge_log(world: World) {
     let (rig, old) = Rig::start(&world).await;
     for node in [1, 2] {
         let (ring, hedge_logs) = (format!("db/redo-{node}"), format!("db/sidings-{node}"));
-        let cut_mark = rig.peek(places_in(&old, &ring, 1)[0]);
-        let next = number_at(&cut_mark, 16).div_ceil(BLOCK);
+        let [directory, cut] = [0, 1].map(|block| rig.peek(places_in(&old, &ring, block)[0]));
+        let (directory, _) = codec::decode_prefix::<logs::Directory>(&directory[24..]).unwrap();
+        let cut = (number_at(&cut, 8), number_at(&cut, 16));
+        let Some((life, start)) = directory.open_log(cut) else { continue };
+        let next = start.div_ceil(BLOCK);
         let length = old.catalog.named(&hedge_logs).unwrap().size / BLOCK / 2;
         let copies = places_in(&old, &hedge_logs, world.random_in(0..2) * length + next % length);
-        let life = number_at(&cut_mark, 8);
         rig.forge(*world.choose(&copies), |block| {
             let header = [&[b'L', 5, node, 0][..], &life.to_le_bytes(), &next.to_le_bytes()];
             block[4..24].copy_from_slice(&header.concat());
