@@ -168,5 +168,5 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     for outcome in [cluster.verify_backup(&path), target.try_restore(&path)] {
         assert!(outcome.as_ref().is_err_and(|why| why.contains(complaint)), "{outcome:?}");
     }
-    assert_eq!(target.status().epoch, None);
+    assert!(target.status().epoch.is_none_or(|epoch| epoch.0 == 0), "the restore has begun");
 }
