@@ -32,12 +32,25 @@ impl Block {
     }
 }
 
-/// The blocks that begin with a checksum of the rest, and are `wanted`.
+fn is_directory(block: &[u8]) -> bool {
+    block[4..8] == [b'D', 6, 1, 0]
+}
+
+/// Changes what follows a checksum, and that by the difference, which does not depend on its salt.
+fn forge(unit: &mut [u8], change: impl Fn(&mut [u8])) {
+    let salted = u32::from_le_bytes(*unit.first_chunk().unwrap()) ^ crc32c::crc32c(&unit[4..]);
+    change(unit);
+    let checksum = salted ^ crc32c::crc32c(&unit[4..]);
+    unit[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The pages, and the directories of the first log, that are `wanted`.
 fn find(cluster: &Testbed, wanted: impl Fn(&[u8]) -> bool) -> Vec<Block> {
     let mut found = Vec::new();
     for path in (1..=3).map(|disk| cluster.disk_path(disk)) {
         for (number, bytes) in std::fs::read(&path).unwrap().chunks(BLOCK_SIZE).enumerate() {
-            if wanted(bytes) && bytes[..4] == crc32c::crc32c(&bytes[4..]).to_le_bytes() {
+            let is_page = || bytes[..4] == crc32c::crc32c(&bytes[4..]).to_le_bytes();
+            if wanted(bytes) && (is_directory(bytes) || is_page()) {
                 let offset = (number * BLOCK_SIZE) as u64;
                 found.push(Block { path: path.clone(), offset, bytes: bytes.to_vec() });
             }
@@ -51,9 +64,9 @@ fn find(cluster: &Testbed, wanted: impl Fn(&[u8]) -> bool) -> Vec<Block> {
 fn assert_instance_refuses(cluster: &Testbed, blocks: &[Block], place: usize, complaint: &str) {
     let forged = |block: &Block| {
         let mut bytes = block.bytes.clone();
-        bytes[place] = FUTURE;
-        let checksum = crc32c::crc32c(&bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        // Each sector of a log has its own checksum.
+        let unit = if is_directory(&bytes) { 512 } else { BLOCK_SIZE };
+        bytes.chunks_mut(unit).for_each(|unit| forge(unit, |unit| unit[place] = FUTURE));
         bytes
     };
     blocks.iter().for_each(|block| block.write(&forged(block)));
@@ -152,9 +165,7 @@ fn a_catalog_that_cannot_be_read_is_neither_ready_nor_a_good_backup() {
     // The root tree is in page 3.
     for block in find(&cluster, |block| block[4..16] == [1, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]) {
         let mut bytes = block.bytes.clone();
-        forge_catalog(&mut bytes);
-        let checksum = crc32c::crc32c(&bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        forge(&mut bytes, forge_catalog);
         block.write(&bytes);
     }
     cluster.launch(Process::Instance(1));
