@@ -96,11 +96,12 @@ impl Catalog {
     pub fn of_rows(rows: &RowMap) -> Flow<Self> {
         let (head, mut catalog) = (rows.get(VERSION_KEY).map(Vec::as_slice), Self::default());
         catalog.version = decode_version(head)?;
+        let contents = Arc::make_mut(&mut catalog.contents);
         for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
             let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
-            objects.try_for_each(|(key, value)| add_row(&mut catalog.contents, key, value))?;
+            objects.try_for_each(|(key, value)| add_row(contents, key, value))?;
         }
-        catalog.contents.last_oid = decode_last_oid(head);
+        contents.last_oid = decode_last_oid(head);
         Ok(catalog)
     }
 
