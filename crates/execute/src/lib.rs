@@ -15,7 +15,8 @@
 //! - **3. Every transaction reads the schema version first, and every change of the catalog raises
 //!   it.** So a change of schema is atomic on all instances, with no message sent. A catalog is
 //!   shared only if its version is committed, and used only by a transaction that read that
-//!   version, or else as a hint.
+//!   version, or else as a hint. **It goes on under a later version only while nothing that it has looked up, read or
+//!   written has changed or been held** since its own (`loader::SchemaPremise`).
 //! - **4. A table is read outside the transaction only while nobody else can change it:** its trees
 //!   are the transaction's own, or a committed hold keeps writers out. A hold ends with its
 //!   transaction, or with its instance's membership. **A draft takes its place in history at a

@@ -5,7 +5,8 @@
 //! 1. **Older entries of the delta must lose.** After the draft's snapshot, each key of the patch is
 //!    either seen to be left to the runs by its leaf, or flushed. An entry that it has afterwards has been
 //!    written since, and the draft's rounds show that there is none.
-//! 2. **Transactions under way must notice.** The layer above changes a row that they have all read.
+//! 2. **Transactions under way must notice.** The layer above changes a row that they have all read, and does not
+//!    renew the [`crate::Premise`] of one that uses the tree.
 //! 3. **No older manifest may be used afterwards.** Before that layer acts on the row's new value, it
 //!    calls [`Database::heed_patches`], and so does whoever imports a batch. Findings from below a
 //!    manifest's floor are ignored.
