@@ -250,3 +250,28 @@ fn servers_tell_their_manager_when_they_serve_or_never_will_and_outlive_sighup()
     assert_fails(cluster.run(["disk", "4"], &[]), 2, "other than a Conclave disk");
     cluster.assert_no_crash();
 }
+
+/// To the kernel, a client that is stopped with its buffers full is like one that has vanished.
+#[test]
+fn a_client_that_takes_no_data_loses_its_locks_after_its_tcp_user_timeout() {
+    let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
+    let psql = |statements: &[&str]| {
+        let mut psql = cluster.client("psql", 1);
+        psql.arg("-XAtq").args(statements.iter().flat_map(|sql| ["-c", sql]));
+        psql
+    };
+    let ask = |sql| String::from_utf8(psql(&[sql]).output().unwrap().stdout).unwrap();
+    assert_eq!(ask("SET tcp_keepalives_idle = '2min'; SHOW tcp_keepalives_idle"), "120\n");
+    assert_eq!(ask("SET tcp_keepalives_count = 0; SHOW tcp_keepalives_count"), "9\n");
+    assert_fails(psql(&["SET tcp_keepalives_interval = -1"]).output().unwrap(), 1, "invalid value");
+
+    let take = "SELECT pg_advisory_lock(1); SELECT pg_sleep(3)";
+    let flood = format!("{take}; SELECT repeat('x', 1000) FROM generate_series(1, 50000)");
+    let holder =
+        psql(&["SET tcp_user_timeout = 500", &flood]).stdout(Stdio::null()).spawn().unwrap();
+    let holder = scopeguard::guard(holder, |mut it| drop((it.kill(), it.wait())));
+    let is_free = || ask("SELECT pg_try_advisory_lock(1)") == "t\n";
+    cluster.await_until("the lock is taken", || (!is_free()).then_some(()));
+    signal(Some(holder.id()), Signal::STOP);
+    cluster.await_until("the lock is free", || is_free().then_some(()));
+}

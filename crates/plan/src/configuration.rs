@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_runtime::Keepalive;
 use conclave_syntax::ast::Privilege;
 use conclave_value::{Context, IntervalStyle, Result, TimeZone, Type, Value};
 use serde::{Deserialize, Serialize};
@@ -103,6 +104,10 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
         false,
     ),
     ("synchronize_seqscans", "off", Kind::Flag, false),
+    ("tcp_keepalives_count", "9", Kind::Special, false),
+    ("tcp_keepalives_idle", "15", Kind::Special, false),
+    ("tcp_keepalives_interval", "15", Kind::Special, false),
+    ("tcp_user_timeout", "0", Kind::Special, false),
     ("TimeZone", "UTC", Kind::Special, true),
     ("transaction_isolation", "serializable", Kind::Overruled(LEVELS), false),
     ("transaction_read_only", "off", Kind::Flag, false),
@@ -116,8 +121,7 @@ const TUNING: &str = "constraint_exclusion cpu_index_tuple_cost cpu_operator_cos
     cursor_tuple_fraction effective_io_concurrency force_parallel_mode from_collapse_limit geqo geqo_threshold \
     hash_mem_multiplier jit_above_cost join_collapse_limit log_min_duration_statement log_min_messages log_statement \
     max_parallel_maintenance_workers max_parallel_workers min_parallel_index_scan_size min_parallel_table_scan_size \
-    parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost tcp_keepalives_count \
-    tcp_keepalives_idle tcp_keepalives_interval temp_buffers";
+    parallel_leader_participation parallel_setup_cost parallel_tuple_cost seq_page_cost temp_buffers";
 
 /// A search path names the user's schema only while there is one, so that other roles share plans.
 #[derive(Clone, Default, PartialEq, Serialize)]
@@ -149,6 +153,8 @@ pub struct Configuration {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
+    #[serde(skip)]
+    pub keepalive: Keepalive,
 }
 
 /// A parameter's name as `SHOW` spells it, its default and its kind.
@@ -479,6 +485,36 @@ impl Configuration {
         }
     }
 
+    /// Like [`Self::set_special`]. Zero stands for the default, and what is in force is shown.
+    fn set_keepalive(&mut self, name: &str, value: &str) -> Option<String> {
+        let (own, default) = (&mut self.keepalive, Keepalive::default());
+        let set_period = |period: &mut Duration, default: Duration| {
+            let unit = if value.trim().ends_with(char::is_alphabetic) { "" } else { "s" };
+            *period = match parse_milliseconds(&format!("{value}{unit}"))?.div_ceil(1000) {
+                0 => default,
+                seconds => Duration::from_secs(seconds).min(Keepalive::PERIOD_MAX),
+            };
+            Some(period.as_secs())
+        };
+        let shown = match name {
+            "tcp_keepalives_idle" => set_period(&mut own.idle, default.idle)?,
+            "tcp_keepalives_interval" => set_period(&mut own.interval, default.interval)?,
+            "tcp_keepalives_count" => {
+                own.count = match value.trim().parse::<u32>().ok()? {
+                    0 => default.count,
+                    count => count.min(Keepalive::COUNT_MAX),
+                };
+                own.count.into()
+            }
+            _ => {
+                let milliseconds = parse_milliseconds(value)?;
+                own.user_timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+                milliseconds
+            }
+        };
+        Some(shown.to_string())
+    }
+
     /// Returns what to show, or nothing if the value is invalid.
     fn set_special(&mut self, name: &str, value: &str, user: &User) -> Result<Option<String>> {
         let lower = value.to_lowercase();
@@ -507,6 +543,7 @@ impl Configuration {
                 let is_level = matches!(&*lower, "log" | "info" | "notice" | "warning" | "error");
                 (is_level || lower.starts_with("debug")).then_some(lower)
             }
+            _ if name.starts_with("tcp_") => self.set_keepalive(name, &lower),
             "search_path" => {
                 if value.matches(',').count() >= SCHEMAS_MAX {
                     fail!(

@@ -31,7 +31,7 @@ use std::time::{Duration, SystemTime};
 pub use bug::Bug;
 pub use device::{BlockDevice, Device, DeviceFuture, DeviceTraits, Durability};
 use host::Host;
-pub use network::{Listener, ReadHalf, Stream, WriteHalf};
+pub use network::{Keepalive, Listener, ReadHalf, Stream, WriteHalf};
 use scope::TaskSet;
 pub use scope::{Cancelled, Scope, Task};
 pub use time::{Elapsed, Instant, Sleep, ThreadUsage};

@@ -4,7 +4,9 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -24,7 +26,47 @@ pub(crate) enum Socket {
     Halves(ReadHalf, WriteHalf),
 }
 
+/// When a connection is given up whose peer has vanished, as when its machine has lost power.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    /// The silence after which the peer is probed.
+    pub idle: Duration,
+    /// Between two probes.
+    pub interval: Duration,
+    /// How many may go unanswered.
+    pub count: u32,
+    /// For how long data or probes may go unacknowledged, or the peer have no room for more. It
+    /// overrides `count`. By default it is as long as all the probes take.
+    pub user_timeout: Option<Duration>,
+}
+
+impl Default for Keepalive {
+    fn default() -> Self {
+        let period = Duration::from_secs(15);
+        Self { idle: period, interval: period, count: 9, user_timeout: None }
+    }
+}
+
+impl Keepalive {
+    /// Linux takes no more.
+    pub const PERIOD_MAX: Duration = Duration::from_secs(32767);
+    pub const COUNT_MAX: u32 = 127;
+}
+
 impl Stream {
+    /// Does nothing to a stream that was joined from halves.
+    pub fn set_keepalive(&self, keepalive: Keepalive) -> io::Result<()> {
+        let Socket::Tcp(socket) = &self.0 else { return Ok(()) };
+        let Keepalive { idle, interval, count, user_timeout } = keepalive;
+        sockopt::set_socket_keepalive(socket, true)?;
+        sockopt::set_tcp_keepidle(socket, idle)?;
+        sockopt::set_tcp_keepintvl(socket, interval)?;
+        sockopt::set_tcp_keepcnt(socket, count)?;
+        // Nothing is probed while data is in flight, and that would be sent again for a quarter of an hour.
+        let timeout = user_timeout.unwrap_or(idle + interval * count).as_millis();
+        Ok(sockopt::set_tcp_user_timeout(socket, timeout.min(i32::MAX as u128) as u32)?)
+    }
+
     /// Joins two halves into a stream.
     pub fn from_halves(reader: ReadHalf, writer: WriteHalf) -> Self {
         Self(Socket::Halves(reader, writer))
@@ -116,5 +158,28 @@ impl Listener {
     /// (too many open files, say) concerns one attempt, and the listener stays usable.
     pub async fn accept(&self) -> io::Result<(Stream, String)> {
         poll_fn(|context| self.acceptor.poll_accept(context)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Runtime;
+
+    #[test]
+    fn both_ends_give_up_unacknowledged_data_as_soon_as_unanswered_probes() {
+        Runtime::run(1, async |runtime| {
+            let listener = runtime.listen("127.0.0.1:0").unwrap();
+            let caller = runtime.connect(listener.address()).await.unwrap();
+            for stream in [caller, listener.accept().await.unwrap().0] {
+                let Socket::Tcp(socket) = &stream.0 else { panic!("a real socket") };
+                assert_eq!(sockopt::tcp_user_timeout(socket), Ok(150_000));
+                let (idle, count) = (Duration::from_secs(2), 3);
+                stream.set_keepalive(Keepalive { idle, count, ..Keepalive::default() }).unwrap();
+                assert_eq!(sockopt::tcp_keepidle(socket), Ok(idle));
+                assert_eq!(sockopt::tcp_user_timeout(socket), Ok(47_000));
+            }
+        })
+        .unwrap();
     }
 }

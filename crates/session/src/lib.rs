@@ -613,6 +613,11 @@ impl Session {
         }
     }
 
+    /// When to give the client up, should it vanish.
+    pub fn keepalive(&self) -> conclave_runtime::Keepalive {
+        self.current_configuration().keepalive
+    }
+
     /// How long the client may now stay silent before the connection is closed with 25P03.
     pub fn idle_limit(&self) -> Option<Duration> {
         let own = self.current_configuration().idle_timeout;

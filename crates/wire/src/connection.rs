@@ -81,6 +81,7 @@ impl Connection {
         let throttle = self.registration.role.as_ref().map(|(_, throttle)| throttle.clone());
         throttle.iter().for_each(|it| pace.count_long_calls_in(it.long_calls.clone()));
         while next != Next::RunAndClose {
+            self.socket.set_keepalive(self.session.keepalive())?;
             self.write_out().await?;
             self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
@@ -96,6 +97,7 @@ impl Connection {
                     })?
                 }
             };
+            self.socket.note_request()?;
             let engine = self.engine.as_ref().filter(|_| overdue_bytes == 0);
             overdue_bytes = overdue_bytes.saturating_sub(bytes);
             if !self.batch.is_empty() {

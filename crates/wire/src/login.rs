@@ -35,7 +35,7 @@ pub(crate) async fn log_in(
     peer: &str,
 ) -> Result<(Socket, Session), End> {
     let shared = registration.shared.clone();
-    let mut socket = Socket::new(runtime.clone(), shared.clone(), stream);
+    let mut socket = Socket::new(runtime.clone(), shared.clone(), crate::tls::Link::Plain(stream));
     let mut is_encrypted = false;
     let outcome = loop {
         let (version, body) = match first_message(&mut socket).await {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use conclave_runtime::{Instant, Runtime, Stream};
+use conclave_runtime::{Instant, Keepalive, Runtime, Stream};
 use conclave_session::{
     Canceller, ChangeStage, Charge, Client, CopyInput, Disconnected, Engine, Response,
     TransactionStatus,
@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::server::Shared;
+use crate::tls::Link;
 use crate::{decode, encode};
 
 /// What a connection keeps for each direction while it is idle. A payment fits several times.
@@ -31,6 +32,8 @@ const BACKLOG_BATCHES_MAX: usize = 8;
 const STATEMENT_WEIGHT: usize = 64;
 /// What a message takes beyond its bytes, once it has been decoded.
 const MESSAGE_OVERHEAD: usize = 256;
+/// Less than this fits into any client's socket, whether or not it reads.
+const LARGE_OUTPUT_BYTES: usize = 8 << 10;
 const UNPAID_OUTPUT_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) const HEADER_BYTES: usize = 5;
 
@@ -68,7 +71,10 @@ pub(crate) struct Message {
 pub(crate) struct Socket {
     pub runtime: Runtime,
     shared: Arc<Shared>,
-    stream: Stream,
+    stream: Link,
+    /// What the session has asked for.
+    keepalive: Keepalive,
+    has_sent_much: bool,
     input: BytesMut,
     /// Doubles while reads fill the buffer.
     read_bytes: usize,
@@ -100,13 +106,15 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(runtime: Runtime, shared: Arc<Shared>, stream: Stream) -> Self {
+    pub fn new(runtime: Runtime, shared: Arc<Shared>, stream: Link) -> Self {
         Self {
             runtime,
             large_messages: shared.large_messages.clone(),
             parsing: None,
             shared,
             stream,
+            keepalive: Keepalive::default(),
+            has_sent_much: false,
             input: BytesMut::new(),
             read_bytes: BUFFER_BYTES_IDLE,
             budget: None,
@@ -126,7 +134,32 @@ impl Socket {
 
     /// Fails if the client has sent more: those bytes would pass for part of the TLS stream.
     pub fn into_stream(self) -> Result<Stream, End> {
-        if self.input.is_empty() { Ok(self.stream) } else { Err(End::Closed) }
+        match self.stream {
+            Link::Plain(stream) if self.input.is_empty() => Ok(stream),
+            _ => Err(End::Closed),
+        }
+    }
+
+    pub fn set_keepalive(&mut self, keepalive: Keepalive) -> Result<(), Disconnected> {
+        let is_new = std::mem::replace(&mut self.keepalive, keepalive) != keepalive;
+        if is_new { self.apply_keepalive() } else { Ok(()) }
+    }
+
+    /// The kernel cannot tell a client that leaves a result unread from one that has vanished. So one
+    /// that is sent large results gets a stalled reader's time, unless it has asked for something else.
+    fn apply_keepalive(&self) -> Result<(), Disconnected> {
+        let mut keepalive = self.keepalive;
+        if self.has_sent_much && keepalive.user_timeout.is_none() {
+            let probing = keepalive.idle + keepalive.interval * keepalive.count;
+            keepalive.user_timeout = Some(probing.max(self.shared.settings.stall_timeout));
+        }
+        self.stream.raw().set_keepalive(keepalive).map_err(|_| Disconnected)
+    }
+
+    /// The client has asked for more, so it has read what it was sent, unless it pipelines.
+    pub fn note_request(&mut self) -> Result<(), Disconnected> {
+        let has_read = self.input.is_empty() && std::mem::take(&mut self.has_sent_much);
+        if has_read { self.apply_keepalive() } else { Ok(()) }
     }
 
     async fn fill(&mut self, wanted: usize) -> Result<(), End> {
@@ -263,6 +296,11 @@ impl Socket {
     pub async fn write_out(&mut self) -> Result<(), Disconnected> {
         if self.output.is_empty() {
             return Ok(());
+        }
+        if self.output.len() >= LARGE_OUTPUT_BYTES
+            && !std::mem::replace(&mut self.has_sent_much, true)
+        {
+            self.apply_keepalive()?;
         }
         // If it cannot be paid for, it must leave at once.
         let is_paid = self.pay(0).is_ok();

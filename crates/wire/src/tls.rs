@@ -1,10 +1,14 @@
-//! The certificate that clients are shown.
+//! The certificate that clients are shown, and a client's stream with or without it.
 
+use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use conclave_runtime::Stream;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 #[derive(Clone)]
 pub struct Tls(tokio_rustls::TlsAcceptor);
@@ -29,8 +33,61 @@ impl Tls {
         Ok(Self(Arc::new(config).into()))
     }
 
-    pub(crate) async fn accept(&self, stream: Stream) -> std::io::Result<Stream> {
-        let (reader, writer) = tokio::io::split(self.0.accept(stream).await?);
-        Ok(Stream::from_halves(Box::new(reader), Box::new(writer)))
+    pub(crate) async fn accept(&self, stream: Stream) -> io::Result<Link> {
+        Ok(Link::Encrypted(Box::new(self.0.accept(stream).await?)))
+    }
+}
+
+pub(crate) enum Link {
+    Plain(Stream),
+    Encrypted(Box<tokio_rustls::server::TlsStream<Stream>>),
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+impl Link {
+    /// What lies beneath any encryption.
+    pub fn raw(&self) -> &Stream {
+        match self {
+            Self::Plain(stream) => stream,
+            Self::Encrypted(stream) => stream.get_ref().0,
+        }
+    }
+
+    fn outer(self: Pin<&mut Self>) -> Pin<&mut dyn Duplex> {
+        match self.get_mut() {
+            Self::Plain(stream) => Pin::new(stream),
+            Self::Encrypted(stream) => Pin::new(stream),
+        }
+    }
+}
+
+impl AsyncRead for Link {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.outer().poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Link {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.outer().poll_write(context, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.outer().poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.outer().poll_shutdown(context)
     }
 }

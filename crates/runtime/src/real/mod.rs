@@ -21,7 +21,6 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -34,9 +33,6 @@ use crate::{Bug, Device, Instant, Listener, Runtime, Sleep, Stream, ThreadUsage}
 
 /// Room for thousands of clients that reconnect at once. The kernel may lower it.
 const LISTEN_BACKLOG: u32 = 8192;
-
-/// An idle connection is probed this often, and given up after some ten probes go unanswered.
-const KEEPALIVE_PERIOD: Duration = Duration::from_secs(15);
 
 /// Parsing and planning recurse, so tasks get the stack of an ordinary main thread.
 const STACK_BYTES: usize = 8 << 20;
@@ -289,11 +285,9 @@ fn address_to_bind(address: &str) -> io::Result<SocketAddr> {
 
 fn tuned(socket: TcpStream) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
-    // Or the connections of a machine that lost its power would be kept for ever.
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_PERIOD)?;
-    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_PERIOD)?;
-    Ok(Stream(Socket::Tcp(socket)))
+    let stream = Stream(Socket::Tcp(socket));
+    stream.set_keepalive(crate::Keepalive::default())?;
+    Ok(stream)
 }
 
 struct TcpAcceptor {
