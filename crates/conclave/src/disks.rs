@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use conclave_cluster::View;
 use conclave_instance::admin::{Error, Session};
-use conclave_instance::config::{ByteSize, ConfigEdit, DiskConfig};
+use conclave_instance::config::{ByteSize, ConfigEdit, DiskConfig, Layout};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::{Instant, Runtime};
 use conclave_storage::{NewDisk, Obstacle, Rebalancing, Reshape};
@@ -85,6 +85,9 @@ struct Place {
     /// The default is that of the host's other disks, or a new one if there is only one host.
     #[arg(long, value_name = "N")]
     failure_group: Option<u16>,
+    /// Give it no data, only a vote with the logs and the metadata. It may be small.
+    #[arg(long)]
+    vote_only: bool,
 }
 
 pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments) -> Result<()> {
@@ -214,6 +217,9 @@ impl Operator<'_> {
             .unwrap_or_else(|| config.next_disk(id, place.host.as_deref(), replaces));
         disk.address.port = place.port.unwrap_or(disk.address.port);
         disk.path = place.path.or(disk.path);
+        if place.vote_only && !disk.vote_only {
+            (disk.vote_only, disk.size) = (true, Layout::default().vote_disk_size);
+        }
         disk.size = place.size.unwrap_or(disk.size);
         disk.failure_group = place.failure_group.unwrap_or(disk.failure_group);
         if let Some(known) = known.filter(|known| view.disks.contains_key(&id) && **known != disk) {
@@ -236,7 +242,7 @@ impl Operator<'_> {
             address: disk.address.to_string(),
             failure_group: disk.failure_group,
             capacity_bytes,
-            holds_data: true,
+            holds_data: !disk.vote_only,
         };
         request.add = Some(new(recorded.unwrap_or(disk.size.0)));
         let bytes = self.begin(&Reshape { dry_run: true, ..request.clone() }).await?;
@@ -340,7 +346,10 @@ impl Operator<'_> {
     async fn is_enough(&self, request: &Reshape, progress: &Rebalancing) -> bool {
         let Some(Obstacle::Away(away)) = progress.obstacle else { return false };
         let is_done = |view: View| {
-            let is_used = |new: &NewDisk| view.mirror_sets.iter().any(|set| set.contains(&new.id));
+            let is_used = |new: &NewDisk| match new.holds_data {
+                true => view.mirror_sets.iter().any(|set| set.contains(&new.id)),
+                false => view.has_online_seat(new.id),
+            };
             let is_gone = |old| view.removed_disks.contains(&old);
             request.add.as_ref().is_none_or(|new| new.id != away && is_used(new))
                 && request.remove.map_or(request.add.is_some(), is_gone)

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use conclave_instance::Directory;
-use conclave_instance::config::{ByteSize, Layout};
+use conclave_instance::config::{ByteSize, Layout, Tolerance};
 use conclave_runtime::Runtime;
 use conclave_types::ClusterId;
 
@@ -13,7 +13,7 @@ pub struct Shape {
     /// How many instances.
     #[arg(long, value_name = "N", default_value_t = Layout::default().instances)]
     instances: u16,
-    /// How many disks, of which 3 or 5 also vote.
+    /// How many disks hold data. Of all disks, 3 or 5 also vote.
     #[arg(long, value_name = "N", default_value_t = Layout::default().disks)]
     disks: u16,
     /// The size of each disk's file, which is sparse.
@@ -22,8 +22,8 @@ pub struct Shape {
     /// The size of each instance's cache.
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().cache)]
     cache: ByteSize,
-    /// The size of each instance's redo log. The default is a quarter of its share of the disks,
-    /// and at most 1536MiB.
+    /// The size of each instance's redo log. By default they take three eighths of a vote disk
+    /// together, and at most 1536MiB each.
     #[arg(long, value_name = "SIZE")]
     redo: Option<ByteSize>,
     /// The first instance's SQL port. All other ports lie within the next 1,000.
@@ -39,6 +39,13 @@ pub struct Shape {
     /// The name by which clients open the database.
     #[arg(long, value_name = "NAME", default_value_t = Layout::default().database)]
     database: String,
+    /// Each gets one more disk, a small one that holds only a vote, the logs and the metadata. Use
+    /// them to bring the disks' hosts up to five.
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    vote_hosts: Vec<String>,
+    /// The size of each of those.
+    #[arg(long, value_name = "SIZE", default_value_t = Layout::default().vote_disk_size)]
+    vote_disk_size: ByteSize,
     /// Whether all connections, of clients and between processes, use TLS.
     #[arg(long, value_enum, default_value_t = Tls::Auto)]
     tls: Tls,
@@ -64,6 +71,8 @@ impl Shape {
             database: self.database.clone(),
             instance_hosts: self.instance_hosts.clone(),
             disk_hosts: self.disk_hosts.clone(),
+            vote_hosts: self.vote_hosts.clone(),
+            vote_disk_size: self.vote_disk_size,
             tls: match self.tls {
                 Tls::On => Some(true),
                 Tls::Off => Some(false),
@@ -74,16 +83,19 @@ impl Shape {
 }
 
 pub fn run(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()> {
-    create(runtime, directory, shape)?;
+    let tolerance = create(runtime, directory, shape)?;
     print(format_args!(
         "Wrote {}. On one machine, run `conclave up`. On several, copy that directory to each, run\n\
          `conclave disk ID` for every disk, `conclave format` once, and `conclave instance ID` for\n\
-         every instance.\n",
+         every instance.\n{tolerance}\n",
         directory.path().display()
     ))
 }
 
-pub fn create(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()> {
+pub fn create(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<Tolerance> {
     let config = shape.layout().plan(ClusterId(runtime.random())).map_err(WrongUsage)?;
-    Ok(directory.create(runtime, &config)?)
+    directory.create(runtime, &config)?;
+    let tolerance = Tolerance::of(&config.disks);
+    tolerance.warning().inspect(|warning| eprintln!("conclave: WARNING: {warning}"));
+    Ok(tolerance)
 }

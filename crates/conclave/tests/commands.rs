@@ -275,3 +275,45 @@ fn a_client_that_takes_no_data_loses_its_locks_after_its_tcp_user_timeout() {
     signal(Some(holder.id()), Signal::STOP);
     cluster.await_until("the lock is free", || is_free().then_some(()));
 }
+
+#[test]
+fn two_hosts_are_never_well_until_small_disks_take_votes_elsewhere() {
+    // The first begins with five votes, and the second with three.
+    [6, 4].into_iter().for_each(spread_from_two_hosts);
+}
+
+fn spread_from_two_hosts(disks: u16) {
+    let cluster = Testbed::new(PROGRAM, small());
+    let _down = DownOnDrop(&cluster);
+    let host = &cluster.sql_address(1).host;
+    let succeed = |line: String| cluster.succeed(line.split(' '));
+    fs::remove_dir_all(cluster.directory()).unwrap();
+    let init = format!(
+        "init --instances 2 --disks {disks} --disk-size 256MiB --cache 32MiB --redo 16MiB \
+         --instance-hosts {host} --disk-hosts {host}1,{host}2"
+    );
+    assert_fails(cluster.run(init.split(' '), &[]), 0, "WARNING: One of the disks' 2 hosts");
+    cluster.succeed(["up", "--detach"]);
+    let text = cluster.succeed(["status"]);
+    assert!(text.starts_with("Needs attention") && text.contains("2 hosts"), "{text}");
+    assert_eq!(cluster.status().tolerance.spare_hosts, 0);
+    cluster.succeed(["fs", "create", "kept", "1MiB"]);
+
+    for id in 7..=9 {
+        succeed(format!("disks add {id} --vote-only --host {host}{id} --size 128MiB"));
+    }
+    let status = cluster.status();
+    assert_eq!((status.tolerance.spare_hosts, status.tolerance.spare_vote_groups), (1, 2));
+    assert!(cluster.succeed(["status"]).starts_with("All is well"));
+    let lost = status.disks.iter().filter(|disk| disk.failure_group == 1 || disk.id.0 == 7);
+    lost.for_each(|disk| signal(disk.pid, Signal::KILL));
+    cluster.succeed(["fs", "extend", "kept", "2MiB"]);
+
+    cluster.succeed(["down"]);
+    fs::remove_dir_all(cluster.directory()).unwrap();
+    let text =
+        succeed(format!("{init} --vote-hosts {host}7,{host}8,{host}9 --vote-disk-size 128MiB"));
+    assert!(text.contains("any one of its 5 failure groups. Its votes and logs can lose two"));
+    cluster.succeed(["up", "--detach"]);
+    assert!(cluster.succeed(["status"]).starts_with("All is well"));
+}

@@ -66,7 +66,7 @@ impl Deployment {
                     address,
                     failure_group: disk.failure_group,
                     vote: disk.vote,
-                    holds_data: true,
+                    holds_data: !disk.vote_only,
                 },
             )
         });

@@ -20,7 +20,7 @@ use futures::future::{Either, join_all, select};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Report, ask_for_report};
-use crate::config::{Address, DiskConfig, InstanceConfig};
+use crate::config::{Address, DiskConfig, InstanceConfig, Tolerance};
 use crate::monitor::Progress;
 use crate::scrub::Scrub;
 use crate::{Deployment, Stack};
@@ -48,6 +48,9 @@ pub struct Status {
     pub settled: bool,
     /// Whether a majority of the vote disks answered, not counting those that are blank or old.
     pub vote_majority: bool,
+    /// What the disks of the epoch can lose.
+    #[serde(default)]
+    pub tolerance: Tolerance,
     pub instances: Vec<InstanceStatus>,
     /// Those of the epoch, and any that are configured and have yet to be added.
     pub disks: Vec<DiskStatus>,
@@ -156,6 +159,9 @@ pub struct DiskStatus {
     pub id: DiskId,
     pub state: DiskState,
     pub vote: bool,
+    /// It holds no pages or runs.
+    #[serde(default)]
+    pub vote_only: bool,
     /// Writes of fenced members that it has turned away since its server started.
     pub refused_writes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -225,6 +231,9 @@ impl Status {
         let storage = reports.values().flatten().find_map(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
         let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
+        let is_added = |it: &&DiskConfig| {
+            seen.view.as_ref().is_none_or(|view| view.disks.contains_key(&it.id))
+        };
         let instance = |it: &InstanceConfig| instance_status(it, &seen, &reports);
         let instances = Vec::from_iter(config.instances.iter().map(instance));
         let (epoch, formatted) = epoch_and_format(&seen, &reports).unzip();
@@ -248,6 +257,7 @@ impl Status {
             disk_waits: disk_waits.collect(),
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
+            tolerance: Tolerance::of(&Vec::from_iter(disks.iter().filter(is_added).cloned())),
             instances,
             disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
             disks_have_changed: seen
@@ -466,6 +476,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         id: disk.id,
         state,
         vote: recorded.map_or(disk.vote, |recorded| recorded.vote),
+        vote_only: disk.vote_only,
         refused_writes: answer.map_or(0, |header| header.refused_writes),
         pid: None,
         address: disk.address.clone(),

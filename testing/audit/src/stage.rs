@@ -489,11 +489,10 @@ fn await_end_of_debt(cluster: &Testbed) {
 
 /// The clients must have stopped, so that no more runs are made.
 fn await_reclaim(cluster: &Testbed) {
-    let check = async |runtime: Runtime| {
-        Session::attach(&runtime, cluster.deployment(), None).await?.check(false).await
-    };
     cluster.await_until("every run is listed or deleted", || {
-        Runtime::run(1, check).ok()?.ok().filter(|report| report.unlisted_runs == 0)
+        // After an upgrade the cluster talks only to its own program.
+        let report = serde_json::from_slice(&cluster.run(["check", "--json"], &[]).stdout);
+        report.ok().filter(|report: &serde_json::Value| report["unlisted_runs"] == 0)
     });
 }
 

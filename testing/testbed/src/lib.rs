@@ -175,6 +175,7 @@ impl Testbed {
             instance_hosts: vec![format!("{subnet}.1")],
             disk_hosts: vec![format!("{subnet}.1")],
             tls: Some(options.tls),
+            ..Layout::default()
         };
         with_runtime(|runtime| {
             let mut config = layout.plan(ClusterId(runtime.random())).expect("a valid shape");

@@ -333,7 +333,7 @@ fn lasting_troubles(status: &Status) -> Vec<String> {
             ByteSize(runs.debt_bytes)
         )
     });
-    failing.chain(full).chain(behind).collect()
+    failing.chain(full).chain(behind).chain(status.tolerance.warning()).collect()
 }
 
 fn about_engines(status: &Status) -> Option<String> {

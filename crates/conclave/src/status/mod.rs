@@ -54,9 +54,10 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     let instances = status.instances.iter().map(|instance| instance_row(status, instance));
     [
         format!(
-            "{}\n{}{}",
+            "{}\n{}{}\n{}",
             headline(status),
             advice.collect::<String>(),
+            status.tolerance,
             storage_line(status.runs, status.ios_per_commit)
         ),
         table(["INSTANCE", "STATE", "INCARNATION", "SQL", "HEARTBEAT", "PID"], instances),
@@ -107,7 +108,7 @@ fn disk_row(disk: &DiskStatus) -> [String; 9] {
     [
         disk.id.to_string(),
         format!("{:?}{}", disk.state, progress.unwrap_or_default()).to_lowercase(),
-        or_dash(disk.vote.then_some("yes")),
+        or_dash(disk.vote.then_some(if disk.vote_only { "only" } else { "yes" })),
         disk.failure_group.to_string(),
         disk.address.to_string(),
         or_dash(disk.used_bytes.map(size)),

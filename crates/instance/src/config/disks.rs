@@ -10,9 +10,12 @@ impl Config {
     /// The disks of `view`, and those that are configured but have yet to be added, in order of id.
     pub fn disks_in(&self, view: &View) -> Vec<DiskConfig> {
         let recorded = view.disks.iter().filter_map(|(&id, disk)| {
-            let (vote, failure_group) = (disk.vote, disk.failure_group);
+            let (vote, vote_only, failure_group) =
+                (disk.vote, !disk.holds_data, disk.failure_group);
             Some(match self.disk(id) {
-                Some(configured) => DiskConfig { vote, failure_group, ..configured.clone() },
+                Some(configured) => {
+                    DiskConfig { vote, vote_only, failure_group, ..configured.clone() }
+                }
                 None => DiskConfig {
                     id,
                     address: disk.address.clone().try_into().ok()?,
@@ -20,6 +23,7 @@ impl Config {
                     size: ByteSize(disk.capacity).max(super::DISK_SIZE_MIN),
                     failure_group,
                     vote,
+                    vote_only,
                     path: None,
                 },
             })
@@ -40,7 +44,7 @@ impl Config {
     }
 
     /// A disk that `init` might have made next: on `host`, or else beside the disk that it `replaces`,
-    /// or else beside the last disk. It is as large as that disk, and has the next ports.
+    /// or else beside the last disk with data. It is as large as that disk, and has the next ports.
     pub fn next_disk(
         &self,
         id: DiskId,
@@ -48,7 +52,9 @@ impl Config {
         replaces: Option<DiskId>,
     ) -> DiskConfig {
         let replaced = replaces.and_then(|id| self.disk(id));
-        let model = replaced.or(self.disks.last()).expect("a cluster has disks");
+        let model = replaced
+            .or(self.disks.iter().rfind(|disk| !disk.vote_only))
+            .expect("a cluster has disks");
         let host = host.unwrap_or(&model.address.host);
         let is_there = |disk: &&DiskConfig| disk.address.host == host;
         let is_one_machine = self.disks.iter().all(|disk| is_there(&disk));
@@ -68,6 +74,7 @@ impl Config {
             failure_group: (replaced.filter(is_there).or(neighbour))
                 .map_or(unused_group, |disk| disk.failure_group),
             vote: false,
+            vote_only: model.vote_only,
             path: None,
         }
     }

@@ -16,6 +16,7 @@ const INSTANCE_MONITOR_PORTS: u16 = 600;
 const DISK_MONITOR_PORTS: u16 = 700;
 const ALL_PORTS: u16 = 1000;
 
+const VOTES_MAX: usize = 5;
 const DEFAULT_REDO_MAX: ByteSize = ByteSize(1536 << 20);
 
 /// The shape of a new cluster.
@@ -33,6 +34,9 @@ pub struct Layout {
     pub database: String,
     pub instance_hosts: Vec<String>,
     pub disk_hosts: Vec<String>,
+    /// Each gets one more disk, which holds only a vote.
+    pub vote_hosts: Vec<String>,
+    pub vote_disk_size: ByteSize,
     /// Unless this says otherwise, TLS is on if any host is not loopback.
     pub tls: Option<bool>,
 }
@@ -49,6 +53,8 @@ impl Default for Layout {
             database: "conclave".into(),
             instance_hosts: vec!["127.0.0.1".into()],
             disk_hosts: vec!["127.0.0.1".into()],
+            vote_hosts: Vec::new(),
+            vote_disk_size: ByteSize(32 << 30),
             tls: None,
         }
     }
@@ -59,8 +65,14 @@ impl Layout {
     pub fn plan(&self, id: ClusterId) -> Result<Config, String> {
         self.validate()?;
         let instances: Vec<_> = (0..self.instances).map(|index| self.instance(index)).collect();
-        let mut disks: Vec<_> = (0..self.disks).map(|index| self.disk(index)).collect();
-        group_and_enfranchise(&mut disks);
+        let mut disks: Vec<_> =
+            (0..self.disks).map(|index| self.disk(&self.disk_hosts, index)).collect();
+        for (index, host) in (self.disks..).zip(&self.vote_hosts) {
+            let disk = self.disk(std::slice::from_ref(host), index);
+            disks.push(DiskConfig { size: self.vote_disk_size, vote_only: true, ..disk });
+        }
+        group_by_host(&mut disks);
+        spread_votes(&mut disks);
         let mut addresses =
             instances.iter().map(|it| &it.sql).chain(disks.iter().map(|it| &it.address));
         let config = Config {
@@ -79,10 +91,13 @@ impl Layout {
     }
 
     fn validate(&self) -> Result<(), String> {
-        let mut hosts = self.instance_hosts.iter().chain(&self.disk_hosts);
+        let mut hosts = self.instance_hosts.iter().chain(&self.disk_hosts).chain(&self.vote_hosts);
+        let disks = usize::from(self.disks) + self.vote_hosts.len();
         if !(1..=INSTANCES_MAX).contains(&self.instances) {
             Err(format!("a cluster has from 1 to {INSTANCES_MAX} instances"))
-        } else if !(3..=DISKS_MAX).contains(&self.disks) {
+        } else if self.vote_hosts.len() > VOTES_MAX {
+            Err(format!("at most {VOTES_MAX} disks vote"))
+        } else if !(3..=DISKS_MAX.into()).contains(&disks) {
             Err(format!("a cluster has from 3 to {DISKS_MAX} disks"))
         } else if !(1..=u16::MAX - ALL_PORTS).contains(&self.port) {
             Err(format!("the port must be from 1 to {}", u16::MAX - ALL_PORTS))
@@ -96,11 +111,11 @@ impl Layout {
     }
 
     /// The instance that holds the hot rows writes nearly all the redo, and each time that its log
-    /// fills, every dirty page must be written. So logs are large: with their three copies, up to
-    /// three eighths of the space.
+    /// fills, every dirty page must be written. So logs are large: together, up to three eighths of a
+    /// vote disk, each of which has a copy of them all.
     fn default_redo(&self) -> ByteSize {
-        let mirrored = self.disk_size.0.saturating_mul(self.disks.into()) / 2;
-        let share = mirrored / 4 / u64::from(self.instances);
+        let small = self.vote_hosts.first().map_or(self.disk_size, |_| self.vote_disk_size);
+        let share = self.disk_size.min(small).0 / 8 * 3 / u64::from(self.instances);
         ByteSize((share - share % REDO_MIN.0).clamp(REDO_MIN.0, DEFAULT_REDO_MAX.0))
     }
 
@@ -124,37 +139,48 @@ impl Layout {
         }
     }
 
-    fn disk(&self, index: u16) -> DiskConfig {
+    fn disk(&self, hosts: &[String], index: u16) -> DiskConfig {
         DiskConfig {
             id: DiskId(index + 1),
-            address: self.address(&self.disk_hosts, DISK_PORTS, index),
-            monitor: Some(self.address(&self.disk_hosts, DISK_MONITOR_PORTS, index)),
+            address: self.address(hosts, DISK_PORTS, index),
+            monitor: Some(self.address(hosts, DISK_MONITOR_PORTS, index)),
             size: self.disk_size,
             failure_group: index + 1,
             vote: false,
+            vote_only: false,
             path: None,
         }
     }
 }
 
-/// Gives each host's disks one failure group, unless there is only one host, and spreads the votes
-/// over the groups as evenly as can be.
-fn group_and_enfranchise(disks: &mut [DiskConfig]) {
+/// Gives each host's disks one failure group, unless there is only one host.
+fn group_by_host(disks: &mut [DiskConfig]) {
     let hosts: Vec<String> = disks.iter().map(|disk| disk.address.host.clone()).collect();
-    let one_host = hosts.iter().all(|host| *host == hosts[0]);
-    let mut by_rank_on_host = Vec::new();
-    for (index, (disk, host)) in disks.iter_mut().zip(&hosts).enumerate() {
-        let first = hosts.iter().position(|it| it == host).expect("a host is in its own list");
-        if !one_host {
+    if hosts.iter().any(|host| *host != hosts[0]) {
+        for (disk, host) in disks.iter_mut().zip(&hosts) {
+            let first = hosts.iter().position(|it| it == host).expect("a host is in its own list");
             disk.failure_group = first as u16 + 1;
         }
-        by_rank_on_host.push((hosts[..index].iter().filter(|it| *it == host).count(), index));
     }
-    by_rank_on_host.sort_unstable();
-    let votes = if disks.len() >= 5 { 5 } else { 3 };
-    for &(_, index) in &by_rank_on_host[..votes] {
-        disks[index].vote = true;
+}
+
+/// Five disks vote. Three do if there are no five, or if only that keeps one group from having most votes.
+fn spread_votes(disks: &mut [DiskConfig]) {
+    let votes_beside = |voters: &[usize], index: usize| {
+        voters.iter().filter(|&&it| disks[it].failure_group == disks[index].failure_group).count()
+    };
+    let mut voters = Vec::new();
+    while voters.len() < VOTES_MAX.min(disks.len()) {
+        let others = (0..disks.len()).filter(|index| !voters.contains(index));
+        voters.extend(others.min_by_key(|&it| (!disks[it].vote_only, votes_beside(&voters, it))));
     }
+    let is_spread = |all: &[usize]| all.iter().all(|&it| 2 * votes_beside(all, it) < all.len());
+    let three_are_better =
+        || !is_spread(&voters) && is_spread(&voters[..3]) && !disks[voters[3]].vote_only;
+    if voters.len() < VOTES_MAX || three_are_better() {
+        voters.truncate(3);
+    }
+    voters.into_iter().for_each(|index| disks[index].vote = true);
 }
 
 #[cfg(test)]

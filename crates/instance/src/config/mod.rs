@@ -6,6 +6,7 @@ mod edit;
 mod layout;
 mod parse;
 mod size;
+mod tolerance;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -19,6 +20,7 @@ pub(crate) use self::edit::edit_text;
 pub use self::layout::Layout;
 use self::parse::check_id;
 pub use self::size::{BadSize, ByteSize};
+pub use self::tolerance::Tolerance;
 
 const VERSION: u32 = 1;
 const INSTANCES_MAX: u16 = conclave_pages::NODE_MAX;
@@ -119,6 +121,9 @@ pub struct DiskConfig {
     /// Disks with the same number may fail together, so they never mirror each other.
     pub failure_group: u16,
     pub vote: bool,
+    /// It holds no pages or runs, only a vote and the logs and metadata that go with one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vote_only: bool,
     /// Relative to the cluster's directory. The default is `disks/ID`.
     pub path: Option<PathBuf>,
 }

@@ -73,7 +73,12 @@ impl Config {
             })?;
         }
         let votes = self.disks.iter().filter(|disk| disk.vote).count();
-        let groups: BTreeSet<u16> = self.disks.iter().map(|disk| disk.failure_group).collect();
+        let groups: BTreeSet<u16> = self
+            .disks
+            .iter()
+            .filter(|disk| !disk.vote_only)
+            .map(|disk| disk.failure_group)
+            .collect();
         if self.instances.is_empty() {
             Err((Place::Instance(0), ("id", "a cluster needs at least one instance".into())))
         } else if !(1..=63).contains(&self.database.len()) || self.database.contains('\0') {
@@ -89,7 +94,10 @@ impl Config {
         } else if groups.len() < 2 {
             Err((
                 Place::Disk(0),
-                ("failure_group", "mirrors need disks in at least two failure groups".into()),
+                (
+                    "failure_group",
+                    "mirrors need disks with data in at least two failure groups".into(),
+                ),
             ))
         } else {
             Ok(())

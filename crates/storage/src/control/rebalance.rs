@@ -224,7 +224,9 @@ impl Control {
             }
             return Ok(());
         }
-        if let Some(&disk) = geometry.disks.keys().find(|disk| !view.is_online(**disk)) {
+        let unseated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
+        let mut needed = geometry.disks.keys().chain(unseated.map(|(id, _)| id));
+        if let Some(&disk) = needed.find(|disk| !view.is_online(**disk)) {
             return Err(Obstacle::Away(disk).into());
         }
         if distribution.strays() > 0 {

@@ -51,14 +51,15 @@ pub(crate) fn votes_after(
 }
 
 /// A disk that holds no data is there to vote. It relieves a data disk of the failure group with most votes,
-/// unless that would bring the votes closer together.
+/// unless that would bring the votes closer together. Three votes become five if such disks are left over, or
+/// have left failure groups without one.
 fn with_idle_disk_seated(
     mut votes: BTreeSet<DiskId>,
     staying: &Geometry,
     online: &BTreeSet<DiskId>,
 ) -> BTreeSet<DiskId> {
     let idle = staying.disks.iter().filter(|(disk, it)| !it.holds_data && online.contains(disk));
-    for (&new, _) in idle {
+    for (&new, _) in idle.clone() {
         let votes_beside =
             |disk| votes.iter().filter(|it| staying.fail_together(**it, disk)).count();
         let may_yield = |old: &DiskId| {
@@ -72,7 +73,16 @@ fn with_idle_disk_seated(
             votes.insert(new);
         }
     }
-    votes
+    let mut five = votes.clone();
+    for (&new, shape) in idle.chain(&staying.disks).filter(|(disk, _)| online.contains(disk)) {
+        let spreads = !five.iter().any(|&other| staying.fail_together(other, new));
+        let has_small_disk = five.iter().any(|disk| !staying.disks[disk].holds_data);
+        if five.len() < 5 && (!shape.holds_data || spreads && has_small_disk) {
+            five.insert(new);
+        }
+    }
+    let groups = five.iter().map(|disk| staying.disks[disk].failure_group).collect();
+    if five.len() == 5 && is_spread(groups) { five } else { votes }
 }
 
 /// Whether no failure group holds a majority of the votes, given the group of each.
