@@ -96,10 +96,6 @@ pub struct Settings {
     pub given_up_disks: Option<MissingDisks>,
     /// And with `--give-up-damaged-log-ends`. The layers above read this.
     pub given_up_log_ends: Vec<LogEnd>,
-    /// Whether any disks are given up.
-    pub give_up_missing_disks: bool,
-    /// Whether any log's end is given up.
-    pub give_up_damaged_log_ends: bool,
     pub disk: conclave_disk::Settings,
     pub mesh: conclave_mesh::Settings,
 }
@@ -131,8 +127,6 @@ impl Default for Settings {
             failed_disk_rest: Duration::from_secs(5),
             given_up_disks: None,
             given_up_log_ends: Vec::new(),
-            give_up_missing_disks: false,
-            give_up_damaged_log_ends: false,
             disk: conclave_disk::Settings::default(),
             mesh: conclave_mesh::Settings::default(),
         }

@@ -26,10 +26,8 @@
 //! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
 //!    since the last stamp, which only a replay of every log puts right. A seat stays online through
 //!    a restart whenever it cannot be spared, since nothing is believed on the word of one.
-//! 9. That cold start keeps two copies of every log, or else waits for the disks that are missing. So
-//!    one copy that has gone back, by however little, cannot shorten a log. If the other is lost later,
-//!    views say so for as long as it is away ([`View::missing_witness`]). No cold start resyncs a disk
-//!    that has merely restarted, if that could leave a log with one copy.
+//! 9. No cold start goes on without the seats of 4. It waits for the disks that are missing, unless the
+//!    operator gives them up.
 //! 10. Restarted disks vote only if the disks that answer can show that no epoch was settled behind
 //!     their backs, even if one failure group among them is an old copy. Otherwise the service waits
 //!     for those that are missing, or for the operator's word. (`ballot`)

@@ -349,7 +349,6 @@ impl Fences {
         let (&epoch, fence) = records.last_key_value().expect("the disks are formatted");
         let disks = Record::decode(&fence.payload).expect("a sound record").view.disks;
         settings.given_up_disks = Some(MissingDisks { epoch, disks: disks.into_keys().collect() });
-        settings.give_up_missing_disks = true;
     }
 }
 

@@ -46,10 +46,6 @@ pub struct View {
     pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.
     pub mirror_sets: Vec<Vec<DiskId>>,
-    /// In how many failure groups every log is kept: three, unless the cluster began with only two.
-    pub log_copies: u8,
-    /// See [`View::last_single_copy`].
-    pub(crate) last_single_copy: Epoch,
     /// Belongs to the storage manager. Empty until it has formatted the disks.
     pub storage_root: Bytes,
 }
@@ -119,48 +115,6 @@ impl View {
 
     pub(crate) fn is_mirrored(&self, disk: DiskId) -> bool {
         self.mirror_sets.iter().any(|set| set.contains(&disk))
-    }
-
-    /// A disk that is not online, and without which a log that has not been sealed since `epoch` may
-    /// seem shorter than it is.
-    pub fn missing_witness(&self, epoch: Epoch) -> Option<DiskId> {
-        let is_witness = |disk: &Disk| disk.behind.is_some_and(|it| it.witness_of > epoch);
-        self.disks.iter().find(|(_, disk)| is_witness(disk)).map(|(&id, _)| id)
-    }
-
-    /// If so many failure groups lack a disk that a log may have just one copy online, an epoch since
-    /// which that has been so without a break.
-    pub fn single_copy_since(&self) -> Option<Epoch> {
-        let mut lacking_since = BTreeMap::new();
-        for disk in self.disks.values() {
-            let Some(Behind { since, .. }) = disk.behind else { continue };
-            let earliest = lacking_since.entry(disk.failure_group).or_insert(since);
-            *earliest = since.min(*earliest);
-        }
-        let mut epochs = Vec::from_iter(lacking_since.into_values());
-        epochs.sort_unstable();
-        epochs.get(usize::from(self.log_copies).saturating_sub(2)).copied()
-    }
-
-    /// How many copies every log is sure to have on the disks that are `present`.
-    pub(crate) fn log_copies_on(&self, present: impl Fn(DiskId) -> bool) -> usize {
-        // Once there are mirror sets, a disk in none of them holds no copy: it is new, or has been emptied.
-        let may_hold = |id| self.mirror_sets.is_empty() || self.is_mirrored(id);
-        let lacking = self.disks.iter().filter(|(id, _)| may_hold(**id) && !present(**id));
-        let groups = BTreeSet::from_iter(lacking.map(|(_, disk)| disk.failure_group));
-        usize::from(self.log_copies).saturating_sub(groups.len())
-    }
-
-    /// The latest [`View::single_copy_since`] of this or any earlier view, or zero. The copies that have been
-    /// made since then know no more than that single one.
-    pub fn last_single_copy(&self) -> Epoch {
-        self.last_single_copy.max(self.single_copy_since().unwrap_or_default())
-    }
-
-    /// Whether a disk is away whose leaving, or an earlier one's, came to leave some log with a single copy
-    /// after `epoch`. It may have what that copy has dropped, however many have caught up from there.
-    pub fn lacks_a_disk_since_single_copy(&self, epoch: Epoch) -> bool {
-        self.disks.values().any(|disk| disk.behind.is_some_and(|it| it.last_single_copy > epoch))
     }
 
     /// The disks that are not online.
@@ -252,17 +206,11 @@ pub struct Behind {
     /// The lowest stamp that it has restarted with meanwhile, if it has restarted. A stamp that was
     /// raised just as it left can be missing from the record, so whoever raised it checks this.
     pub lowest_stamp: Option<Stamp>,
-    /// The last cold start with restarted disks that it stayed online through, if its leaving may then have left
-    /// some log with a single copy. That copy may have gone back. Otherwise zero.
-    pub(crate) witness_of: Epoch,
-    /// [`View::last_single_copy`] just after it left.
-    pub(crate) last_single_copy: Epoch,
 }
 
 impl Behind {
     fn since(since: Epoch) -> Self {
-        let (witness_of, last_single_copy) = Default::default();
-        Self { since, rolled_back: false, lowest_stamp: None, witness_of, last_single_copy }
+        Self { since, rolled_back: false, lowest_stamp: None }
     }
 }
 

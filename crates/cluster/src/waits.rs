@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Need {
-    /// A second word on where a log or the storage metadata ends.
+    /// A majority of current vote disks, to say where the logs and the storage metadata end.
     LogEnd,
     /// A whole copy of one of those.
     SoundLog,

@@ -179,8 +179,6 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
         }
         settings.cluster.given_up_disks.clone_from(&arguments.give_up_missing_disks);
         settings.cluster.given_up_log_ends.clone_from(&arguments.give_up_damaged_log_ends);
-        settings.cluster.give_up_missing_disks = arguments.give_up_missing_disks.is_some();
-        settings.cluster.give_up_damaged_log_ends = !arguments.give_up_damaged_log_ends.is_empty();
         let instance = Instance::new(&runtime, &deployment, own.id, settings)?;
         tracing::info!(instance = %own.id, sql = %own.sql, cache = %own.cache, threads, "listening");
         let mut run = std::pin::pin!(instance.run());

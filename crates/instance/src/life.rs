@@ -145,8 +145,6 @@ impl Instance {
             let outcome = self.live(scope.runtime(), &cluster).await;
             // The operator vouched for this start, not for whichever disks are missing at a later one.
             cluster.settings.given_up_disks = None;
-            cluster.settings.give_up_missing_disks = false;
-            cluster.settings.give_up_damaged_log_ends = false;
             cluster.remembered_disks = self.remembered_disks.get().addresses();
             self.enter(Phase::Joining);
             outcome?;

@@ -240,7 +240,9 @@ impl Status {
         let lost_mirror_sets = lost_mirror_sets(&seen);
         let takes_work = instances.iter().any(|it| it.state == InstanceState::Serving);
         let disk_waits = reports.values().flatten().flat_map(|report| report.disk_waits.clone());
-        let disk_waits = disk_waits.chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work));
+        let disk_waits = disk_waits
+            .chain(wait_of_a_restarted_disk(&seen).filter(|_| takes_work))
+            .chain(wait_for_seats(&seen));
         Ok(Self {
             epoch,
             level: seen.view.as_ref().map(|view| view.level),
@@ -369,6 +371,15 @@ fn wait_of_a_restarted_disk(seen: &Observation) -> Option<DiskWait> {
     let mirrors = sets.filter(|set| set.iter().any(has_restarted)).flatten();
     let missing = BTreeSet::from_iter(mirrors.filter(|disk| seen.disks[disk].is_err()));
     (!missing.is_empty()).then(|| DiskWait { need: Need::LogEnd, disks: Vec::from_iter(missing) })
+}
+
+/// Enough disks may vote, but no epoch can do without those that are missing, since too few others are current.
+fn wait_for_seats(seen: &Observation) -> Option<DiskWait> {
+    let seats = seen.view.as_ref().filter(|_| seen.has_vote_majority)?.seats();
+    let online = seats.iter().filter(|seat| seat.online).map(|seat| seat.disk);
+    let (present, disks): (Vec<_>, Vec<_>) = online.partition(|disk| seen.disks[disk].is_ok());
+    let waits = 2 * present.len() < seats.len() && !disks.is_empty();
+    waits.then_some(DiskWait { need: Need::LogEnd, disks })
 }
 
 /// An instance that was silent is absent, and one that could not be reached has no report, but perhaps a release.

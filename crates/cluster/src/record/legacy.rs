@@ -57,11 +57,40 @@ struct LegacyDisk {
     state: DiskState,
     boot: BootId,
     since: Epoch,
-    behind: Option<Behind>,
+    behind: Option<(Behind, [Epoch; 2])>,
     held: Stamp,
     joined: Epoch,
     floor: Stamp,
     failures: u8,
+}
+
+/// What only release 0.1 reads. It is handed back as it was found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Leftovers {
+    reopened_in: Epoch,
+    log_copies: u8,
+    last_single_copy: Epoch,
+    /// For each disk that is behind, up to which epochs it may have the last commits of some log.
+    witnesses: BTreeMap<DiskId, [Epoch; 2]>,
+}
+
+impl LegacyRecord {
+    fn leftovers(&self) -> Leftovers {
+        let LegacyView { log_copies, last_single_copy, ref disks, .. } = self.view;
+        let witnesses = disks.iter().filter_map(|(&id, disk)| Some((id, disk.behind?.1))).collect();
+        Leftovers { reopened_in: self.reopened_in, log_copies, last_single_copy, witnesses }
+    }
+}
+
+impl Leftovers {
+    fn put_into(&self, mut view: LegacyView) -> LegacyView {
+        for (id, disk) in &mut view.disks {
+            if let Some(((_, epochs), found)) = disk.behind.as_mut().zip(self.witnesses.get(id)) {
+                *epochs = *found;
+            }
+        }
+        LegacyView { log_copies: self.log_copies, last_single_copy: self.last_single_copy, ..view }
+    }
 }
 
 /// Converts both ways between two structs that share the listed fields.
@@ -85,15 +114,17 @@ macro_rules! convert {
 
 convert! {
     LegacyRecord, Record,
-    [former_vote_disks, former_mirror_sets, formatted, is_restore, lineage, reopened_in, history],
+    [former_vote_disks, former_mirror_sets, formatted, is_restore, lineage, history],
     |old| {
+        legacy: old.leftovers(),
         view: with_seats(old.view.into()),
         seats: map_values(old.seats, |(member, token, addresses)| {
             Seat { member, token, addresses, newest_level: Level::LEGACY }
         })
     },
     |new| {
-        view: new.view.into(),
+        reopened_in: new.legacy.reopened_in,
+        view: new.legacy.put_into(new.view.into()),
         seats: map_values(new.seats, |seat| (seat.member, seat.token, seat.addresses))
     }
 }
@@ -102,7 +133,7 @@ convert! {
     LegacyView, View,
     [
         epoch, members, members_since, draining, duties_since, founded, founding_id, latest_lives,
-        control, removed_disks, mirror_sets, log_copies, last_single_copy, storage_root
+        control, removed_disks, mirror_sets, storage_root
     ],
     |old| {
         level: Level::LEGACY,
@@ -112,14 +143,19 @@ convert! {
         zones: BTreeMap::new(),
         vote_seats: Vec::new()
     },
-    |new| { disks: map_values(new.disks, LegacyDisk::from) }
+    |new| {
+        disks: map_values(new.disks, LegacyDisk::from),
+        log_copies: 0,
+        last_single_copy: Epoch(0)
+    }
 }
 
 convert! {
     LegacyDisk, Disk,
-    [address, failure_group, capacity, vote, state, boot, since, behind, held, joined, floor, failures],
-    |old| { holds_data: true },
-    |new| {}
+    [address, failure_group, capacity, vote, state, boot, since, held, joined, floor, failures],
+    |old| { holds_data: true, behind: old.behind.map(|(behind, _)| behind) },
+    // One that has left during an upgrade may have anything up to then.
+    |new| { behind: new.behind.map(|behind| (behind, [behind.since; 2])) }
 }
 
 fn with_seats(mut view: View) -> View {

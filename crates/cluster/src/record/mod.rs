@@ -76,8 +76,8 @@ pub(crate) struct Record {
     /// The format is a restore, whose place an empty database must not take unasked.
     pub is_restore: bool,
     pub lineage: Lineage,
-    /// The last cold start before this epoch through which some disk stayed online although it had restarted.
-    pub reopened_in: Epoch,
+    #[serde(skip)]
+    pub legacy: legacy::Leftovers,
     /// Oldest first. The last is this epoch's.
     pub history: Vec<EpochSummary>,
 }
@@ -94,7 +94,6 @@ pub(crate) struct Hindsight {
 impl Record {
     /// Epoch 0, which is never fenced: it only says who votes on epoch 1.
     pub fn genesis(disks: BTreeMap<DiskId, Disk>) -> Self {
-        let failure_groups = BTreeSet::from_iter(disks.values().map(|disk| disk.failure_group));
         let mut view = View {
             level: Level::CURRENT,
             epoch: Epoch(0),
@@ -107,14 +106,12 @@ impl Record {
             founded: Epoch(0),
             founding_id: 0,
             latest_lives: BTreeMap::new(),
-            last_single_copy: Epoch(0),
             control: Member { node: FORMATTER, incarnation: Incarnation(0) },
             disks,
             zones: BTreeMap::new(),
             vote_seats: Vec::new(),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
-            log_copies: if failure_groups.len() < 3 { 2 } else { 3 },
             storage_root: Bytes::new(),
         };
         view.found_seats();
@@ -127,7 +124,7 @@ impl Record {
             formatted: false,
             is_restore: false,
             lineage,
-            reopened_in: Epoch(0),
+            legacy: Default::default(),
             history,
         }
     }
@@ -176,18 +173,10 @@ impl Record {
         Member { node, incarnation: last.unwrap_or_default().next() }
     }
 
-    /// Like `reopened_in`, but it may be this epoch.
-    pub fn last_reopening(&self) -> Epoch {
-        let reopens = |event: &Event| matches!(event, Event::Disk(_, DiskEvent::Reopened));
-        let is_one = self.view.founded == self.epoch() && self.events().iter().any(reopens);
-        if is_one { self.epoch() } else { self.reopened_in }
-    }
-
     /// A draft of the next epoch, in which nothing has happened yet.
     pub fn successor(&self, hindsight: &Hindsight) -> Self {
         let mut next = self.clone();
         next.view.epoch = self.epoch().next();
-        next.reopened_in = self.last_reopening();
         if hindsight.recorded.epoch >= self.epoch() {
             next.former_vote_disks.clear();
             next.former_mirror_sets.clear();
@@ -290,21 +279,12 @@ impl Record {
     /// Moves `disk`, which must be in this record, to `state`.
     pub fn move_disk(&mut self, disk: DiskId, state: DiskState, event: DiskEvent) -> &mut Disk {
         self.note(Event::Disk(disk, event));
-        let was_online = self.view.is_online(disk);
-        let is_witness = self.view.log_copies_on(|it| it != disk && self.view.is_online(it)) < 2;
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
         if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInSeat) {
             self.view.set_seat_online(disk, state == DiskState::Online);
         }
-        self.view.last_single_copy = self.view.last_single_copy();
         let entry = self.view.disks.get_mut(&disk).expect("it was just found");
-        if let Some(behind) = entry.behind.as_mut().filter(|_| was_online) {
-            behind.last_single_copy = self.view.last_single_copy;
-            if is_witness {
-                behind.witness_of = self.reopened_in;
-            }
-        }
         match event {
             DiskEvent::Failed | DiskEvent::Unfenced => {
                 entry.failures = entry.failures.saturating_add(1);
@@ -407,13 +387,7 @@ mod tests {
                 let disk = record.move_disk(id, DiskState::Resyncing, DiskEvent::Returned);
                 (disk.held, disk.floor, disk.boot.0, disk.capacity) = (old, old, u64::MAX, 1 << 48);
                 let (since, lowest_stamp) = (old.epoch, Some(old));
-                disk.behind = Some(Behind {
-                    since,
-                    rolled_back: true,
-                    lowest_stamp,
-                    witness_of: since,
-                    last_single_copy: since,
-                });
+                disk.behind = Some(Behind { since, rolled_back: true, lowest_stamp });
             }
             assert!(record.encode().len() <= RECORD_BYTES_MAX, "{}", record.encode().len());
         }

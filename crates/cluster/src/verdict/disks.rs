@@ -44,36 +44,8 @@ pub(super) fn review(
     members: &[&NodeEvidence],
     settings: &Settings,
 ) -> Vec<Move> {
-    let mut review = review_with(base, evidence, members, settings, Restarts::Resync);
-    let is_cold_start = members.iter().all(|node| base.member_with(node.seat.token).is_none())
-        || reopens_a_mirror(&base.view, &review.moves);
-    if is_cold_start && review.leaves_a_log_alone() {
-        review = review_with(base, evidence, members, settings, Restarts::Reopen);
-    }
-    if review.needs_a_missing_disk() && !evidence.gives_up_missing {
-        return Vec::new();
-    }
-    review.moves
-}
-
-/// What becomes of a disk that has restarted while its mirrors kept running.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Restarts {
-    Resync,
-    /// A cold start is due anyway, and needs its copies of the logs. They are as good as they would
-    /// be had its mirrors restarted too.
-    Reopen,
-}
-
-fn review_with<'a>(
-    base: &'a Record,
-    evidence: &'a DiskEvidence,
-    members: &'a [&'a NodeEvidence],
-    settings: &'a Settings,
-    restarts: Restarts,
-) -> Review<'a> {
     let view = &base.view;
-    let mut review = Review { view, evidence, members, settings, restarts, moves: Vec::new() };
+    let mut review = Review { view, evidence, members, settings, moves: Vec::new() };
     // What becomes of a restarted disk depends on its mirrors, so they are heard out first.
     let all_heard = !view.group().any(|(id, _)| evidence.is_awaited(id, settings));
     for (&id, disk) in &view.disks {
@@ -95,7 +67,7 @@ fn review_with<'a>(
             review.moves.push(Move { disk: id, state, event, shown });
         }
     }
-    review
+    review.moves
 }
 
 fn has_parted(base: &Record, evidence: &DiskEvidence, disk: DiskId) -> bool {
@@ -161,44 +133,12 @@ struct Review<'a> {
     evidence: &'a DiskEvidence,
     members: &'a [&'a NodeEvidence],
     settings: &'a Settings,
-    restarts: Restarts,
     moves: Vec<Move>,
 }
 
 type Outcome = Option<(DiskState, DiskEvent)>;
 
 impl Review<'_> {
-    /// Whether these moves could leave a restarted disk as the only copy of the end of some log,
-    /// although a disk that is not answering may have another.
-    ///
-    /// A disk that went back by less than a stamp looks like one that merely restarted, and would cut
-    /// the log short in silence. Going on without its mirror is safe only if a third copy is sure to
-    /// be left: every log has one, in a third failure group, and only one group is missing.
-    fn needs_a_missing_disk(&self) -> bool {
-        let disks = || self.view.disks.iter().map(|(&id, disk)| (id, disk));
-        let condition = |id| self.evidence.condition(id, &self.view.disks[&id]);
-        let stays = |id| self.stays(id);
-        let restarted_alone = |id| {
-            stays(id) && condition(id) == Some(Condition::Restarted) && !self.mirrors(id).all(stays)
-        };
-        let is_missing = |id| self.view.is_online(id) && condition(id).is_none();
-        self.leaves_a_log_alone()
-            && disks().any(|(id, _)| restarted_alone(id))
-            && disks().any(|(id, _)| is_missing(id))
-    }
-
-    /// Whether some log may have a single copy online after these moves.
-    fn leaves_a_log_alone(&self) -> bool {
-        self.view.log_copies_on(|id| self.stays(id)) < 2
-    }
-
-    fn stays(&self, id: DiskId) -> bool {
-        let leaves = |it: &Move| it.disk == id && it.state != DiskState::Online;
-        let condition = self.evidence.condition(id, &self.view.disks[&id]);
-        let is_sound = condition.is_some_and(|it| it != Condition::RolledBack);
-        self.view.is_online(id) && is_sound && !self.moves.iter().any(leaves)
-    }
-
     fn absent(&self, id: DiskId, disk: &Disk) -> Outcome {
         let contact = self.evidence.sighting(id).contact;
         let silence = self.evidence.believed(contact.silence);
@@ -310,8 +250,7 @@ impl Review<'_> {
             return Some((DiskState::Offline, DiskEvent::Failed));
         }
         let is_unchanged = |mirror| self.covers(mirror, |it| it == Condition::Unchanged);
-        let may_resync = disk.state == DiskState::Resyncing
-            || self.restarts == Restarts::Resync && self.is_mirrored(id);
+        let may_resync = disk.state == DiskState::Resyncing || self.is_mirrored(id);
         if may_resync && self.has_unchanged_mirrors(id) {
             Some((DiskState::Resyncing, DiskEvent::Restarted))
         } else if disk.state == DiskState::Resyncing

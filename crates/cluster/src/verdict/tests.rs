@@ -68,28 +68,35 @@ fn links_cut_together_are_judged_together_although_one_times_out_first() {
     assert_eq!(survivors(5, 1, split(2000)), None);
 }
 
-/// Whether a judge gives up the `missing` disks of three pairs, when all the others have restarted.
-fn starts_without(missing: &[u16], log_copies: u8, gives_up_missing: bool) -> bool {
+/// The seats that a cold start leaves online, of five on three pairs. The `behind` disks had died before, the
+/// `missing` ones do not answer, and all others have restarted. A missing disk that stays is waited for.
+fn seats_after_cold_start(behind: &[u16], missing: &[u16], gives_up_missing: bool) -> Vec<u16> {
     let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
-    base.view.log_copies = log_copies;
-    let restarted = fixture::shown(1, stamp_of(base.epoch()));
-    let shown = (1..=6).map(|disk| (!missing.contains(&disk)).then_some(restarted));
+    base.view.move_seats(&(1..=5).map(DiskId).collect());
+    for &disk in behind {
+        base.move_disk(DiskId(disk), crate::DiskState::Offline, crate::DiskEvent::Died);
+    }
+    let stamp = stamp_of(base.epoch());
+    let shown = (1..=6).map(|disk| (!missing.contains(&disk)).then(|| fixture::shown(1, stamp)));
     let disks = DiskEvidence { gives_up_missing, ..fixture::disk_evidence(shown) };
     let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
-    !disks::review(&base, &disks, &[&judge], &Settings::default()).is_empty()
+    let mut next = base.successor(&fixture::hindsight(stamp));
+    let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
+    moves.into_iter().for_each(|it| it.apply(&mut next));
+    (1..=5).filter(|&disk| next.view.has_online_seat(DiskId(disk))).collect()
 }
 
 #[test]
-fn a_cold_start_goes_on_only_if_two_copies_of_every_log_are_left_or_the_operator_says_so() {
-    assert!(starts_without(&[], 2, false) && starts_without(&[4], 3, false));
-    assert!(!starts_without(&[4], 2, false) && !starts_without(&[4, 5], 3, false));
-    assert!(starts_without(&[4, 5], 3, true));
+fn a_cold_start_goes_on_only_with_three_seats_or_with_two_if_the_operator_says_so() {
+    assert_eq!(seats_after_cold_start(&[], &[], false), [1, 2, 3, 4, 5]);
+    assert_eq!(seats_after_cold_start(&[], &[4, 5], false), [1, 2, 3]);
+    assert_eq!(seats_after_cold_start(&[1, 2], &[3], false), [3, 4, 5]);
+    assert_eq!(seats_after_cold_start(&[1, 2], &[3], true), [4, 5]);
 }
 
 #[test]
 fn a_cold_start_without_one_disk_does_not_wait_because_another_has_kept_running() {
-    let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
-    base.view.log_copies = 3;
+    let base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
     let stamp = stamp_of(base.epoch());
     let shown = |disk| (disk != 5).then(|| fixture::shown((disk != 3).into(), stamp));
     let disks = fixture::disk_evidence((1..=6).map(shown));
@@ -97,13 +104,13 @@ fn a_cold_start_without_one_disk_does_not_wait_because_another_has_kept_running(
     let mut next = base.successor(&fixture::hindsight(stamp));
     let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
     moves.into_iter().for_each(|it| it.apply(&mut next));
-    assert_eq!(Vec::from_iter((1..=6).filter(|it| !next.view.is_online(DiskId(*it)))), [5]);
+    assert_eq!(Vec::from_iter((1..=6).filter(|it| !next.view.is_online(DiskId(*it)))), [5, 6]);
+    assert!(next.view.seats().iter().all(|seat| seat.online));
 }
 
 #[test]
 fn nor_does_it_wait_because_another_has_only_just_been_added() {
     let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
-    base.view.log_copies = 3;
     let add = crate::Change::AddDisk {
         disk: DiskId(7),
         address: String::new(),
@@ -119,12 +126,11 @@ fn nor_does_it_wait_because_another_has_only_just_been_added() {
 
 /// Nothing can resync that disk if the one copy of the storage metadata that is left is damaged.
 #[test]
-fn only_a_cold_start_keeps_a_restarted_disk_online_for_the_second_copy_of_a_log() {
+fn a_restarted_disk_keeps_its_seat_online_for_the_second_copy_of_a_log() {
     let mut base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
-    base.view.log_copies = 3;
     let stamp = stamp_of(base.epoch());
     base.move_disk(DiskId(3), crate::DiskState::Offline, crate::DiskEvent::Died);
-    let shown = |disk| (disk != 3).then(|| fixture::shown((disk == 5).into(), stamp));
+    let shown = |disk| (disk != 3).then(|| fixture::shown((disk == 2).into(), stamp));
     let disks = fixture::disk_evidence((1..=6).map(shown));
     for is_cold_start in [false, true] {
         let seat = fixture::seat(&base, if is_cold_start { 2 } else { 1 });
@@ -132,8 +138,8 @@ fn only_a_cold_start_keeps_a_restarted_disk_online_for_the_second_copy_of_a_log(
         let mut next = base.successor(&fixture::hindsight(stamp));
         let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
         moves.into_iter().for_each(|it| it.apply(&mut next));
-        assert_eq!(next.view.is_online(DiskId(5)), is_cold_start);
-        assert!(next.view.disks[&DiskId(5)].boot != base.view.disks[&DiskId(5)].boot);
+        assert!(next.view.has_online_seat(DiskId(2)) && !next.view.is_online(DiskId(2)));
+        assert!(next.view.disks[&DiskId(2)].boot != base.view.disks[&DiskId(2)].boot);
     }
 }
 

@@ -175,8 +175,8 @@ fn about_wait(status: &Status, DiskWait { need, disks }: &DiskWait) -> String {
         Need::LogEnd => ("the last commits", give_up.as_str()),
         Need::SoundLog => (
             "the only sound copy of a log",
-            "If it is gone for good, start its server on a blank device, and see \
-             --give-up-damaged-log-ends; or restore a backup.",
+            "If it is gone for good, start its server on a blank device, and use the \
+             --give-up-damaged-log-ends that the instance's error then prints; or restore a backup.",
         ),
         Need::SoundData => (
             "the only sound copy of some data",

@@ -50,9 +50,8 @@ fn a_disk_that_dies_or_pauses_stalls_nobody_for_three_seconds() {
     });
 }
 
-/// Each commit then waits for a note on every disk that is left.
 #[test]
-fn nor_does_one_that_pauses_while_a_log_may_have_a_single_copy() {
+fn nor_does_one_that_pauses_while_another_of_its_host_is_dead() {
     simulate(0..2, |world| async move {
         let cluster = start(&world, 6, 2).await;
         strike_within_the_bound(&cluster, 2, Process::kill).await;
@@ -63,7 +62,7 @@ fn nor_does_one_that_pauses_while_a_log_may_have_a_single_copy() {
 /// P20. Of two failure groups, the one with fewer votes goes, and with it the control node or another.
 #[test]
 fn a_machine_that_dies_with_an_instance_and_its_disks_is_not_waited_for() {
-    let coverage = simulate(0..6, |world| async move {
+    simulate(0..6, |world| async move {
         let cluster = start(&world, 4, 2).await;
         let clients = Clients::start(&cluster);
         world.sleep(2 * SECOND).await;
@@ -75,10 +74,6 @@ fn a_machine_that_dies_with_an_instance_and_its_disks_is_not_waited_for() {
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         clients.finish(&cluster).await;
     });
-    coverage.assert_reached(&[
-        "redo: receipts vouch for a lone copy",
-        "storage: receipts vouch for a lone copy of the metadata",
-    ]);
 }
 
 fn stop_everything(cluster: &SimulatedCluster) {
@@ -86,7 +81,7 @@ fn stop_everything(cluster: &SimulatedCluster) {
 }
 
 #[test]
-fn status_names_the_disk_that_a_recovery_waits_for() {
+fn a_recovery_does_not_wait_for_one_vote_disk_that_dies_as_it_begins() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 4, 2).await;
         stop_everything(&cluster);
@@ -94,8 +89,8 @@ fn status_names_the_disk_that_a_recovery_waits_for() {
         world.observe(move |_, Published { .. }| failing.take().iter().for_each(Process::kill));
         world.heal();
         world.sleep(10 * SECOND).await;
-        let waits = Vec::from_iter(cluster.status().await.disk_waits);
-        assert_eq!(waits, [DiskWait { need: Need::LogEnd, disks: vec![DiskId(2)] }]);
+        assert!(!cluster.disk(2).is_alive() && cluster.status().await.disk_waits.is_empty());
+        assert_serves(&cluster).await;
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
         assert!(cluster.status().await.disk_waits.is_empty());
     });
@@ -199,10 +194,9 @@ fn known_issue_a_cold_start_on_three_hosts_goes_on_without_any_one_disk() {
     });
 }
 
-/// P16. Likewise, as the third copy of the logs is not current.
+/// P16.
 #[test]
-#[should_panic(expected = "it waits for the disks")]
-fn known_issue_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_behind() {
+fn service_goes_on_if_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_behind() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 6, 1).await;
         let pair = cluster.stack(1).unwrap().membership.view().mirror_sets[0].clone();
@@ -213,11 +207,8 @@ fn known_issue_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_behind() {
         cluster.disk(pair[0].0).restart();
         world.sleep(20 * SECOND).await;
         let status = cluster.status().await;
-        if !status.disks.iter().any(|it| it.id == pair[0] && it.state == DiskState::Online) {
-            let wait = DiskWait { need: Need::LogEnd, disks: vec![pair[1]] };
-            assert_eq!(Vec::from_iter(status.disk_waits), [wait]);
-            panic!("it waits for the disks that are missing");
-        }
+        assert!(status.disks.iter().any(|it| it.id == pair[0] && it.state == DiskState::Online));
+        assert_serves(&cluster).await;
     });
 }
 

@@ -88,3 +88,32 @@ fn disks_are_given_up_only_by_name_and_for_one_epoch() {
         assert!(!starts_with(&cluster, Some(word)).await, "the flag was left in a unit file");
     });
 }
+
+/// The two that were away can vote, and the two that are left can refill them.
+#[test]
+fn a_third_seat_that_is_lost_is_waited_for_until_it_is_given_up_or_returns_blank() {
+    simulate(0..8, |world| async move {
+        let cluster = start_on(&world, (1, 6), |_| {}).await;
+        let view = cluster.stack(1).unwrap().membership.view();
+        let voter = |pair: &Vec<DiskId>| *pair.iter().find(|it| view.disks[it].vote).unwrap();
+        let [first, second, lost] = [0, 1, 2].map(|index| voter(&view.mirror_sets[index]));
+        [first, second].iter().for_each(|disk| cluster.disk(disk.0).kill());
+        world.sleep(3 * SECOND).await;
+        let mut client = connect(&cluster, 1).await.unwrap();
+        assert_eq!(code(&ask(&mut client, &increment(1)).await), None);
+        cluster.disk(lost.0).kill();
+        [first, second].iter().for_each(|disk| drop(cluster.disk(disk.0).restart()));
+        assert!(!starts_with(&cluster, None).await);
+
+        let status = cluster.status().await;
+        assert!(status.disk_waits.iter().any(|wait| wait.disks == [lost]));
+        let word = status.missing_disks().filter(|_| world.seed() % 2 == 0);
+        if word.is_none() {
+            cluster.drive(lost.0).wipe();
+            cluster.disk(lost.0).restart();
+        }
+        assert!(starts_with(&cluster, word).await);
+        let mut client = connect(&cluster, 1).await.unwrap();
+        assert_eq!(ask(&mut client, "SELECT sum(n) FROM counts").await.results, [[[1]]]);
+    });
+}

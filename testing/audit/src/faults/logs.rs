@@ -24,9 +24,6 @@ fn go_back_a_moment(stage: &mut Stage, disk: u16, dead: &[Process], late: &[Proc
     stage.strike(&Vec::from_iter(stage.instances()), None);
     stage.cluster.kill_all(dead);
     swap(stage, disk, Return::Old);
-    if late.len() > 1 {
-        stage.forbid_victims();
-    }
     dead.iter().filter(|it| !late.contains(it)).for_each(|&process| stage.cluster.launch(process));
     sleep(LATENESS);
     stage.repair();

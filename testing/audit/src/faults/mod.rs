@@ -197,7 +197,7 @@ pub enum Fault {
     OldDiskAmongRestarted,
     /// Everything dies. A disk returns a moment old, and its mirror is late
     OldDiskWithoutMirror,
-    /// The same with a second disk late, so that nobody may serve
+    /// The same with a second disk late
     OldDiskWithoutTwo,
     /// The same for only the disk and its mirror, while the instances live on
     OldDiskRestartsAlone,

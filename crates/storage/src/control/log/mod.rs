@@ -204,7 +204,7 @@ async fn await_vote_disks(node: &Node, view: &View, damage: Error) -> Result<(),
     }
     tracing::warn!(%damage, ?away, "waiting for the vote disks that are away");
     node.runtime.probe("storage: a takeover waited for a vote disk");
-    let _waiting = node.membership.note_wait(Need::LogEnd, away);
+    let _waiting = node.membership.note_wait(Need::SoundLog, away);
     node.disks.view_when(|later| later.epoch > view.epoch).await.map(drop)
 }
 
