@@ -149,8 +149,7 @@ impl State {
             None => Ok(self.carry_out(index, serial, action)),
             Some(error) => {
                 if matches!(action, Action::Flush) {
-                    let tears = self.settings.tears_blocks.then_some(&mut self.tears);
-                    device.medium.lose_power(&mut self.random, tears);
+                    device.medium.lose_power(&mut self.random, &mut self.tears);
                 }
                 self.carry_out_in_part(index, action);
                 Err(error)
@@ -180,11 +179,10 @@ impl State {
             Action::Write { offset, data, .. } => {
                 for start in (0..data.len()).step_by(BLOCK_SIZE) {
                     if self.chance(share) {
-                        let mut block = data.slice(start..start + BLOCK_SIZE);
-                        if self.settings.tears_blocks {
-                            let number = (offset + start as u64) / BLOCK_SIZE as u64;
-                            block = self.devices[index].medium.tear(number, block, &mut self.tears);
-                        }
+                        let block = data.slice(start..start + BLOCK_SIZE);
+
+                        let number = (offset + start as u64) / BLOCK_SIZE as u64;
+                        let block = self.devices[index].medium.tear(number, block, &mut self.tears);
                         self.land(index, offset + start as u64, block, Durability::Volatile);
                     }
                 }
@@ -225,8 +223,7 @@ impl State {
 
     pub(crate) fn lose_cached_writes_of(&mut self, process: usize) {
         for device in self.devices.iter_mut().filter(|device| device.process == process) {
-            let tears = self.settings.tears_blocks.then_some(&mut self.tears);
-            device.medium.lose_power(&mut self.random, tears);
+            device.medium.lose_power(&mut self.random, &mut self.tears);
         }
     }
 

@@ -41,7 +41,7 @@
 //! 2. A killed process has no further effect. Its tasks' destructors run, as they would not in life,
 //!    but its sockets and devices are already shut to them.
 //! 3. Nothing is promised that the real thing does not promise. A stream delivers a prefix of what
-//!    was written, in order. A device keeps a block whole, and keeps it through a power cut only if
+//!    was written, in order. A device keeps a sector of 512 bytes whole, and keeps it through a power cut only if
 //!    it was written durably or flushed. A timer is never early by its own process's clock.
 //! 4. Code under test never runs while the simulator's lock is held, so faults can be injected from
 //!    anywhere, including a checker.

@@ -111,14 +111,12 @@ impl Medium {
     }
 
     /// Leaves each block at any one of the versions that it has had since it was last stored, perhaps torn.
-    pub(crate) fn lose_power(&mut self, random: &mut impl Rng, mut tears: Option<&mut impl Rng>) {
+    pub(crate) fn lose_power(&mut self, random: &mut impl Rng, tears: &mut impl Rng) {
         for (number, mut versions) in std::mem::take(&mut self.cached) {
             versions.truncate(random.random_range(0..=versions.len()));
-            let Some((_, mut block)) = versions.pop() else { continue };
-            if let Some(random) = &mut tears {
-                self.stored.extend(versions.pop().map(|(_, before)| (number, before)));
-                block = self.tear(number, block, random);
-            }
+            let Some((_, block)) = versions.pop() else { continue };
+            self.stored.extend(versions.pop().map(|(_, before)| (number, before)));
+            let block = self.tear(number, block, tears);
             self.stored.insert(number, block);
         }
     }

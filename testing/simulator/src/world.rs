@@ -24,8 +24,6 @@ const TEST_PROCESS: usize = 0;
 pub struct Settings {
     pub link: LinkQuality,
     pub device: DeviceSpeed,
-    /// Whether a write that is cut short may land only some of the 512-byte sectors of a block.
-    pub tears_blocks: bool,
     /// What [`Runtime::parallelism`] answers. Each run draws its own.
     pub parallelism: usize,
     /// Whether [`Runtime::buggify`] ever answers true.
@@ -42,7 +40,6 @@ impl Default for Settings {
         Self {
             link: LinkQuality::default(),
             device: DeviceSpeed::default(),
-            tears_blocks: false,
             parallelism: 1,
             buggify: true,
             hiccup_chance: 0.01,

@@ -137,7 +137,6 @@ fn a_jump_of_the_monotonic_clock_fires_timers_early() {
 #[test]
 fn a_power_cut_keeps_what_is_durable_and_tears_the_rest() {
     let coverage = simulate(0..40, |world| async move {
-        world.configure(|settings| settings.tears_blocks = true);
         let process = world.process("disk");
         let device = open(&process.boot()).await;
         device.write(0, blocks(1, 1), Durability::Volatile).await.unwrap();

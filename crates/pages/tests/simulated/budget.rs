@@ -13,7 +13,6 @@ use crate::one_bad_disk::{begin_move, is_page};
 use crate::rig::{Rig, SECOND};
 
 async fn scenario(world: World) {
-    world.configure(|settings| settings.tears_blocks = true);
     let (disks, vote_disks) = *world.choose(&[(6, 5), (6, 5), (4, 3)]);
     let (shape, workload) =
         (Shape { vote_disks, ..Shape::new(2, disks) }, Workload::new(700, 1, 5, 0));

@@ -147,6 +147,7 @@ fn a_standby_that_has_skipped_some_of_the_log_does_not_stand_for_it() {
     let coverage = simulate(0..2, |world| async move {
         let mut setup = Setup::small(1000);
         setup.pages.scan_chunk_bytes = 8 << 10;
+        setup.pages.redo.capacity_bytes = 64 << 20;
         let rig = quiet(&world, setup).await;
         let (standby, primary) = (rig.life(2).layers, rig.life(3).layers);
         while primary.durable_position().0 < 128 << 10 {

@@ -70,7 +70,6 @@ async fn start(world: &World) -> Cluster {
 }
 
 async fn scenario(world: World) {
-    world.configure(|settings| settings.tears_blocks = true);
     let (cluster, ledger) = (start(&world).await, Arc::new(Mutex::new(Ledger::default())));
     let (view, group) = (cluster.whole().await, cluster.group(1).await);
     for (name, options) in [("register", REGISTER), ("plain", Options::plain())] {

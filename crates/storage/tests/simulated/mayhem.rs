@@ -115,6 +115,14 @@ async fn swap_a_disk(world: &World, cluster: &Cluster) {
     }
 }
 
+/// A write that was cut short may have left only some of its sectors. A plain file must never show that.
+fn assert_among(file: &File, block: u64, found: &[u8], values: std::ops::RangeInclusive<u64>) {
+    let whole = if file.kind() == Kind::Plain { BLOCK_SIZE } else { 512 };
+    for value in found.chunks(whole).map(|part| value_of(&part.repeat(BLOCK_SIZE / whole))) {
+        assert!(values.contains(&value), "{file:?} {block}: {value} < {}", values.start());
+    }
+}
+
 async fn share(life: Life, index: usize, histories: Histories) -> Result<(), Error> {
     let Life { runtime, membership, layers: group, .. } = life;
     let (file, node) = (group.open_file(SHARED[index].0).await?, membership.me().node);
@@ -136,12 +144,9 @@ async fn share(life: Life, index: usize, histories: Histories) -> Result<(), Err
 
         let block = runtime.random_in(0..BLOCKS);
         let least = history(block).acknowledged;
-        let value = value_of(&file.read(block * BLOCK, BLOCK_SIZE, Priority::Read).await?);
+        let found = file.read(block * BLOCK, BLOCK_SIZE, Priority::Read).await?;
         membership.confirm().await?;
-        assert!(
-            (least..=history(block).sent).contains(&value),
-            "{file:?} {block}: {value} < {least}"
-        );
+        assert_among(&file, block, &found, least..=history(block).sent);
         runtime.sleep(Duration::from_millis(runtime.random_in(0..60))).await;
     }
 }
@@ -172,12 +177,10 @@ pub async fn verify(cluster: &Cluster, histories: &Histories) {
         assert!(histories.iter().map(|history| history.acknowledged).sum::<u64>() > 10);
         for (block, History { sent, acknowledged }) in (0..).zip(histories) {
             let copies = file.read_copies(block * BLOCK, BLOCK_SIZE, Priority::Read).await.unwrap();
-            for value in copies.current.iter().map(|copy| value_of(copy)) {
-                assert!(
-                    (acknowledged..=sent).contains(&value),
-                    "{name} {block}: {value} < {acknowledged}"
-                );
-            }
+            copies
+                .current
+                .iter()
+                .for_each(|it| assert_among(&file, block, it, acknowledged..=sent));
         }
     }
     assert_sound(cluster).await;
