@@ -15,8 +15,7 @@ pub struct Canceller(Arc<State>);
 struct State {
     is_cancelled: AtomicBool,
     is_dismissed: AtomicBool,
-    is_terminated: AtomicBool,
-    is_expelled: AtomicBool,
+    termination: OnceLock<SqlError>,
     signal: Notify,
     /// Wakes the connection, if it is idle.
     connection: OnceLock<Arc<Notify>>,
@@ -37,15 +36,29 @@ impl Canceller {
 
     /// Cancels what is running and all that would follow, and has the connection closed.
     pub fn terminate(&self) {
-        self.0.is_terminated.store(true, Ordering::Release);
-        self.cancel();
-        self.0.connection.get().inspect(|connection| connection.notify_one());
+        self.terminate_with(|| {
+            error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+        });
     }
 
     /// The same, because it keeps others out of a table beyond its rights.
     pub(crate) fn expel(&self) {
-        self.0.is_expelled.store(true, Ordering::Release);
-        self.terminate();
+        self.terminate_with(|| {
+            error!(
+                ADMIN_SHUTDOWN,
+                "terminating connection: it keeps others out of a table for longer than its role may"
+            )
+            .with_hint("Do less in each transaction.")
+        });
+    }
+
+    /// The same for any reason. Returns false if it has been terminated before.
+    pub(crate) fn terminate_with(&self, reason: impl FnOnce() -> SqlError) -> bool {
+        let is_first =
+            self.0.termination.get().is_none() && self.0.termination.set(reason()).is_ok();
+        self.cancel();
+        self.0.connection.get().inspect(|connection| connection.notify_one());
+        is_first
     }
 
     /// Has `connection` told when the session is terminated.
@@ -55,17 +68,7 @@ impl Canceller {
 
     /// The error with which the connection must be closed, if the session has been terminated.
     pub fn termination(&self) -> Option<SqlError> {
-        let error = || {
-            match self.0.is_expelled.load(Ordering::Acquire) {
-            false => error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"),
-            true => error!(
-                ADMIN_SHUTDOWN,
-                "terminating connection: it keeps others out of a table for longer than its role may"
-            )
-            .with_hint("Do less in each transaction."),
-        }
-        };
-        self.0.is_terminated.load(Ordering::Acquire).then(error)
+        self.0.termination.get().cloned()
     }
 
     /// The error that ends what is running, if it has been cancelled.
@@ -82,7 +85,7 @@ impl Canceller {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.0.is_cancelled.load(Ordering::Acquire) || self.0.is_terminated.load(Ordering::Acquire)
+        self.0.is_cancelled.load(Ordering::Acquire) || self.0.termination.get().is_some()
     }
 
     pub async fn cancelled(&self) {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use conclave_locks::Locks;
 use conclave_plan::catalog::{Catalog, Oid, read_version};
 use conclave_plan::memory::{Budget, MemoryAlarm, Payer};
 use conclave_plan::plan::Samples;
@@ -18,6 +19,7 @@ use crate::deadline::{Deadline, LAST_DUTY, Pulse, Verdict};
 use crate::executor::Tenancies;
 use crate::loader::Loader;
 use crate::locks::bars::LastingBars;
+use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::oversight::Rests;
 use crate::sequence::Stocks;
 use crate::statement::StatementCache;
@@ -68,10 +70,12 @@ pub struct Settings {
     pub lent_hold_limit: Duration,
     /// The same with the time for which the role is excused, because it cannot draw that out.
     pub excused_hold_limit: Duration,
-    /// How long a hub keeps another instance's idle transaction, and its places in queues.
+    /// How long a hub keeps another instance's idle transaction.
     pub remote_idle_limit: Duration,
-    /// How often a hub tells an origin that its transaction is still waiting for a row.
+    /// How often a hub tells an origin that its transaction is still waiting for its turn.
     pub queued_report_interval: Duration,
+    /// The same for one that waits for a lock, whose origin then heeds a cancellation and looks for a deadlock.
+    pub lock_report_interval: Duration,
     /// How long a short request may take. It must outlast the limits of the waits below, which can
     /// better tell whether there was an effect.
     pub request_limit: Duration,
@@ -103,6 +107,7 @@ impl Default for Settings {
             excused_hold_limit: Duration::from_secs(30),
             remote_idle_limit: Duration::from_secs(600),
             queued_report_interval: Duration::from_secs(2),
+            lock_report_interval: Duration::from_millis(300),
             request_limit: Duration::from_secs(9),
         }
     }
@@ -144,6 +149,8 @@ struct Shared {
     statements: StatementCache,
     stocks: Stocks,
     rests: Rests,
+    locks: Locks,
+    blockers: Blockers,
     lasting_bars: LastingBars,
     tenancies: Arc<Tenancies>,
     pulse: Pulse,
@@ -166,6 +173,7 @@ impl Engine {
             Arc::new(Shared {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
+                locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
@@ -177,6 +185,7 @@ impl Engine {
                 statements,
                 stocks,
                 rests: Rests::default(),
+                blockers: Blockers::default(),
                 lasting_bars: LastingBars::default(),
                 tenancies: Arc::default(),
             }),
@@ -185,7 +194,19 @@ impl Engine {
         // The router keeps the handler, so a strong reference would keep both for ever.
         let weak = engine.downgrade();
         crate::activity::serve(&engine, move || weak.upgrade());
+        let weak = engine.downgrade();
+        engine.locks().on_blockade(move |session, blockade| {
+            weak.upgrade().inspect(|engine| end_blocker(engine, session, &blockade));
+        });
         engine
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.0.locks
+    }
+
+    pub(crate) fn blockers(&self) -> &Blockers {
+        &self.0.blockers
     }
 
     pub fn downgrade(&self) -> WeakEngine {

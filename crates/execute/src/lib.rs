@@ -58,9 +58,9 @@
 //!     one that may show a value which rests on it, it is carried out first, and every later run must call it
 //!     just so (`sequence::place`). Where there can be no later run, it moves the sequence's row and ends all stocks.
 //!     What even that cannot show goes onwards although the transaction is lost (`sequence::promise`).
-//!   - *Advisory locks:* when answers leave, the session has just those that the run claims
-//!     (`locks::advisory`).
-//!   - *Holds and places in row queues* only make others wait, and end with the transaction.
+//!   - *Locks:* when answers leave, the session has all that the run has noted or claims, and none that it has
+//!     given up (`locks`). A replay writes the same rows as the statements that were answered.
+//!   - *Holds* only make others wait, and end with the transaction.
 //!   - *New trees and kept loads* are private until the commit, and used again only for the same.
 //!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
 //!     must choose the same (`replay::signal`).
@@ -94,7 +94,7 @@ pub mod statement;
 mod system;
 pub mod work;
 
-pub use activity::{Blockage, Pid, Progress, Report, Stage};
+pub use activity::{Blockage, LockWait, Pid, Progress, Report, Stage};
 pub use admission::Admission;
 pub use busiest::Busy;
 pub use cancel::Canceller;

@@ -1,16 +1,23 @@
 //! The system's relations that describe sessions, and what the others may know of this one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use conclave_locks::Listed;
 use conclave_plan::catalog::{Catalog, Rights};
 use conclave_plan::configuration::Configuration;
+use conclave_plan::memory::Charge;
 use conclave_plan::stop::Flow;
 use conclave_plan::system::{Rows, SessionView, SystemTable, add};
+use conclave_transaction::{LockKind, LockMode};
 use conclave_value::{Context, Value, timestamp_of};
 
-use crate::activity::{Blockage, survey};
+use crate::activity::{Blockage, Pid, all_locks, survey};
 use crate::executor::Executor;
-use crate::locks::advisory::advisory_locks;
+use crate::locks::advisory::numbers_of;
+
+/// About what a row of `pg_locks` takes.
+const LOCK_ROW_BYTES: usize = 1024;
 
 impl SessionView for Executor<'_> {
     fn catalog(&self) -> &Catalog {
@@ -98,6 +105,7 @@ async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> 
             state_change: shown.map(|it| ago(it.state_age)),
             wait_event_type: event.map(|(kind, _)| kind), wait_event: event.map(|(_, name)| name),
             state: shown.map(|it| it.state()), backend_type: shown.map(|_| "client backend"),
+            backend_xid: report.writer,
             stage: progress.map(|it| it.stage.name()),
             rows_read: progress.map(|it| it.rows_read as i64),
             rows_written: progress.map(|it| it.rows_written as i64),
@@ -107,21 +115,26 @@ async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> 
     Ok(())
 }
 
-/// Advisory locks, the holds on tables, and whoever waits for those or for a row. Nothing else is a lock here.
+/// Locks on tables and advisory keys, the holds on tables, and whoever waits for those or for a row.
 async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let reports = survey(executor).await?;
-    for lock in advisory_locks(executor).await? {
-        let (parts, mode) =
-            (lock.key.len(), if lock.is_shared { "ShareLock" } else { "ExclusiveLock" });
-        let (high, low) = match lock.key[..] {
-            [whole] => (whole >> 32, whole),
-            [high, low] => (high, low),
-            _ => continue,
-        };
-        add!(rows, locktype: "advisory", classid: high as u32, objid: low as u32, objsubid: parts,
-            pid: lock.pid.0, mode: mode);
+    let (locks, catalog) = (all_locks(executor).await?, executor.engine.latest_catalog());
+    Charge::default().resize_for_role(locks.len() * LOCK_ROW_BYTES, executor.engine)?;
+    let tables = BTreeMap::from_iter(catalog.tables().map(|it| (it.tree, it.oid)));
+    for Listed { pid, lock, mode, is_granted } in &locks {
+        let (pid, mode, granted) = (Pid::of(*pid).0, format!("{mode:?}Lock"), *is_granted);
+        if lock.kind == LockKind::Advisory {
+            let numbers = numbers_of(lock);
+            let (high, low) =
+                (numbers[0] >> (32 * (numbers.len() % 2)), numbers[numbers.len() - 1]);
+            add!(rows, locktype: "advisory", classid: high as u32, objid: low as u32,
+                objsubid: numbers.len(), pid: pid, mode: &mode, granted: granted);
+        } else {
+            let kind = if lock.is_of_row_or_key() { "tuple" } else { "relation" };
+            add!(rows, locktype: kind, relation: tables.get(&lock.tree).copied(), pid: pid,
+                mode: &mode, granted: granted);
+        }
     }
-    let catalog = executor.engine.latest_catalog();
     let held = |token| {
         let holds = catalog.holds().filter(move |hold| hold.holder.token == token);
         holds
@@ -130,19 +143,16 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     };
     for report in &*reports {
         let pid = report.pid.0;
-        for table in report.hold.into_iter().flat_map(held) {
+        let is_listed = |table: &u32| {
+            let mut own = locks.iter().filter(|it| Pid::of(it.pid) == report.pid);
+            own.any(|it| it.mode >= LockMode::Share && tables.get(&it.lock.tree) == Some(table))
+        };
+        for table in report.hold.into_iter().flat_map(held).filter(|it| !is_listed(it)) {
             add!(rows, locktype: "relation", relation: table, pid: pid);
         }
-        match report.blockage {
-            Some(Blockage::Row) => add!(rows, locktype: "tuple", pid: pid, granted: false),
-            Some(Blockage::Advisory { .. }) => {
-                add!(rows, locktype: "advisory", pid: pid, granted: false)
-            }
-            Some(Blockage::Table(token)) => {
-                add!(rows, locktype: "relation", relation: held(token).next(),
+        if let Some(Blockage::Table(token)) = report.blockage {
+            add!(rows, locktype: "relation", relation: held(token).next(),
                 pid: pid, mode: "RowExclusiveLock", granted: false)
-            }
-            _ => {}
         }
     }
     Ok(())

@@ -16,13 +16,14 @@ use crate::answers::Answers;
 use crate::executor::{Deferred, HeldCursor, HeldCursors, Portal};
 use crate::large::draft::{Draft, Space};
 use crate::loader::SchemaPremise;
-use crate::locks::advisory::Claims;
+use crate::locks::held::TransactionLocks;
 use crate::replay::effects::Effects;
 use crate::replay::tape::Tape;
 use crate::sequence::Drawn;
 
 pub struct Work {
     pub transaction: Transaction,
+    pub locks: TransactionLocks,
     pub answers: Answers,
     pub tape: Tape,
     /// `now()` and the time zone.
@@ -104,7 +105,8 @@ pub struct Mark {
     lasting: Option<Arc<Configuration>>,
     statement: u32,
     deferred: Deferred,
-    locks: Option<Claims>,
+    noted_locks: usize,
+    writes: Option<u64>,
     watches: usize,
 }
 
@@ -128,6 +130,7 @@ impl Work {
     ) -> Self {
         let mut work = Self {
             transaction,
+            locks: TransactionLocks::default(),
             answers: Answers::default(),
             tape: Tape::default(),
             context: Context {
@@ -300,7 +303,7 @@ impl Work {
 
     /// Every transaction is serializable, so this decides only what it may ask for later.
     pub fn ask_for_isolation(&mut self, isolation: Isolation) -> Flow<()> {
-        if self.is_mode_fixed && isolation != self.isolation {
+        if self.is_mode_fixed && isolation.or_serializable() != self.isolation.or_serializable() {
             fail!(
                 ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query"
@@ -308,6 +311,10 @@ impl Work {
         }
         self.isolation = isolation;
         Ok(())
+    }
+
+    pub(crate) fn has_asked_for_one_snapshot(&self) -> bool {
+        self.isolation.has_one_snapshot()
     }
 
     /// For a run that has yet to begin.
@@ -460,7 +467,8 @@ impl Work {
             lasting: self.lasting.clone(),
             statement: self.statement,
             deferred: self.deferred.clone(),
-            locks: self.effects.locks.clone(),
+            noted_locks: self.transaction.notes().len(),
+            writes: self.effects.order.writes,
             watches: self.watch_count(),
         }
     }
@@ -473,7 +481,8 @@ impl Work {
 
     /// Gives up the locks that were taken for the transaction since the mark.
     pub fn unlock_since(&mut self, mark: &Mark) {
-        self.effects.locks.iter_mut().for_each(|locks| locks.roll_back_to(mark.locks.as_ref()));
+        self.transaction.notes_mut().undo_from(mark.noted_locks);
+        self.effects.order.writes = mark.writes;
         let later =
             self.effects.locked.iter_mut().rev().take_while(|it| it.statement > mark.statement);
         later.for_each(|locked| locked.is_undone = true);

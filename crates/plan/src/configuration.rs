@@ -39,15 +39,31 @@ enum Kind {
     Special,
 }
 
+/// The parameters that no role may change for itself.
+const OF_ADMINISTRATORS: &[&str] = &["lock_blocking_budget", "lock_blocking_grace"];
+
 const LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
 
 /// An isolation level that a client has asked for. Every transaction is serializable all the same.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Isolation(u8);
+pub struct Isolation(Option<u8>);
 
 impl Isolation {
+    /// What it counts as, if none has been named.
+    pub fn or_serializable(self) -> Self {
+        Self(self.0.or(Some(0)))
+    }
+
+    /// Whether PostgreSQL would show all its statements one snapshot.
+    pub fn has_one_snapshot(self) -> bool {
+        matches!(self.0, Some(0 | 1))
+    }
+
     pub fn named(name: &str) -> Option<Self> {
-        LEVELS.iter().position(|level| level.eq_ignore_ascii_case(name)).map(|at| Self(at as u8))
+        LEVELS
+            .iter()
+            .position(|level| level.eq_ignore_ascii_case(name))
+            .map(|at| Self(Some(at as u8)))
     }
 }
 
@@ -60,6 +76,10 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("client_min_messages", "notice", Kind::Special, false),
     ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "iso,us", "mdy"]), true),
     ("deadlock_timeout", "1s", Kind::Free, false),
+    // On one hot row, plain interactive updates are several times as quick with it, and an idle client holds up
+    // nobody. It is off because two open transactions can then both be told that they have changed a row. Turn
+    // it on for roles that act on nothing before their commit. See journal/decisions/280-locks-that-exclude.md.
+    ("defer_updates", "off", Kind::Flag, false),
     ("default_statistics_target", "100", Kind::Free, false),
     ("default_table_access_method", "heap", Kind::Only(&["heap"]), false),
     ("default_tablespace", "", Kind::Only(&[""]), false),
@@ -79,6 +99,8 @@ const PARAMETERS: &[(&str, &str, Kind, bool)] = &[
     ("jit", "off", Kind::Flag, false),
     ("lc_collate", "C.UTF-8", Kind::Fixed, false),
     ("lc_ctype", "C.UTF-8", Kind::Fixed, false),
+    ("lock_blocking_budget", "30s", Kind::Span, false),
+    ("lock_blocking_grace", "250ms", Kind::Span, false),
     ("lock_timeout", "0", Kind::Span, false),
     ("maintenance_work_mem", "64MB", Kind::Free, false),
     ("max_connections", "10000", Kind::Fixed, false),
@@ -155,6 +177,24 @@ pub struct Configuration {
     pub idle_timeout: Option<Duration>,
     #[serde(skip)]
     pub keepalive: Keepalive,
+    pub blocking_limits: BlockingLimits,
+    /// A change that shows nothing of its rows does not lock them before the commit.
+    pub defers_updates: bool,
+}
+
+/// When a session is ended because others wait for its rows.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub struct BlockingLimits {
+    /// How long they may wait in sum. Without this it is never ended.
+    pub budget: Option<Duration>,
+    /// How long its client may be silent after that.
+    pub grace: Duration,
+}
+
+impl Default for BlockingLimits {
+    fn default() -> Self {
+        Self { budget: Some(Duration::from_secs(30)), grace: Duration::from_millis(250) }
+    }
 }
 
 /// A parameter's name as `SHOW` spells it, its default and its kind.
@@ -213,7 +253,8 @@ impl Configuration {
         if matches!(name, "role" | "transaction_isolation" | "transaction_read_only") {
             unsupported!("a stored default for the parameter {name}");
         }
-        self.set(name, value, user)
+        let is_administrator = user.is_administrator || OF_ADMINISTRATORS.contains(&name);
+        self.set(name, value, &User { is_administrator, ..user.clone() })
     }
 
     pub fn spelling(name: &str) -> &str {
@@ -456,12 +497,18 @@ impl Configuration {
                 let is_on = flag.map_err(|_| invalid())?.is_true();
                 if name.ends_with("transaction_read_only") {
                     self.is_read_only = is_on;
+                } else if name == "defer_updates" {
+                    self.defers_updates = is_on;
                 }
                 if is_on { "on" } else { "off" }.to_owned()
             }
             Kind::Span => self.set_timeout(name, parse_milliseconds(&lower).ok_or_else(invalid)?),
             Kind::Special => self.set_special(name, value, user)?.ok_or_else(invalid)?,
         };
+        let is_changed = shown != self.shown.get(name).map_or(default, String::as_str);
+        if is_changed && OF_ADMINISTRATORS.contains(&name) && !user.is_administrator {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+        }
         let custom_count = || self.shown.keys().filter(|it| it.contains('.')).count();
         let is_new = name.contains('.') && !self.shown.contains_key(name);
         let is_full = is_new && custom_count() >= CUSTOM_PARAMETERS_MAX;
@@ -473,11 +520,14 @@ impl Configuration {
     }
 
     fn set_timeout(&mut self, name: &str, milliseconds: u64) -> String {
-        *match name {
-            "statement_timeout" => &mut self.statement_timeout,
-            "lock_timeout" => &mut self.lock_timeout,
-            _ => &mut self.idle_timeout,
-        } = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+        let span = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+        match name {
+            "statement_timeout" => self.statement_timeout = span,
+            "lock_timeout" => self.lock_timeout = span,
+            "lock_blocking_budget" => self.blocking_limits.budget = span,
+            "lock_blocking_grace" => self.blocking_limits.grace = span.unwrap_or_default(),
+            _ => self.idle_timeout = span,
+        }
         match UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size))
         {
             Some((unit, size)) => format!("{}{unit}", milliseconds / size),

@@ -32,9 +32,11 @@ pub enum Stop {
     Unbarred,
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
     Declined,
-    /// Forwarded work has waited for a row as long as its origin allowed. It keeps its place.
+    /// Another may hold a lock that it has noted. It must queue for passes, and then try to end again.
+    Locked,
+    /// Forwarded work has waited for a lock as long as its origin allowed. It keeps its place.
     Queued,
-    /// Forwarded work was queued behind a transaction that a failure has blocked.
+    /// It was queued behind a transaction that a failure has blocked.
     Dismissed,
     Disconnected,
 }
@@ -101,7 +103,9 @@ impl Stop {
             }
             Self::Long | Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
                 .with_hint("Read or change fewer rows in each transaction that writes."),
-            Self::Declined | Self::Queued | Self::Dismissed | Self::Disconnected => not_serving(),
+            Self::Declined | Self::Locked | Self::Queued | Self::Dismissed | Self::Disconnected => {
+                not_serving()
+            }
         }
     }
 }
@@ -122,6 +126,7 @@ impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         match error {
             Error::Conflict => Self::Conflict,
+            Error::Locked => Self::Locked,
             Error::TooLarge => Self::TooLarge,
             Error::Starved => Self::Lost(not_serializable("It met conflicts for too long.")),
             Error::Unavailable => Self::Lost(not_serving()),

@@ -160,6 +160,16 @@ bugs! {
     /// A new member takes every domain for vacant.
     JoinerIgnoresMasterships,
 
+    // Locks.
+    /// A commit does not look whether another holds the locks that it has noted.
+    CommitsIgnoreLocks,
+    /// A new master restores none of the other members' locks.
+    NewMasterForgetsLocks,
+    /// A value may be drawn under a noted lock that another has before the commit.
+    DrawsIgnoreTenures,
+    /// An origin releases its locks although a hub may still commit for it.
+    LocksReleasedInDoubt,
+
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,

@@ -415,11 +415,6 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
     let (statement, plan) =
         fixed.as_ref().map_or((&run.prepared.statement, plan), |it| (&it.0, &it.1));
     statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
-    let shows_rows = executor.queues && plan.may_show_stored_rows();
-    if shows_rows {
-        executor.authorize_all(&plan.uses)?;
-        executor.queue_for_changed_rows().await?;
-    }
     if !executor.work.portals.is_empty()
         && !plan.is_plain_query()
         && !matches!(plan.body, Body::Declare { .. })
@@ -449,11 +444,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
             run.portal.into_iter().for_each(|portal| finished.add(portal, outcome));
             Ok(())
         }
-    }?;
-    if shows_rows {
-        executor.queue_for_changed_rows().await?;
     }
-    Ok(())
 }
 
 /// A statement that may change the time zone as it runs must have read all its literals before.

@@ -39,12 +39,15 @@ use conclave_execute::Identity;
 use conclave_execute::activity::{Activity, Listing};
 use conclave_execute::executor::{HeldCursors, Interrupts, Origin};
 use conclave_execute::locks::advisory::{AdvisoryLocks, release_is_blocked};
+use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
 pub use conclave_execute::{
-    Admission, Blockage, Busy, Canceller, Engine, Login, Pace, Pid, Report, Settings, Stage,
+    Admission, Blockage, Busy, Canceller, Engine, LockWait, Login, Pace, Pid, Report, Settings,
+    Stage,
 };
+use conclave_locks::Release;
 use conclave_plan::catalog::RoleId;
 use conclave_plan::configuration::Configuration;
 pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
@@ -54,7 +57,7 @@ use conclave_plan::stop::{Stop, blames_a_failure, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
-use conclave_transaction::AccessSet;
+use conclave_transaction::{AccessSet, SessionId};
 use conclave_value::{SqlError, fuel, timestamp_of};
 
 use self::deposit::Deposit;
@@ -130,14 +133,15 @@ impl Session {
         let canceller = Canceller::default();
         let activity = Activity::new(&user, database, &canceller);
         activity.describe_client(configuration.application(), None);
+        activity.set_blocking_limits(configuration.blocking_limits);
         let identity = Identity {
+            excuses: activity.excuses.clone(),
             activity,
             listing: None,
             user,
             database: database.to_owned(),
             canceller,
             deadline: Arc::default(),
-            excuses: Arc::default(),
             startup: configuration.clone(),
             drawn: Drawn::default(),
             held_cursors: HeldCursors::new(),
@@ -399,9 +403,11 @@ impl Session {
 
     fn new_script(&self, engine: &Engine) -> Box<Script> {
         let (now, catalog) = (timestamp_of(engine.runtime().wall_clock()), engine.latest_catalog());
-        let mut transaction = engine.database().begin();
-        transaction.set_session(self.identity.pid().0.cast_unsigned());
-        Box::new(Script::new(Work::new(transaction, catalog, self.configuration.clone(), now)))
+        let mut work =
+            Work::new(engine.database().begin(), catalog, self.configuration.clone(), now);
+        let (pid, origin) = (self.identity.pid().0.cast_unsigned(), engine.database().me());
+        work.locks = TransactionLocks::new(SessionId { pid, origin });
+        Box::new(Script::new(work))
     }
 
     /// Adds steps to the open transaction, or to a new one, and runs them.
@@ -435,9 +441,9 @@ impl Session {
         let (mut ending, mut failed) = match result {
             Ok(ended) => {
                 script.work.drop_promises();
-                if let Some(released) = self.identity.locks.settle(&script.work.effects.locks) {
-                    is_released = self.await_release(engine, released).await;
-                }
+                let released = self.identity.locks.settle(&script.work.effects.locks);
+                let released = released.and(script.work.locks.take_releases());
+                is_released = self.await_release(engine, released).await;
                 ended
             }
             Err(Stop::Disconnected) => return Err(Disconnected),
@@ -447,7 +453,7 @@ impl Session {
                 self.was_blocked = is_refusal
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;
                 if self.was_blocked {
-                    script.work.transaction.dismiss_queues();
+                    script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
                 }
                 // Otherwise they are kept a little later, when the script is dropped.
                 if !is_refusal {
@@ -479,15 +485,13 @@ impl Session {
         Ok(Progress { failed, has_copied, is_refusal })
     }
 
-    /// Returns whether advisory locks have been released in time.
-    async fn await_release(
-        &mut self,
-        engine: &Engine,
-        release: impl Future<Output = bool>,
-    ) -> bool {
-        if !self.was_blocked {
-            let is_done = Box::pin(engine.see_out(&self.identity.deadline, release)).await;
-            self.was_blocked = is_done != Some(true);
+    /// Returns whether the locks have been released in time.
+    async fn await_release(&mut self, engine: &Engine, release: Release) -> bool {
+        if release.is_done() {
+            return true;
+        } else if !self.was_blocked {
+            let is_done = Box::pin(engine.see_out(&self.identity.deadline, release.done())).await;
+            self.was_blocked = is_done.is_none();
         }
         !self.was_blocked
     }
@@ -513,10 +517,12 @@ impl Session {
         self.identity.keep_cursors(work, has_committed);
         // Its holds may linger, but nobody waits for this session then.
         self.identity.activity.note_hold(None);
-        let is_released = match self.identity.locks.end_transaction() {
-            Some(released) => self.await_release(engine, released).await,
-            None => true,
-        };
+        if self.identity.locks.is_mistaken() {
+            self.identity.canceller.terminate();
+        }
+        work.locks.release_all();
+        let released = self.identity.locks.end_transaction().and(work.locks.take_releases());
+        let is_released = self.await_release(engine, released).await;
         match (ending, work.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,
@@ -609,6 +615,7 @@ impl Session {
                 client.send(Response::ParameterStatus { name, value })
             });
             self.identity.activity.describe_client(current.application(), None);
+            self.identity.activity.set_blocking_limits(current.blocking_limits);
             self.reported = current.clone();
         }
     }

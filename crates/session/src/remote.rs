@@ -8,7 +8,8 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use conclave_execute::{Engine, Identity};
+use conclave_execute::Engine;
+use conclave_execute::executor::{Origin, timed_out};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
@@ -58,13 +59,17 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
-    /// How long a hub may wait for a row before it must report.
+    /// How long a hub may wait for a lock before it must report.
     pub fn patience(self, engine: &Engine) -> Duration {
-        let usual = engine.settings().queued_report_interval;
-        self.lock.map_or(usual, |at| usual.min(at.duration_since(engine.runtime().now())))
+        let usual = engine.settings().lock_report_interval;
+        let end = self.lock.into_iter().chain(self.statement).min();
+        end.map_or(usual, |at| usual.min(at.duration_since(engine.runtime().now())))
     }
 
     pub fn require_time_to_queue(self, runtime: &Runtime) -> Flow<()> {
+        if self.statement.is_some_and(|at| runtime.now() >= at) {
+            return Err(Stop::Lost(timed_out()));
+        }
         if self.lock.is_some_and(|at| runtime.now() >= at) {
             return Err(Stop::Lost(error!(
                 LOCK_NOT_AVAILABLE,
@@ -101,7 +106,7 @@ impl Script {
     pub(super) async fn advance_on_hub(
         &mut self,
         engine: &Engine,
-        identity: &Identity,
+        origin: &mut Origin<'_>,
         access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
         let is_away = self.site.is_remote();
@@ -134,7 +139,7 @@ impl Script {
             let Some(hub) = there.or(routed).or_else(on_a_whim) else {
                 return Ok(None);
             };
-            if let Some(ended) = self.travel(engine, identity, hub, access_set).await? {
+            if let Some(ended) = self.travel(engine, origin, hub, access_set).await? {
                 return Ok(Some(ended));
             }
         }
@@ -150,7 +155,7 @@ impl Script {
     async fn travel(
         &mut self,
         engine: &Engine,
-        identity: &Identity,
+        origin: &mut Origin<'_>,
         hub: Member,
         access_set: &mut AccessSet,
     ) -> Flow<Option<Ended>> {
@@ -159,7 +164,7 @@ impl Script {
             if !std::mem::take(&mut is_predicted) && !self.predict(engine, 0, access_set) {
                 break;
             }
-            if let Some(ended) = self.forward(engine, identity, hub, access_set).await? {
+            if let Some(ended) = self.forward(engine, origin, hub, access_set).await? {
                 return Ok(Some(ended));
             }
             if !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
@@ -202,7 +207,7 @@ impl HostedSessions {
 
     /// A remote session and a farewell cancel out, whichever comes first.
     fn meet(&self, name: Name, room: Room) {
-        // Dropped after the lock, since that hands its rows on.
+        // Dropped after the lock, since that releases its locks.
         let _gone = match self.0.lock().entry(name) {
             Entry::Occupied(other) => Some((other.remove(), room)),
             Entry::Vacant(free) => {

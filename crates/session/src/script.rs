@@ -54,7 +54,7 @@ pub(super) struct Script {
 
 /// Whose transaction it is, and where its statements run.
 pub(super) enum Site {
-    /// Ours, and all of it has run here. A hub that has been asked to take it may keep its places.
+    /// Ours, and all of it has run here. A hub that has been asked to take it may still keep it.
     Local(Option<RemoteSession>),
     /// Ours, and some of it has run only on a hub.
     Remote(RemoteSession),
@@ -177,7 +177,7 @@ impl Script {
     pub async fn advance(
         &mut self,
         engine: &Engine,
-        origin: Origin<'_>,
+        mut origin: Origin<'_>,
         access_set: &mut AccessSet,
     ) -> Flow<Ended> {
         access_set.clear();
@@ -188,16 +188,14 @@ impl Script {
         if self.work.is_interactive {
             engine.runtime().hurry();
         }
-        let may_leave = origin.identity.locks.is_empty();
         let may_go_remote = match self.site {
-            Site::Local(_) if !may_leave => false,
             Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
             Site::Remote(_) => true,
             Site::Pinned(_) | Site::Forwarded(_) => false,
         };
         if may_go_remote {
             if let Some(ended) =
-                Box::pin(self.advance_on_hub(engine, origin.identity, access_set)).await?
+                Box::pin(self.advance_on_hub(engine, &mut origin, access_set)).await?
             {
                 return Ok(ended);
             }
@@ -210,12 +208,12 @@ impl Script {
             .last()
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
-        if may_leave && will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
+        if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
             for _ in 0..SCHEMAS_MAX {
                 let is_forwardable = self.predict(engine, 0, access_set);
                 let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
                 let Some(hub) = hub else { break };
-                if let Some(ended) = self.forward(engine, origin.identity, hub, access_set).await? {
+                if let Some(ended) = self.forward(engine, &mut origin, hub, access_set).await? {
                     return Ok(ended);
                 }
                 if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
@@ -551,13 +549,13 @@ impl Script {
         true
     }
 
-    async fn attempt(
+    #[inline]
+    async fn prepare_attempt(
         &mut self,
         engine: &Engine,
-        origin: Option<&mut Origin<'_>>,
         start: usize,
         access_set: &AccessSet,
-    ) -> Flow<Ended> {
+    ) -> Flow<()> {
         if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
             self.work.transaction.prefetch(access_set).await?;
         }
@@ -565,9 +563,19 @@ impl Script {
             self.work.read_catalog(engine).await?;
             forwarded.require_version(&self.work.catalog)?;
         }
-        let identity = origin.as_ref().map(|origin| origin.identity);
-        let origin = origin.map(Origin::reborrow);
-        let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+        Ok(())
+    }
+
+    async fn attempt(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<&mut Origin<'_>>,
+        start: usize,
+        access_set: &AccessSet,
+    ) -> Flow<Ended> {
+        self.prepare_attempt(engine, start, access_set).await?;
+        let own = origin.as_deref_mut().map(Origin::reborrow);
+        let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
         if start == 0 && executor.work.is_draft() {
             Box::pin(prepare_draft(&mut executor)).await?;
         }
@@ -576,7 +584,9 @@ impl Script {
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
             executor.work.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
-            if position > self.first && step.setting().is_none() {
+            if position == self.first && start < position {
+                executor.work.end_replay()?;
+            } else if position > self.first && step.setting().is_none() {
                 self.patience = Patience::of(&executor.work.configuration);
             }
             executor.make_room_for_step().await?;
@@ -611,6 +621,7 @@ impl Script {
             failed = Some(self.steps.len() - self.first);
         }
         let ending = self.block.ending(self.closes);
+        executor.secure_locks(ending == Ending::Stays, ending == Ending::Committed).await?;
         vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
@@ -625,8 +636,32 @@ impl Script {
             let commit = commit_draft(&mut executor, &mut self.phase);
             return Box::pin(commit).await.map(|()| (ending, failed));
         }
+        let deadline = executor.deadline;
         drop(executor);
-        self.conclude(engine, identity, ending).await.map(|()| (ending, failed))
+        self.conclude_under_locks(engine, origin, ending, deadline).await.map(|()| (ending, failed))
+    }
+
+    /// Concludes, after waiting for whoever holds a lock that is only noted. The last statement may last until `deadline`.
+    #[inline]
+    async fn conclude_under_locks(
+        &mut self,
+        engine: &Engine,
+        mut origin: Option<&mut Origin<'_>>,
+        ending: Ending,
+        deadline: Option<Instant>,
+    ) -> Flow<()> {
+        loop {
+            self.work.transaction.check_notes_for(Some(self.work.locks.claimant()));
+            let outcome =
+                self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
+            self.work.transaction.check_notes_for(None);
+            let Err(Stop::Locked) = outcome else { return outcome };
+            self.phase = Phase::Running;
+            let origin = origin.as_deref_mut().map(Origin::reborrow);
+            let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
+            executor.deadline = deadline;
+            Box::pin(executor.take_passes()).await?;
+        }
     }
 
     /// Commits or confirms what has been run.
@@ -645,18 +680,32 @@ impl Script {
         if ending == Ending::Committed && self.work.transaction.has_writes() {
             self.begin_commit();
         }
-        let (transaction, commits) = (&mut self.work.transaction, ending == Ending::Committed);
-        if transaction.is_batch()
-            && identity.is_none_or(|it| it.locks.is_empty())
-            && Box::pin(send_batch(engine, transaction, identity, commits)).await?
+        let (work, commits) = (&mut self.work, ending == Ending::Committed);
+        if let Some(identity) = identity.filter(|_| work.transaction.is_batch())
+            && Box::pin(send_batch(engine, work, identity, commits)).await?
         {
+            if ending == Ending::Stays {
+                work.settle_locks();
+            }
             return Ok(());
+        }
+        if commits && work.locks.are_told && !work.transaction.has_writes() {
+            // An evicted member's locks may have gone to others. A write would have shown that.
+            let database = engine.database();
+            Box::pin(database.unless_blocked(database.committer().confirm_membership())).await?;
         }
         match (commits, &self.site) {
             (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
-            (true, _) => self.work.transaction.commit().await?,
+            (true, _) => {
+                // The next in a row's queue can start at once: its own record will follow this one.
+                let Work { transaction, locks, .. } = &mut self.work;
+                transaction.commit_and(|| locks.release_all()).await?
+            }
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}
+        }
+        if ending == Ending::Stays {
+            self.work.settle_locks();
         }
         if ending == Ending::Stays && self.work.tape.contests.is_open() {
             Box::pin(self.work.end_contests(engine)).await?;
@@ -670,9 +719,6 @@ impl Script {
     fn begin_commit(&mut self) {
         assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
         self.phase = Phase::InDoubt;
-        if self.first > 0 {
-            self.work.transaction.commit_patiently();
-        }
     }
 
     /// Why [`Script::advance`] has no result, if it was dropped.
@@ -755,6 +801,14 @@ async fn take_step(
         Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
         outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.has_unsettled_absences() => {
             Box::pin(executor.settle_absences()).await.and(outcome)
+        }
+        outcome => outcome,
+    };
+    // A wait for its locks is a part of the step, and so is the error that may end that wait.
+    let outcome = match outcome {
+        Ok(()) if is_new && executor.work.is_interactive => executor.make_locks_real().await,
+        Ok(()) | Err(Stop::Error(_)) if undo.is_some() => {
+            executor.make_locks_real().await.and(outcome)
         }
         outcome => outcome,
     };

@@ -20,10 +20,9 @@ use crate::manifest::Manifests;
 use crate::memory::{Budget, Share};
 use crate::patch::Patching;
 use crate::proxy::Proxies;
-use crate::queue::Queues;
 use crate::snapshot::Snapshots;
 use crate::turns::Turns;
-use crate::{Error, Hooks, KeyBuffer, Result, Settings, Transaction};
+use crate::{Error, Hooks, KeyBuffer, LockCheck, Result, Settings, Transaction};
 
 const CONGESTION_WAIT: Duration = Duration::from_secs(1);
 
@@ -41,7 +40,7 @@ pub(crate) struct Shared {
     pub memory: Budget,
     pub turns: Turns,
     pub snapshots: Snapshots,
-    pub queues: Arc<Queues>,
+    pub lock_check: OnceLock<Box<dyn LockCheck>>,
     pub committing: Committing,
     pub hooks: OnceLock<Arc<dyn Hooks>>,
     pub fresh: FreshTrees,
@@ -93,14 +92,6 @@ pub struct Counts {
     pub conflicts: u64,
 }
 
-impl Shared {
-    /// Without hooks, all members agree on the last that is on duty.
-    pub fn queue_master(&self) -> Member {
-        let last = || self.membership.view().on_duty().next_back().expect("somebody is on duty");
-        self.hooks.get().map_or_else(last, |hooks| hooks.queue_master())
-    }
-}
-
 impl Database {
     /// Its tasks run in `runtime`'s scope, which should end with the incarnation.
     pub fn open(
@@ -120,7 +111,7 @@ impl Database {
             turns: Turns::new(runtime.clone()),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
             committing: Committing::default(),
-            queues: Queues::start(runtime, membership, &settings),
+            lock_check: OnceLock::new(),
             hooks: OnceLock::new(),
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),
@@ -203,19 +194,15 @@ impl Database {
         &self.0.membership
     }
 
-    /// For each session whose transaction waits in a row queue that is kept here, the session that
-    /// has the row. See [`Transaction::set_session`].
-    pub fn row_waits(&self) -> Vec<(u32, u32)> {
-        self.0.queues.waits()
-    }
-
     pub fn me(&self) -> Member {
         self.0.membership.me()
     }
 
     /// The hub, or else the member that is about to be it. It is on duty.
     pub fn hub_to_be(&self) -> Member {
-        self.0.queue_master()
+        // Without hooks, all members agree on the last that is on duty.
+        let last = || self.0.membership.view().on_duty().next_back().expect("somebody is on duty");
+        self.0.hooks.get().map_or_else(last, |hooks| hooks.hub_to_be())
     }
 
     /// For a member that is named in committed data, false is final.
@@ -263,9 +250,9 @@ impl Database {
         assert!(self.0.hooks.set(hooks).is_ok(), "a database has one set of hooks");
     }
 
-    /// For the queue master, now and then. Returns `heir` if that can take over, as no row is held.
-    pub fn leave_queues_to(&self, heir: Option<Member>) -> Option<Member> {
-        self.0.queues.leave_to(heir)
+    /// May be called once, before any transaction claims a lock. `check` must not keep the database.
+    pub fn set_lock_check(&self, check: Box<dyn LockCheck>) {
+        assert!(self.0.lock_check.set(check).is_ok(), "a database has one table of locks");
     }
 
     pub fn counts(&self) -> Counts {

@@ -11,6 +11,9 @@ pub enum Error {
     /// Call `restart` and run again.
     #[error("what the transaction read has changed")]
     Conflict,
+    /// Only while notes are checked. Wait for the holders, and try again.
+    #[error("another transaction may hold a lock that this one needs")]
+    Locked,
     #[error("the transaction met conflicts for too long")]
     Starved,
     #[error("this instance is not serving, or the data is being recovered")]

@@ -4,6 +4,6 @@ use conclave_types::Member;
 
 /// See [`crate::Database::set_hooks`]. No invariant rests on what these do.
 pub trait Hooks: Send + Sync + 'static {
-    /// The member that keeps the row queues.
-    fn queue_master(&self) -> Member;
+    /// The hub, or else the member that is about to be.
+    fn hub_to_be(&self) -> Member;
 }

@@ -18,7 +18,8 @@
 //! | `draft`, `patch` | large work, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups` | noticing which rows had better be in leaves, and which in runs |
-//! | `turns`, `queue` | fairness to those that keep losing, or lock a row |
+//! | `turns` | fairness to those that keep losing |
+//! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `stream`, `retention` | reading commits back from the logs; the stored forms of ages and horizons |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
@@ -51,7 +52,7 @@
 //! 7. **Every change of a row is in its commit's record,** as a row or in an attachment, under a position that
 //!    orders it among all commits that it conflicts with. (`stream`, `commit::rows`)
 //!
-//! Access sets, hooks, turns and row queues make things quick or fair. No invariant rests on them.
+//! Access sets, hooks and turns make things quick or fair. No invariant rests on them.
 
 mod access_set;
 mod batch;
@@ -66,13 +67,14 @@ mod findings;
 mod fresh;
 mod growth;
 mod hooks;
+mod lock;
 mod lookups;
 mod manifest;
 mod memory;
+mod notes;
 mod overflow;
 mod patch;
 mod proxy;
-mod queue;
 mod reads;
 mod retention;
 mod rows;
@@ -102,10 +104,13 @@ pub use error::{Error, Result};
 pub use fresh::FreshTree;
 pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
+pub use lock::{Lock, LockKind, LockMode, SessionId};
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::Manifest;
+pub use notes::{Admission, Claimant, LockCheck, Note, Notes, Tenure, Watch};
 pub use overflow::{RowMap, cut_long_values, join_long_values};
 pub use patch::{FlushRequest, Patch, PatchReader};
+pub use reads::ReadMark;
 pub use retention::{RetentionHorizon, RowAge};
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;

@@ -65,6 +65,8 @@ pub(crate) struct ReadSet {
     point_rows: Rows,
     segments: Vec<Segment>,
     segment_bytes: usize,
+    /// How often a segment has been cut in two.
+    cuts: usize,
 }
 
 /// Finds what was read of a key. The reads are sorted only if it is asked, and they are many.
@@ -74,7 +76,33 @@ pub(crate) struct Lookup<'a> {
     segments: OnceCell<Vec<&'a Segment>>,
 }
 
+/// How much had been read at some point of an attempt.
+#[derive(Clone, Copy)]
+pub struct ReadMark {
+    points: usize,
+    segments: usize,
+    segment_bytes: usize,
+    /// How often a segment has been cut in two.
+    cuts: usize,
+}
+
 impl ReadSet {
+    pub fn mark(&self) -> ReadMark {
+        let (points, segments) = (self.points.len(), self.segments.len());
+        ReadMark { points, segments, segment_bytes: self.segment_bytes, cuts: self.cuts }
+    }
+
+    /// Does nothing if a validation has cut a segment meanwhile, since a part of an earlier read then lies beyond the mark.
+    pub fn truncate(&mut self, mark: ReadMark) {
+        if self.cuts != mark.cuts {
+            return;
+        }
+        self.points.truncate(mark.points);
+        self.point_rows.truncate(mark.points);
+        self.segments.truncate(mark.segments);
+        self.segment_bytes = mark.segment_bytes;
+    }
+
     pub fn len(&self) -> usize {
         self.points.len() + self.segments.len()
     }
@@ -284,6 +312,7 @@ impl ReadSet {
     }
 
     pub fn cut_segments(&mut self, cuts: Vec<(usize, KeyBuffer)>) {
+        self.cuts += cuts.len();
         for (index, edge) in cuts {
             let lower = &mut self.segments[index];
             let high = std::mem::replace(&mut lower.range.high, edge.clone());

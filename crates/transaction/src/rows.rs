@@ -62,6 +62,11 @@ impl Rows {
         self.bytes[start as usize..end as usize].split_at((middle - start) as usize)
     }
 
+    pub(crate) fn truncate(&mut self, count: usize) {
+        self.ends.truncate(count);
+        self.bytes.truncate(self.ends.last().map_or(0, |end| end.1 as usize));
+    }
+
     pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
         self.push_parts(&[], key, value);
     }

@@ -23,14 +23,8 @@ pub struct Settings {
     pub blocked_limit: Duration,
     /// How long others wait for a transaction that has taken a turn.
     pub turn_limit: Duration,
-    /// How long a row may be held before its queue moves on.
-    pub queue_lease: Duration,
-    /// How long a commit waits for rows that others have been shown, or for room for its before-images.
+    /// How long a commit waits for room for its before-images.
     pub commit_wait_limit: Duration,
-    /// A transaction that arrived whole does not wait for one whose client has been silent for so long.
-    pub idle_holder_limit: Duration,
-    /// How often the queues are searched for holders that are dead, or have had their time.
-    pub queue_check_interval: Duration,
     /// How often trees that nobody keeps are looked for.
     pub reclaim_interval: Duration,
     /// How long an edit of a manifest waits for every member to be ready for its runs.
@@ -54,10 +48,7 @@ impl Default for Settings {
             snapshot_patience: Duration::from_millis(50),
             blocked_limit: Duration::from_millis(8500),
             turn_limit: Duration::from_secs(1),
-            queue_lease: Duration::from_secs(10),
-            idle_holder_limit: Duration::from_millis(200),
             commit_wait_limit: Duration::from_secs(3),
-            queue_check_interval: Duration::from_millis(200),
             reclaim_interval: Duration::from_secs(10),
             notice_patience: Duration::from_millis(500),
             proxy_patience: Duration::from_millis(30),

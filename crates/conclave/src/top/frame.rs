@@ -54,8 +54,8 @@ pub struct Statement {
 
 fn statements(lives: &[&Life]) -> Vec<Statement> {
     let mut reports: Vec<_> = lives.iter().flat_map(|it| &it.sessions).cloned().collect();
-    let row_waits: Vec<_> = lives.iter().flat_map(|it| &it.row_waits).copied().collect();
-    Report::connect(&mut reports, &row_waits);
+    let lock_waits: Vec<_> = lives.iter().flat_map(|it| &it.lock_waits).cloned().collect();
+    Report::connect(&mut reports, &lock_waits);
     reports.retain(|report| report.transaction_age >= Some(NOTICEABLE));
     reports.sort_by_key(|report| std::cmp::Reverse(report.transaction_age));
     let statement = |report: Report| Statement {

@@ -2,7 +2,7 @@
 //!
 //! The members answer at different moments, so one survey may show a cycle that never was. It counts only
 //! once the next ones show the very same waits. Each waiter looks for itself, and gives way only if it has the
-//! greatest pid of those in the cycle that can: one that waits for a row does not look.
+//! highest rank in the cycle: first those who wait only for their turn, last those who wait for rows, and then by pid.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use conclave_plan::protocol::TransactionStatus;
 use conclave_runtime::Instant;
+use conclave_transaction::LockKind;
 use serde::{Deserialize, Serialize};
 
 use super::{Blockage, Pid, survey};
@@ -25,7 +26,6 @@ pub(super) struct Waits {
     /// The tokens of holds, and whose they are.
     holders: Vec<(u64, Pid)>,
     waiters: Vec<Waiter>,
-    rows: Vec<(Pid, Pid)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,8 @@ struct Waiter {
     number: u64,
     blockage: Blockage,
     rivals: Vec<Pid>,
+    /// They are only waiting themselves.
+    is_for_turn: bool,
 }
 
 type Graph = BTreeMap<Pid, Waiter>;
@@ -56,17 +58,23 @@ pub struct Cycle {
 impl Waits {
     pub(super) fn of(engine: &Engine) -> Self {
         let listed: Vec<_> = engine.sessions().listed.lock().by_pid.values().cloned().collect();
-        let mut waits = Self { rows: engine.row_waits(), ..Self::default() };
+        let at_master = engine.locks().waits().into_iter().map(|it| Waiter {
+            pid: Pid::of(it.pid),
+            number: it.request,
+            blockage: Blockage::Lock(it.kind),
+            rivals: it.rivals.into_iter().map(Pid::of).collect(),
+            is_for_turn: it.is_for_turn,
+        });
+        let mut waits = Self { waiters: at_master.collect(), ..Self::default() };
         for activity in listed.iter().filter_map(Weak::upgrade) {
             let state = activity.state.lock();
             let (pid, number) = (state.pid, state.waits);
             if state.is_running || state.status != TransactionStatus::Idle {
                 waits.holders.extend(state.hold.map(|token| (token, pid)));
             }
-            if let Some(blockage @ (Blockage::Table(_) | Blockage::Advisory { .. })) =
-                state.blockage
-            {
-                waits.waiters.push(Waiter { pid, number, blockage, rivals: state.rivals.clone() });
+            if let Some(blockage @ Blockage::Table(_)) = state.blockage {
+                let (rivals, is_for_turn) = Default::default();
+                waits.waiters.push(Waiter { pid, number, blockage, rivals, is_for_turn });
             }
         }
         waits
@@ -76,10 +84,6 @@ impl Waits {
 fn connect(all: Vec<Waits>) -> Graph {
     let holders = BTreeMap::from_iter(all.iter().flat_map(|waits| waits.holders.iter().copied()));
     let mut graph = Graph::new();
-    for &(pid, holder) in all.iter().flat_map(|waits| &waits.rows) {
-        let new = || Waiter { pid, number: 0, blockage: Blockage::Row, rivals: Vec::new() };
-        graph.entry(pid).or_insert_with(new).rivals.push(holder);
-    }
     for mut waiter in all.into_iter().flat_map(|waits| waits.waiters) {
         if let Blockage::Table(token) = waiter.blockage {
             waiter.rivals = Vec::from_iter(holders.get(&token).copied());
@@ -89,18 +93,14 @@ fn connect(all: Vec<Waits>) -> Graph {
     graph
 }
 
-fn waits_for_turn(waiter: &Waiter) -> bool {
-    waiter.blockage == Blockage::Advisory { is_for_turn: true }
+fn waits_for_row(waiter: &Waiter) -> bool {
+    matches!(waiter.blockage, Blockage::Lock(LockKind::Row | LockKind::Key))
 }
 
 fn cycle_in(graph: &Graph, me: Pid, is_mine: bool) -> Option<Cycle> {
-    let is_of_turns = waits_for_turn(graph.get(&me)?);
-    let leaves_it_to_me = |other: &&Waiter| {
-        !is_mine
-            || is_of_turns
-            || other.blockage == Blockage::Row
-            || (!waits_for_turn(other) && other.pid < me)
-    };
+    let rank = |it: &Waiter| (it.is_for_turn, !waits_for_row(it), it.pid);
+    let own @ (is_of_turns, ..) = rank(graph.get(&me)?);
+    let leaves_it_to_me = |other: &&Waiter| !is_mine || is_of_turns || rank(other) < own;
     let (mut reached_from, mut next) = (BTreeMap::new(), VecDeque::from([me]));
     while let Some(pid) = next.pop_front() {
         for rival in graph[&pid].rivals.iter().filter(|&&rival| rival != pid) {

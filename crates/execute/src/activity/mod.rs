@@ -2,7 +2,7 @@
 //!
 //! A session notes the start and the end of each request in a record of its own, whose lock nobody
 //! else takes unless somebody is looking. Everything else is worked out by the one who looks: it
-//! asks each member for its records and its row queues (`survey`).
+//! asks each member for its records and the waits for its locks (`survey`).
 
 mod deadlock;
 mod progress;
@@ -12,9 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+pub use conclave_locks::Wait as LockWait;
 use conclave_plan::catalog::Oid;
+use conclave_plan::catalog::RoleId;
+use conclave_plan::configuration::BlockingLimits;
 use conclave_plan::protocol::{TransactionStatus, User};
 use conclave_runtime::Instant;
+use conclave_transaction::LockKind;
 use conclave_types::{Member, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,7 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use self::deadlock::{Cycle, find_cycle};
 pub use self::progress::{Meter, Progress, Stage};
 pub use self::survey::{
-    Signal, blocking_pids, end_stocks, rest_of, send_signal, serve, surplus_of, survey, waiter_for,
+    Signal, all_locks, announce_offence, blocking_pids, end_stocks, rest_of, send_signal, serve,
+    surplus_of, survey, waiter_for,
 };
 use crate::{Canceller, Engine};
 
@@ -38,16 +43,19 @@ const NODES_TOLD_APART: u64 = i32::MAX as u64 / PIDS_PER_NODE;
 )]
 pub struct Pid(pub i32);
 
+impl Pid {
+    /// From the number by which locks know a session.
+    pub(crate) fn of(number: u32) -> Self {
+        Self(number.cast_signed())
+    }
+}
+
 /// What a session waits for, beyond the work of its own request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Blockage {
-    Row,
+    Lock(LockKind),
     /// For the table that has a hold with this token.
     Table(u64),
-    /// If it is for its turn, only earlier waiters are in its way.
-    Advisory {
-        is_for_turn: bool,
-    },
     Sleep,
     /// For the client to read results, or to send the data of a `COPY`.
     Client,
@@ -80,6 +88,8 @@ pub struct Report {
     pub blockage: Option<Blockage>,
     pub blocked_by: Vec<Pid>,
     pub progress: Progress,
+    /// A number for its transaction, if that has locked a table in order to change or lock rows.
+    pub writer: Option<u32>,
     /// The token of the holds that its transaction has on tables.
     pub hold: Option<u64>,
     // How long ago each began.
@@ -96,6 +106,7 @@ pub struct Activity {
     canceller: Canceller,
     state: Mutex<State>,
     pub meter: Arc<Meter>,
+    pub excuses: Arc<crate::locks::oversight::Excuses>,
 }
 
 #[derive(Default)]
@@ -108,8 +119,7 @@ struct State {
     status: TransactionStatus,
     statement: Vec<u8>,
     blockage: Option<Blockage>,
-    /// Those in its way, if it waits for an advisory lock.
-    rivals: Vec<Pid>,
+    blocking_limits: BlockingLimits,
     is_barred_query: bool,
     /// Counts its waits.
     waits: u64,
@@ -123,7 +133,14 @@ struct State {
 impl Activity {
     pub fn new(user: &User, database: &str, canceller: &Canceller) -> Arc<Self> {
         let (user, database, canceller) = (user.clone(), database.to_owned(), canceller.clone());
-        Arc::new(Self { user, database, canceller, state: Mutex::default(), meter: Arc::default() })
+        Arc::new(Self {
+            user,
+            database,
+            canceller,
+            state: Mutex::default(),
+            meter: Arc::default(),
+            excuses: Arc::default(),
+        })
     }
 
     pub fn identify_role(&self, oid: Oid) {
@@ -162,11 +179,27 @@ impl Activity {
         self.state.lock().hold = token;
     }
 
-    /// Within a wait for an advisory lock.
-    pub(crate) fn note_rivals(&self, rivals: &[Pid], is_for_turn: bool) {
-        let mut state = self.state.lock();
-        state.blockage = Some(Blockage::Advisory { is_for_turn });
-        rivals.clone_into(&mut state.rivals);
+    pub fn set_blocking_limits(&self, limits: BlockingLimits) {
+        self.state.lock().blocking_limits = limits;
+    }
+
+    pub(crate) fn blocking_limits(&self) -> BlockingLimits {
+        self.state.lock().blocking_limits
+    }
+
+    /// For how long its client has not asked for anything, unless a request is running.
+    pub(crate) fn silence(&self, now: Instant) -> Option<Duration> {
+        let state = self.state.lock();
+        (!state.is_running).then(|| now.duration_since(state.changed_at))
+    }
+
+    /// The role that has logged in.
+    pub(crate) fn role(&self) -> Option<RoleId> {
+        self.state.lock().role.map(|oid| RoleId { name: self.user.name.clone(), oid: Some(oid) })
+    }
+
+    pub(crate) fn canceller(&self) -> &Canceller {
+        &self.canceller
     }
 
     /// Until the result is dropped. An outer wait is the reason for an inner one, and so stays.
@@ -174,10 +207,7 @@ impl Activity {
         let mut state = self.state.lock();
         let outer = state.blockage;
         state.blockage = outer.or(Some(blockage));
-        if outer.is_none() {
-            state.waits += 1;
-            state.rivals.clear();
-        }
+        state.waits += u64::from(outer.is_none());
         scopeguard::guard((), move |()| self.state.lock().blockage = outer)
     }
 
@@ -213,7 +243,8 @@ impl Activity {
             idle: (!state.is_running).then_some(state.status),
             statement: statement.replace('\0', ""),
             blockage: state.blockage,
-            blocked_by: state.blockage.map(|_| state.rivals.clone()).unwrap_or_default(),
+            blocked_by: Vec::new(),
+            writer: None,
             progress: self.meter.read(),
             hold: state.hold.filter(|_| is_in_transaction),
             session_age: now.duration_since(state.connected_at),
@@ -231,6 +262,12 @@ pub struct Sessions {
     /// One survey at a time, so that no client can fill the links with them.
     asking: tokio::sync::Mutex<()>,
     last_survey: deadlock::LastSurvey,
+}
+
+impl Sessions {
+    pub(crate) fn find(&self, pid: Pid) -> Option<Arc<Activity>> {
+        self.listed.lock().by_pid.get(&pid).and_then(Weak::upgrade)
+    }
 }
 
 #[derive(Default)]
@@ -286,13 +323,14 @@ impl Engine {
     pub fn reports(&self) -> Vec<Report> {
         let listed: Vec<_> = self.sessions().listed.lock().by_pid.values().cloned().collect();
         let (node, now) = (self.database().me().node, self.runtime().now());
-        listed.iter().filter_map(Weak::upgrade).map(|it| it.report(node, now)).collect()
-    }
-
-    /// Each session that waits in a row queue that this instance keeps, with the row's holder.
-    pub fn row_waits(&self) -> Vec<(Pid, Pid)> {
-        let pid = |session: u32| Pid(session.cast_signed());
-        self.database().row_waits().into_iter().map(|(a, b)| (pid(a), pid(b))).collect()
+        let writers = self.locks().writers();
+        let report = |it: Arc<Activity>| {
+            let report = it.report(node, now);
+            // Instances number their lockers independently.
+            let number = |&it: &u64| (it << 8 | u64::from(node.0 as u8)) as u32;
+            Report { writer: writers.get(&report.pid.0.cast_unsigned()).map(number), ..report }
+        };
+        listed.iter().filter_map(Weak::upgrade).map(report).collect()
     }
 }
 
@@ -304,14 +342,15 @@ impl Report {
             + texts.map(String::len).iter().sum::<usize>()
     }
 
-    /// Fills in who blocks whom, from the reports and the row queues of all instances.
-    pub fn connect(reports: &mut [Self], row_waits: &[(Pid, Pid)]) {
+    /// Fills in who blocks whom, from the reports of all instances and the waits at all masters.
+    pub fn connect(reports: &mut [Self], lock_waits: &[LockWait]) {
         let holders: BTreeMap<_, _> =
             reports.iter().filter_map(|it| Some((it.hold?, it.pid))).collect();
-        let row_waits: BTreeMap<_, _> = row_waits.iter().copied().collect();
+        let lock_waits = BTreeMap::from_iter(lock_waits.iter().map(|it| (Pid::of(it.pid), it)));
         for report in reports.iter_mut().filter(|report| report.idle.is_none()) {
-            if let Some(&holder) = row_waits.get(&report.pid) {
-                (report.blockage, report.blocked_by) = (Some(Blockage::Row), vec![holder]);
+            if let Some(wait) = lock_waits.get(&report.pid) {
+                report.blockage = Some(Blockage::Lock(wait.kind));
+                report.blocked_by = wait.rivals.iter().copied().map(Pid::of).collect();
             } else if let Some(Blockage::Table(token)) = report.blockage {
                 report.blocked_by.extend(holders.get(&token));
             }
@@ -331,9 +370,11 @@ impl Report {
     /// Its type and its name, in PostgreSQL's words.
     pub fn wait_event(&self) -> Option<(&'static str, &'static str)> {
         Some(match self.blockage.or(self.idle.map(|_| Blockage::Client))? {
-            Blockage::Row => ("Lock", "transactionid"),
-            Blockage::Table(_) => ("Lock", "relation"),
-            Blockage::Advisory { .. } => ("Lock", "advisory"),
+            Blockage::Lock(LockKind::Row | LockKind::Key) => ("Lock", "transactionid"),
+            Blockage::Table(_) | Blockage::Lock(LockKind::Table | LockKind::Gate) => {
+                ("Lock", "relation")
+            }
+            Blockage::Lock(LockKind::Advisory) => ("Lock", "advisory"),
             Blockage::Sleep => ("Timeout", "PgSleep"),
             Blockage::Client => ("Client", "ClientRead"),
         })

@@ -2,9 +2,10 @@
 
 use std::future::pending;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_locks::Listed;
 use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::stop::{Flow, fail};
@@ -16,9 +17,10 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::deadlock::Waits;
-use super::{Pid, Report, Waiter};
+use super::{LockWait, Pid, Report, Waiter};
 use crate::Engine;
 use crate::executor::{Executor, interruptible};
+use crate::locks::blockade::Offence;
 use crate::sequence::surplus::RunEnd;
 
 /// For questions that can do without the answer of a member that is paused or cut off.
@@ -38,6 +40,9 @@ pub enum Signal {
 enum Question {
     Report,
     Waits,
+    Locks,
+    /// Of this role.
+    Offence(Oid, Offence),
     /// The sender is a role, or else an administrator. With no signal, it only asks whether it could send one.
     Signal {
         pid: Pid,
@@ -56,7 +61,9 @@ enum Question {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Report(Vec<Report>, Vec<(Pid, Pid)>),
+    Report(Vec<Report>, Vec<LockWait>),
+    Locks(Vec<Listed>),
+    Noted,
     Waits(Waits),
     NoSuchSession,
     Denied,
@@ -99,13 +106,20 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     if let Question::Surplus(end) = question {
         return Answer::Surplus(engine.stocks().give_up(end));
     }
+    if let Question::Locks = question {
+        return Answer::Locks(engine.locks().list());
+    }
+    if let Question::Offence(role, offence) = *question {
+        engine.blockers().note(role, offence, engine.runtime().now());
+        return Answer::Noted;
+    }
     if let Question::Waits = question {
         return Answer::Waits(Waits::of(engine));
     }
     let Question::Signal { pid, signal, sender } = question else {
-        return Answer::Report(engine.reports(), engine.row_waits());
+        return Answer::Report(engine.reports(), engine.locks().waits());
     };
-    let target = engine.sessions().listed.lock().by_pid.get(pid).and_then(Weak::upgrade);
+    let target = engine.sessions().find(*pid);
     let Some(target) = target else { return Answer::NoSuchSession };
     match (sender, signal) {
         (Some(role), _) if target.state.lock().role != Some(*role) => {
@@ -210,6 +224,25 @@ pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
     ask_briefly(engine, &Question::Waits).await.filter_map(waits).collect()
 }
 
+/// Tells all members that the role has kept others waiting.
+pub fn announce_offence(engine: &Engine, role: Oid, offence: Offence) {
+    let (own, question) = (engine.clone(), Question::Offence(role, offence));
+    engine.runtime().spawn(async move { drop(ask_briefly(&own, &question).await) });
+}
+
+/// The locks of the whole cluster, as `pg_locks` shows them.
+pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
+    let mut locks = Vec::new();
+    for answer in ask_all(executor, &Question::Locks).await? {
+        if let Answer::Locks(own) = answer? {
+            locks.extend(own);
+        }
+    }
+    locks.sort_unstable();
+    locks.dedup();
+    Ok(locks)
+}
+
 /// How long the role has yet to rest, whichever member it has had its holds on.
 pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
@@ -265,17 +298,17 @@ pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
     {
         return Ok(reports.clone());
     }
-    let (mut reports, mut row_waits) = (Vec::new(), Vec::new());
+    let (mut reports, mut lock_waits) = (Vec::new(), Vec::new());
     for answer in ask_all(executor, &Question::Report).await? {
         if let Answer::Report(own_reports, own_waits) = answer? {
             reports.extend(own_reports);
-            row_waits.extend(own_waits);
+            lock_waits.extend(own_waits);
         }
     }
     executor.survey = None;
     let bytes = reports.iter().map(Report::memory_bytes).sum();
     executor.survey_charge.resize_for_role(bytes, executor.engine)?;
-    Report::connect(&mut reports, &row_waits);
+    Report::connect(&mut reports, &lock_waits);
     reports.sort_by_key(|report| report.pid);
     let made = (statement, executor.engine.runtime().now(), reports.into());
     Ok(executor.survey.insert(made).2.clone())

@@ -41,6 +41,7 @@ pub struct Settled {
 
 impl Changer<'_, '_> {
     pub async fn settle_draft(&mut self) -> Flow<Settled> {
+        self.executor.take_passes().await?;
         let renewals = Renewals::prepare(self.executor).await?;
         let work = &mut *self.executor.work;
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
@@ -224,17 +225,22 @@ impl Settled {
     pub async fn commit(self, executor: &mut Executor<'_>) -> Flow<()> {
         let mut transaction = executor.engine.database().begin();
         transaction.time_with(executor.work.transaction.stopwatch().clone());
-        loop {
+        let passes = loop {
+            *transaction.notes_mut() = match executor.clear_way_for_draft().await? {
+                Ok(notes) => notes,
+                Err(passes) => break passes,
+            };
             match self.attempt(executor, &mut transaction).await {
                 Ok(true) => return Ok(()),
-                Ok(false) => {
-                    executor.release_late_holds();
-                    return Err(Stop::Conflict);
-                }
+                Ok(false) => break Vec::new(),
+                Err(Stop::Locked) => transaction.rewind(),
                 Err(Stop::Conflict) => transaction.restart().await?,
                 Err(stop) => return Err(stop),
             }
-        }
+        };
+        drop(transaction);
+        executor.release_late_holds();
+        executor.await_passes(&passes).await.and(Err(Stop::Conflict))
     }
 
     /// Returns false if the draft has to run again.

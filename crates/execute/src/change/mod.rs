@@ -36,6 +36,8 @@ pub struct Changer<'e, 'a> {
     shares_table: bool,
     /// It inserts so many rows that it assumes their keys to be free and their parents to exist.
     is_batch: bool,
+    /// The change that is being made has `RETURNING`.
+    returns_rows: bool,
 }
 
 impl<'e, 'a> Changer<'e, 'a> {
@@ -48,6 +50,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             upserted: None,
             shares_table: false,
             is_batch: false,
+            returns_rows: false,
         }
     }
 }

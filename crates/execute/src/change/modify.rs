@@ -8,7 +8,7 @@ use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Uses};
 use conclave_plan::protocol::Outcome;
 use conclave_plan::stop::{Flow, fail, unsupported};
-use conclave_transaction::{AccessSet, Intent, Savepoint};
+use conclave_transaction::{AccessSet, Intent, Lock, LockMode, Savepoint};
 use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 
@@ -374,6 +374,7 @@ impl Changer<'_, '_> {
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
     pub(super) async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
         let has_triggers = !modify.table.triggers.is_empty();
+        self.returns_rows = !modify.returning.is_empty();
         if has_triggers
             && matches!(modify.action, Action::Insert { .. })
             && !Box::pin(self.fire_before_in(modify, (false, true), frame)).await?
@@ -482,6 +483,9 @@ impl Changer<'_, '_> {
             return Ok(Some(false));
         };
         let Some(assignments) = &clause.assignments else { return Ok(None) };
+        // It is locked even if the condition leaves it as it is.
+        let (lock, mode) = (Lock::row(modify.table.tree, &key), LockMode::FOR_NO_KEY_UPDATE);
+        self.executor.note_change(&modify.table, lock, mode, self.returns_rows);
         // So it is if a function or a trigger of this statement has written the row.
         let is_written = |start| {
             self.executor.work.transaction.has_written_since(modify.table.tree, &key, start)

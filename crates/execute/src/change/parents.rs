@@ -19,9 +19,12 @@ type Columns = smallvec::SmallVec<[usize; 4]>;
 /// The keys that some rows refer to.
 pub(super) struct Parents {
     columns: Columns,
+    parent: Arc<Table>,
     tree: TreeId,
     /// Otherwise they are known to have existed, and only the draft can have deleted them.
     are_new: bool,
+    /// Otherwise the rows that are found stay locked.
+    pub is_of_bulk_change: bool,
     /// With their values.
     sought: KeyTable,
     lease: Lease,
@@ -36,7 +39,17 @@ impl Parents {
         let (columns, tree, pool) = (key.columns[..].into(), parent.tree_of(path), executor.pool());
         let (lease, bytes_max) = (pool.lease(), pool.limit() / PARTS_OF_OPERATOR_MEMORY);
         let (sought, buffers) = Default::default();
-        Self { columns, tree, are_new, sought, lease, bytes_max, buffers }
+        Self {
+            columns,
+            parent: parent.clone(),
+            tree,
+            are_new,
+            is_of_bulk_change: true,
+            sought,
+            lease,
+            bytes_max,
+            buffers,
+        }
     }
 
     pub fn add(&mut self, row: &[Value]) -> Flow<()> {
@@ -116,6 +129,10 @@ impl Parents {
         if let Some(key) = missing.filter(|key| key.len() <= KEY_LENGTH_MAX) {
             // The transaction may go on from the error, and then rests on the row's absence.
             transaction.get(self.tree, key, Intent::Read).await?;
+        }
+        for (key, value) in found.iter() {
+            let key = if self.tree == self.parent.tree { key } else { value };
+            executor.note_parent(&self.parent, key, self.is_of_bulk_change);
         }
         Ok(missing)
     }

@@ -72,6 +72,7 @@ impl Changer<'_, '_> {
         let mut loader =
             Loader::for_purpose(self.executor, table, &Vec::from_iter(table.paths()), purpose);
         self.executor.set_loading(true);
+        self.returns_rows = returned.is_some();
         loop {
             // The last staged change leaves the frame as the source expects to find it.
             if let Some(row) = staged.get(count) {
@@ -84,6 +85,9 @@ impl Changer<'_, '_> {
             new.map(|row| self.check_row(table, row)).transpose()?;
             loader.replace(old, new, self.executor).await?;
             if let Some(rows) = &mut returned {
+                if self.executor.work.is_interactive {
+                    self.note_returned(table, old, new)?;
+                }
                 self.executor.add_row(&modify.returning, frame, rows).await?;
             }
             count += 1;

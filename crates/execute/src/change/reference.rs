@@ -290,7 +290,8 @@ impl Changer<'_, '_> {
             let position = all.iter().position(is_same).unwrap_or(all.len());
             if position == all.len() {
                 let parent = self.parent_of(referrer.key())?;
-                let parents = Parents::new(self.executor, referrer.key(), &parent, true);
+                let mut parents = Parents::new(self.executor, referrer.key(), &parent, true);
+                parents.is_of_bulk_change = false;
                 all.push((referrer, parents));
             }
             let Event::Refers(values) = &self.pending.events[at].1 else {
@@ -318,18 +319,16 @@ impl Changer<'_, '_> {
             .expect("a referenced key cannot be dropped");
         let mut sought = Vec::new();
         values.iter().for_each(|value| key::encode(value, &mut sought));
-        if assumes && sought.len() <= KEY_LENGTH_MAX {
-            return Ok(self.executor.work.transaction.assume_exists(
-                parent.tree_of(path),
-                &sought,
-                true,
-            )?);
+        // A row is locked by its own key, which only the entry of another index can tell.
+        if assumes && path == Path::Primary && sought.len() <= KEY_LENGTH_MAX {
+            self.executor.note_parent(&parent, &sought, false);
+            return Ok(self.executor.work.transaction.assume_exists(parent.tree, &sought, true)?);
         }
-        Ok(self
-            .executor
-            .get(&parent, parent.tree_of(path), &sought, Intent::Read, None)
-            .await?
-            .is_some())
+        let found = self.executor.get(&parent, parent.tree_of(path), &sought, Intent::Read, None);
+        let Some(value) = found.await? else { return Ok(false) };
+        let key = if path == Path::Primary { sought } else { value.to_vec() };
+        self.executor.note_parent(&parent, &key, false);
+        Ok(true)
     }
 
     async fn require_parent(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::{Index, Path, Table};
 use conclave_plan::stop::{Flow, error, fail};
-use conclave_transaction::{Intent, KEY_LENGTH_MAX, Transaction, TreeId};
+use conclave_transaction::{Intent, KEY_LENGTH_MAX, Lock, LockMode, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Changer;
@@ -88,6 +88,10 @@ fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
     }
 }
 
+fn may_be_referred_to(index: &Index) -> bool {
+    index.is_unique && index.is_plain()
+}
+
 /// [`Index::encode`], whose expressions may take long.
 pub(super) fn encode_entry<'a>(
     interrupts: Interrupts,
@@ -110,6 +114,7 @@ impl Changer<'_, '_> {
 
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         self.executor.await_access(table).await?;
+        self.executor.note_table_lock(table, LockMode::RowExclusive);
         if !self.executor.work.written.contains(&table.tree) {
             self.executor.work.written.push(table.tree);
         }
@@ -138,10 +143,13 @@ impl Changer<'_, '_> {
         let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {
             table.encode_key(row, &mut key);
-            match self.executor.may_keep_rows(table) {
-                true => self.executor.work.transaction.defer_place(table.tree, &key),
-                false => self.executor.work.transaction.defer_place_to_commit(table.tree, &key),
-            }
+            let keeps_keys =
+                |new| !table.indexes.iter().any(|it| may_be_referred_to(it) && moves(it, row, new));
+            let mode = match stays && new.is_some_and(keeps_keys) {
+                true => LockMode::FOR_NO_KEY_UPDATE,
+                false => LockMode::FOR_UPDATE,
+            };
+            self.executor.note_change(table, Lock::row(table.tree, &key), mode, self.returns_rows);
             if !stays {
                 self.executor.work.transaction.delete(table.tree, &key)?;
             }
@@ -163,6 +171,9 @@ impl Changer<'_, '_> {
                     return Err(table
                         .duplicate_key(Path::Primary, &key, &self.executor.work.context)
                         .into());
+                }
+                if !table.key.is_empty() {
+                    self.note_insert(table, Lock::key(table.tree, &key));
                 }
             }
             table.encode_value(row, &mut self.executor.work.value)?;
@@ -217,7 +228,42 @@ impl Changer<'_, '_> {
                 .duplicate_key(Path::Index(position), key, &self.executor.work.context)
                 .into());
         }
-        Ok(transaction.put(index.tree, key, value)?)
+        transaction.put(index.tree, key, value)?;
+        if !value.is_empty() {
+            let lock = Lock::key(index.tree, key);
+            self.note_insert(table, lock);
+        }
+        Ok(())
+    }
+
+    fn note_insert(&mut self, table: &Table, key: Lock) {
+        self.executor.note_change(table, key, LockMode::Exclusive, self.returns_rows);
+    }
+
+    /// For a row of a bulk change that is returned to the client, which takes it for locked.
+    pub(super) fn note_returned(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Flow<()> {
+        let (mut key, mut entry) = (Vec::new(), Vec::new());
+        let row = old.or(new).expect("a change has a row");
+        table.encode_key(row, &mut key);
+        if old.is_some() {
+            let mode = new.map_or(LockMode::FOR_UPDATE, |_| LockMode::FOR_NO_KEY_UPDATE);
+            self.executor.note_change(table, Lock::row(table.tree, &key), mode, true);
+            return Ok(());
+        } else if !table.key.is_empty() {
+            self.note_insert(table, Lock::key(table.tree, &key));
+        }
+        for index in table.indexes.iter().filter(|index| index.is_unique) {
+            let value = encode_entry(self.executor.interrupts(), index, (row, &key), &mut entry)?;
+            if value.is_some_and(|it| !it.is_empty()) {
+                self.note_insert(table, Lock::key(index.tree, &entry));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -20,11 +20,11 @@ mod types;
 mod views;
 
 use conclave_plan::catalog::{Catalog, Object};
-use conclave_plan::plan::{Body, LockRequest, Plan};
+use conclave_plan::plan::{Body, Plan};
 use conclave_plan::protocol::{Outcome, Severity};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement, unqualified};
-use conclave_value::{SqlError, Value};
+use conclave_value::SqlError;
 
 use self::meanings::Fate;
 pub use self::names::{TextKind, resolve_text};
@@ -118,9 +118,10 @@ impl Definer<'_, '_> {
             return self.executor.lock_tables(&tables).await;
         }
         for table in tables {
-            // No client's key has three parts.
-            let key = [table.oid.into(), 0, 0].map(Value::Int);
-            self.executor.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+            let mode = conclave_transaction::LockMode::ShareUpdateExclusive;
+            self.executor
+                .lock_now(conclave_transaction::Lock::table(table.tree), mode, true)
+                .await?;
         }
         Ok(())
     }

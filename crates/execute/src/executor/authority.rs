@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Need, Object, Rights, Table, permission_denied};
+use conclave_plan::catalog::{Catalog, Need, Object, Rights, permission_denied};
 use conclave_plan::plan::Uses;
 use conclave_plan::stop::Flow;
 use conclave_syntax::ast::Privilege;
@@ -116,11 +116,5 @@ impl Executor<'_> {
     /// A `SECURITY DEFINER` routine does not lend its rights to the errors that leave it.
     pub fn redact(&self, error: &mut SqlError) {
         self.rights().redact(self.catalog(), error);
-    }
-
-    /// Nor does it lend the right to keep others waiting for a row between two statements.
-    pub(crate) fn may_keep_rows(&self, table: &Table) -> bool {
-        !self.work.is_interactive
-            || self.catalog().rights_of(self.work.configuration.role.as_ref()).may_lock_rows(table)
     }
 }

@@ -43,6 +43,10 @@ impl Executor<'_> {
                 let key = self.values(operands, frame).await?;
                 Box::pin(self.is_unchanged(table, &key, frame.as_of)).await.map(Value::Bool)
             }
+            Task::LockRow(lock) => {
+                let row = self.values(operands, frame).await?;
+                Box::pin(self.lock_row(lock, &row, frame)).await.map(Value::Bool)
+            }
             Task::Size(size) => {
                 let arguments = self.values(operands, frame).await?;
                 Box::pin(crate::sizes::estimate(self, *size, &arguments[0])).await
@@ -143,6 +147,7 @@ impl Executor<'_> {
 
     async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
         if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
+            self.make_locks_real().await?;
             // No page is kept from others meanwhile.
             self.work.transaction.confirm_midway().await?;
             let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();

@@ -95,8 +95,6 @@ pub struct Executor<'a> {
     pub in_use: in_use::TablesInUse,
     /// How many triggers are running.
     pub trigger_depth: usize,
-    /// Whether the client will see what is read for update, and go on from there.
-    pub queues: bool,
     /// The statement is in no transaction block, and only plain procedures and `DO` have led here.
     /// PostgreSQL's loops then read no row ahead.
     pub runs_alone: bool,
@@ -120,7 +118,7 @@ pub struct Executor<'a> {
     made_since_tick: usize,
     effort_since_pause: usize,
     effort_since_weighing: usize,
-    pub(crate) deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
     /// Present while steps are run again whose timeouts are long past: that of the new ones.
     pub replay_patience: Option<Patience>,
     /// Otherwise the answers that are held may include that of the commit, which must not leave before it.
@@ -151,8 +149,6 @@ pub struct Frame {
     pub(crate) described: Option<Arc<Catalog>>,
     /// Each row is read again before it is changed, so it may be found outside the transaction.
     pub verifies: bool,
-    /// Its statement says `FOR UPDATE` or `FOR SHARE`.
-    pub(crate) locks_rows: bool,
     /// For the large values in it.
     charge: Charge,
 }
@@ -219,7 +215,6 @@ impl<'a> Executor<'a> {
             open_statements: 0,
             in_use: Default::default(),
             trigger_depth: 0,
-            queues: false,
             runs_alone: false,
             as_of: None,
             shown_draws: None,
@@ -283,7 +278,7 @@ impl<'a> Executor<'a> {
     /// Prepares for one of the client's statements. The catalog must have been read.
     pub fn begin_statement(&mut self) -> Flow<()> {
         assert!(self.work.has_read(), "invariant 3: a statement runs on a guessed catalog");
-        (self.work.is_mode_fixed, self.queues) = (true, self.work.is_interactive);
+        self.work.is_mode_fixed = true;
         self.enter_stage(Stage::Running);
         self.deadline = self.statement_deadline();
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
@@ -320,6 +315,9 @@ impl<'a> Executor<'a> {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
             self.work.expect_writes();
             self.leave_snapshot()?;
+            uses.locked_tables
+                .iter()
+                .for_each(|it| self.note_table_lock(it, conclave_transaction::LockMode::RowShare));
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
         frame.memos.clear();
@@ -332,7 +330,7 @@ impl<'a> Executor<'a> {
         let may_see_changes = frame.is_disturbed || uses.rereads;
         frame.as_of =
             self.as_of.or_else(|| may_see_changes.then(|| self.work.transaction.savepoint()));
-        (frame.verifies, frame.locks_rows) = (false, uses.locks_rows);
+        frame.verifies = false;
         Ok(())
     }
 

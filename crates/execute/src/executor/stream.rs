@@ -10,7 +10,7 @@ use conclave_plan::protocol::{Client, Disconnected, Formats, Outcome};
 use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
 use conclave_profile::Wait;
 use conclave_value::{Context, SqlError};
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 
 use super::{Executor, Frame, RowStore, interruptible};
 use crate::Engine;
@@ -202,14 +202,18 @@ impl Executor<'_> {
     /// Sends the answers so far, in the middle of a statement.
     pub(crate) async fn pass_on(&mut self) -> Flow<()> {
         self.require_locks()?;
+        self.make_locks_real().await?;
         if self.has_unsettled_absences() {
             Box::pin(self.settle_absences()).await?;
         }
         self.secure_values(true).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
+        self.work.locks.settle(self.work.transaction.notes_mut());
         let released = origin.identity.locks.settle(&self.work.effects.locks);
-        if OptionFuture::from(released).await == Some(false) {
+        let (released, limit) =
+            (released.and(self.work.locks.take_releases()), self.engine.settings().request_limit);
+        if self.engine.runtime().timeout(limit, released.done()).await.is_err() {
             return Err(Stop::Lost(release_is_blocked()));
         }
         self.work.make_promises(self.engine);

@@ -60,8 +60,8 @@ pub struct Draft {
     /// Those that it only reads, and must hold all the same for its last round.
     pub guarded: Vec<TreeId>,
     pub watches: Vec<Watch>,
-    /// How many of the rows that it has locked it has compared with the latest.
-    pub(crate) rows_compared: usize,
+    /// The tables to whose rows it refers without having noted which.
+    pub unlocked_parents: BTreeSet<TreeId>,
     pub has_patched: bool,
     pub has_patched_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,

@@ -1,4 +1,4 @@
-//! Reads and locks single rows.
+//! Reads single rows, and limits the waits for them.
 
 use std::time::Duration;
 
@@ -6,14 +6,10 @@ use conclave_plan::catalog::Table;
 use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_transaction as transaction;
-use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, Savepoint, Transaction, TreeId};
+use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, Savepoint, TreeId};
 use conclave_value::Value;
 
-use super::waiting::CHECK_INTERVAL;
-use crate::executor::{Executor, Frame, interruptible, timed_out};
-
-/// More rows than a transaction has places for are not locked anyway.
-const ROWS_COMPARED_MAX: usize = 512;
+use crate::executor::{Executor, timed_out};
 
 /// How long a statement may wait for a lock.
 #[derive(Clone, Copy, Default)]
@@ -84,63 +80,6 @@ impl Executor<'_> {
         Ok(Some(&self.work.value))
     }
 
-    /// Whether the rows that are read for update are queued for. A routine does so if it asks for it.
-    pub(crate) fn takes_places(&self, frame: &Frame) -> bool {
-        self.queues || (frame.locks_rows && self.work.is_interactive)
-    }
-
-    /// A draft reads a snapshot, and must not pass off an old row as locked. In a table that it changes,
-    /// its commit sees to that.
-    pub(crate) async fn require_latest(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
-        let is_own = self.work.is_fresh(tree) || key.len() > KEY_LENGTH_MAX;
-        let Some(draft) = self.work.draft.as_mut().filter(|_| !is_own) else { return Ok(()) };
-        if draft.targets.contains(&tree) || draft.rows_compared == ROWS_COMPARED_MAX {
-            return Ok(());
-        }
-        draft.rows_compared += 1;
-        let latest = self.read_apart(tree, key).await?;
-        let seen = self.work.transaction.get(tree, key, Intent::Read).await?;
-        if seen == latest.as_deref() { Ok(()) } else { Err(Stop::Conflict) }
-    }
-
-    pub(crate) async fn queue(&mut self, tree: TreeId, key: &[u8]) -> Flow<()> {
-        if key.len() > KEY_LENGTH_MAX {
-            return Ok(());
-        }
-        self.wait_in_queues(Some((tree, key))).await
-    }
-
-    /// The client takes the rows that it has changed to be locked, and may be about to rely on that.
-    pub async fn queue_for_changed_rows(&mut self) -> Flow<()> {
-        if self.work.transaction.has_deferred_places() {
-            Box::pin(self.wait_in_queues(None)).await?;
-        }
-        Ok(())
-    }
-
-    async fn wait_in_queues(&mut self, row: Option<(TreeId, &[u8])>) -> Flow<()> {
-        if self.origin.is_none() {
-            let (patience, wait) = (self.work.patience, join(&mut self.work.transaction, row));
-            let queued = self.engine.runtime().timeout(patience, wait).await;
-            return queued.map_err(|_| Stop::Queued)?.map_err(|_| Stop::Dismissed);
-        }
-        let (identity, deadline) = (self.identity()?, self.lock_deadline());
-        let runtime = self.engine.runtime();
-        // The row's holder may be waiting for an advisory lock that this run does not need.
-        let mut check = (!identity.locks.is_empty()).then(|| runtime.now() + CHECK_INTERVAL);
-        loop {
-            let wait = identity.deadline.suspended(runtime, join(&mut self.work.transaction, row));
-            let until = deadline.into_iter().chain(check).min();
-            if let Some(queued) = interruptible(self.engine, identity, until, wait).await {
-                return Ok(queued?);
-            }
-            if check.take().is_none_or(|at| runtime.now() < at) {
-                return Err(self.lock_timeout());
-            }
-            Box::pin(self.release_unclaimed_locks(true)).await?;
-        }
-    }
-
     /// When a wait for another transaction that begins now must end.
     pub(crate) fn lock_deadline(&self) -> Option<conclave_runtime::Instant> {
         let span = self.replay_patience.map_or(self.work.configuration.lock_timeout, |it| it.limit);
@@ -154,15 +93,5 @@ impl Executor<'_> {
             _ => error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"),
         };
         self.check_interrupts().err().unwrap_or_else(|| Stop::Interrupted(timeout()))
-    }
-}
-
-async fn join(
-    transaction: &mut Transaction,
-    row: Option<(TreeId, &[u8])>,
-) -> transaction::Result<()> {
-    match row {
-        Some((tree, key)) => transaction.queue_for(tree, key).await,
-        None => transaction.queue_for_deferred().await,
     }
 }

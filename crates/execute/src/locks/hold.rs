@@ -15,12 +15,10 @@ use std::time::Duration;
 use conclave_plan::catalog::{
     Catalog, Edit, Exclusion, Hold, HoldTarget, Holder, Object, Oid, Table, write_change,
 };
-use conclave_plan::plan::LockRequest;
 use conclave_plan::stop::{Flow, Stop, fail};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
-use conclave_transaction::{Error, Transaction, TreeId};
-use conclave_value::Value;
+use conclave_transaction::{Error, Lock, LockMode, Transaction, TreeId};
 
 use super::oversight::{Oversight, Terms, Title};
 use crate::Engine;
@@ -305,11 +303,8 @@ impl Executor<'_> {
             return Ok(());
         }
         self.require_draft(tables)?;
-        // Holds have no queue, so lockers wait in that of an advisory lock. No client's key has three parts.
-        let shared = tables.iter().filter(|it| !self.work.is_fresh(it.tree));
-        for oid in BTreeSet::from_iter(shared.map(|it| it.oid)) {
-            let key = [oid.into(), 0, 0].map(Value::Int);
-            self.advisory_lock(LockRequest::FOR_TRANSACTION, &key).await?;
+        for table in tables.iter().filter(|it| self.needs_locks(it)).collect::<Vec<_>>() {
+            self.lock_now(Lock::table(table.tree), LockMode::Exclusive, true).await?;
         }
         self.hold(tables).await?;
         let noted = &self.work.tape.table_locks.noted;
@@ -474,13 +469,21 @@ impl Executor<'_> {
     }
 
     /// Another of the role's sessions may earn it a further rest meanwhile.
-    async fn rest(&mut self, role: Oid) -> Flow<()> {
+    ///
+    /// It does not rest with locks that its client has yet to hear of. If it had any, it must run again.
+    pub(super) async fn rest(&mut self, role: Oid) -> Flow<()> {
+        let mut has_let_go = false;
         loop {
             let elsewhere = rest_of(self.engine, role).await;
             // Another session of this instance may have begun its turn while the members were asked.
             match elsewhere.max(self.engine.rests().left_of(role, self.engine.runtime().now())) {
-                Duration::ZERO => return Ok(()),
-                left => self.sleep(left).await?,
+                Duration::ZERO => return if has_let_go { Err(Stop::Again) } else { Ok(()) },
+                left => {
+                    let Work { transaction, locks, is_replayable, .. } = &mut *self.work;
+                    let has_real_locks = transaction.notes().real > transaction.notes().told;
+                    has_let_go |= *is_replayable && locks.yield_untold() && has_real_locks;
+                    self.sleep(left).await?
+                }
             }
         }
     }
@@ -538,6 +541,19 @@ impl Executor<'_> {
             }
         }
         self.release_guarded_tables().await
+    }
+
+    /// For one that waits for a lock, in a cycle: gives up its holds, if they only keep its rivals away. It must then
+    /// run again.
+    pub(super) fn yield_holds(&mut self) -> bool {
+        let work = &mut *self.work;
+        let are_unasked = work.effects.locked.is_empty() && !work.catalog.is_private;
+        let has_yielded = work.tape.holds.take_if(|_| are_unasked && work.is_replayable).is_some();
+        self.origin
+            .iter()
+            .filter(|_| has_yielded)
+            .for_each(|it| it.identity.activity.note_hold(None));
+        has_yielded
     }
 
     /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:

@@ -1,8 +1,18 @@
-//! What makes one transaction wait for another: locks on rows and tables, and advisory locks.
+//! What makes one transaction wait for another: locks, and holds on tables. The table of locks is in `conclave_locks`.
+//!
+//! An attempt *notes* each lock that PostgreSQL would take. The notes become *real*, in order, before any answer
+//! that precedes the commit, and before whatever else makes time pass for others, such as a sleep. What was read
+//! before a wait is validated after it. Locks that the client knows of outlive reruns, so a replay takes none. What
+//! only a lost attempt or an undone statement has taken is released when answers leave.
 
 pub mod access;
 pub mod advisory;
 pub mod bars;
+pub mod blockade;
+mod bulk;
+pub mod held;
 pub mod hold;
 pub mod oversight;
+mod rows;
+mod taking;
 pub mod waiting;

@@ -84,21 +84,34 @@ impl Rests {
 
 /// The time for which one session has been excused.
 #[derive(Default)]
-pub struct Excuses(Mutex<(Duration, Option<Instant>)>);
+pub struct Excuses(Mutex<Excused>);
+
+#[derive(Default)]
+struct Excused {
+    earlier: Duration,
+    since: Option<Instant>,
+    last_end: Option<Instant>,
+}
 
 impl Excuses {
+    /// Whether it is excused, or has been within the last `span`.
+    pub(super) fn cover(&self, now: Instant, span: Duration) -> bool {
+        let own = self.0.lock();
+        own.since.is_some() || own.last_end.is_some_and(|end| now < end + span)
+    }
+
     /// Until the result is dropped.
     fn grant<'a>(&'a self, runtime: &'a Runtime) -> Option<impl Drop + use<'a>> {
-        let since = &mut self.0.lock().1;
+        let since = &mut self.0.lock().since;
         since.is_none().then(|| *since = Some(runtime.now()))?;
         Some(scopeguard::guard((), move |()| {
             let total = self.total(runtime.now());
-            *self.0.lock() = (total, None);
+            *self.0.lock() = Excused { earlier: total, since: None, last_end: Some(runtime.now()) };
         }))
     }
 
     fn total(&self, now: Instant) -> Duration {
-        let (earlier, since) = *self.0.lock();
+        let Excused { earlier, since, .. } = *self.0.lock();
         earlier + since.map_or(Duration::ZERO, |since| now.duration_since(since))
     }
 }
@@ -111,7 +124,8 @@ impl<'a> Executor<'a> {
         routine: Oid,
         owner: Option<&str>,
     ) -> Option<impl Drop + use<'a>> {
-        if !self.is_overseen() || !matches!(self.authority.principal, Principal::Session) {
+        let is_watched = self.engine.role().is_some() || self.is_overseen();
+        if !is_watched || !matches!(self.authority.principal, Principal::Session) {
             return None;
         }
         let (catalog, identity) = (self.catalog(), self.identity().ok()?);
@@ -119,7 +133,7 @@ impl<'a> Executor<'a> {
             |it: &&Arc<Table>| catalog.hold_on(it.tree).is_some_and(|it| self.is_mine(it));
         let could_hold =
             |table: &Arc<Table>| Title::of(catalog.rights_of_owner(owner), table) == Title::Full;
-        let is_earned = catalog.tables().filter(is_held).all(could_hold);
+        let is_earned = !self.is_overseen() || catalog.tables().filter(is_held).all(could_hold);
         (is_earned && self.work.effects.excused_routines.insert(routine))
             .then(|| identity.excuses.grant(self.engine.runtime()))?
     }

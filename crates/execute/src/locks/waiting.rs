@@ -1,8 +1,8 @@
-//! Waiting for an advisory lock or a held table: the limits, the client, and deadlocks.
+//! Waiting for a lock or a held table: the limits, the client, and deadlocks that no master sees by itself.
 //!
-//! A waiter may have things that it would not have in PostgreSQL at this point: locks and rows of a lost run,
-//! locks that it has unlocked, and rows of a table whose `LOCK` did not wait for it. It gives those up at its
-//! first checks, as it does names that it has barred. A cycle is a deadlock only if it lasts longer than that.
+//! A waiter may have things that it would not have in PostgreSQL at this point: locks of a lost attempt, locks that
+//! it has unlocked, names that it has barred, and holds that only keep its rivals away. It gives those up at its
+//! first checks. A cycle is a deadlock only if it lasts longer than that.
 
 use std::time::Duration;
 
@@ -18,13 +18,24 @@ pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(300);
 
 pub(crate) struct Waiting {
     pub started: Instant,
-    deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
     next_check: Instant,
     /// With when it was first seen.
     suspected: Option<(Cycle, Instant)>,
     table: Option<TreeId>,
     /// It waits only for its turn, and those before it wait for this session.
-    pub may_overtake: bool,
+    pub may_jump_queue: bool,
+}
+
+impl Waiting {
+    /// When it must next be broken off.
+    pub fn next_look(&self, executor: &Executor) -> Instant {
+        self.deadline.unwrap_or(self.next_check).min(self.next_check).min(executor.next_look())
+    }
+
+    pub fn is_in_cycle(&self) -> bool {
+        self.suspected.is_some()
+    }
 }
 
 impl Executor<'_> {
@@ -36,12 +47,31 @@ impl Executor<'_> {
             next_check: started + CHECK_INTERVAL,
             suspected: None,
             table,
-            may_overtake: false,
+            may_jump_queue: false,
         }
     }
 
     /// Sleeps for `pause`, unless the wait must end.
     pub(crate) async fn go_on_waiting(&mut self, wait: &mut Waiting, pause: Duration) -> Flow<()> {
+        if self.engine.runtime().now() >= wait.next_check {
+            self.work.locks.release_unnoted(self.work.transaction.notes());
+        }
+        if self.is_deadlocked(wait).await? {
+            return Err(self.deadlock());
+        }
+        if wait.is_in_cycle() && self.work.is_replayable && self.work.locks.yield_untold() {
+            return Err(Stop::Again);
+        }
+        self.sleep(pause).await
+    }
+
+    pub(super) fn deadlock(&self) -> Stop {
+        self.engine.runtime().probe("sql: found a deadlock");
+        Stop::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected"))
+    }
+
+    /// Fails if the wait must end for another reason.
+    pub(super) async fn is_deadlocked(&mut self, wait: &mut Waiting) -> Flow<bool> {
         let (engine, now) = (self.engine, self.engine.runtime().now());
         if self.origin()?.client.has_gone() {
             return Err(Stop::Disconnected);
@@ -53,31 +83,31 @@ impl Executor<'_> {
         }
         let is_due = now >= wait.next_check;
         self.release_unclaimed_locks(is_due).await?;
-        if is_due {
-            Box::pin(self.yield_bars()).await?;
-            self.check_for_deadlock(wait).await?;
-            wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
+        if !is_due {
+            return Ok(false);
         }
-        self.sleep(pause).await
+        Box::pin(self.yield_bars()).await?;
+        let is_deadlocked = self.look_for_cycle(wait).await?;
+        wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
+        Ok(is_deadlocked)
     }
 
-    async fn check_for_deadlock(&mut self, wait: &mut Waiting) -> Flow<()> {
+    /// Returns whether there is one that has lasted, and that this session must break.
+    async fn look_for_cycle(&mut self, wait: &mut Waiting) -> Flow<bool> {
         let (engine, suspected) = (self.engine, wait.suspected.take());
-        let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else { return Ok(()) };
+        let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else {
+            return Ok(false);
+        };
         if self.break_hold_on_sequence(wait.table).await? {
-            return Ok(());
+            return Ok(false);
         }
-        self.work.transaction.yield_places(wait.table);
+        self.release_unlocked().await?;
         let now = engine.runtime().now();
         let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);
-        if cycle.is_mine && since.is_some_and(|at| now - at >= engine.settings().deadlock_timeout) {
-            if !cycle.is_of_turns {
-                engine.runtime().probe("sql: found a deadlock");
-                return Err(Stop::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected")));
-            }
-            wait.may_overtake = true;
-        }
+        let has_lasted = since.is_some_and(|at| now - at >= engine.settings().deadlock_timeout);
+        let (must_break, is_of_turns) = (cycle.is_mine && has_lasted, cycle.is_of_turns);
+        wait.may_jump_queue |= must_break && is_of_turns;
         wait.suspected = Some((cycle, since.unwrap_or(now)));
-        Ok(())
+        Ok(must_break && !is_of_turns)
     }
 }

@@ -7,7 +7,6 @@ use conclave_plan::catalog::{Path, Table};
 use conclave_plan::plan::{Choices, Expression, Scan, Slot};
 use conclave_plan::stop::{Flow, fail};
 use conclave_runtime::Task;
-use conclave_syntax::ast::LockWait;
 use conclave_transaction as transaction;
 use conclave_transaction::{
     AccessSet, Direction, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId, prefix_end,
@@ -174,9 +173,10 @@ pub(super) async fn next_of_scan(
 ) -> Flow<bool> {
     if matches!(cursor, Cursor::Fresh) && scan.is_point() {
         *cursor = Cursor::Done;
-        return Ok(read_point(executor, scan, frame).await?
-            && executor.all_hold(&scan.filter, frame).await?
-            && (scan.wait == LockWait::Wait || Box::pin(take_row(executor, scan, frame)).await?));
+        if scan.skips_locked || (scan.early_lock.is_some() && executor.locks_early(scan)) {
+            return Box::pin(find_point_to_lock(executor, scan, frame)).await;
+        }
+        return find_point(executor, scan, frame).await;
     }
     let state = state!(cursor, Scan, Box::pin(open(executor, scan, frame)).await?);
     loop {
@@ -191,35 +191,63 @@ pub(super) async fn next_of_scan(
         } else if !Box::pin(advance(executor, scan, state, frame)).await? {
             return Ok(false);
         }
-        if executor.all_hold(&scan.filter, frame).await?
-            && (!scan.queues || Box::pin(take_row(executor, scan, frame)).await?)
-        {
+        if executor.all_hold(&scan.filter, frame).await? {
             return Ok(true);
         }
     }
 }
 
 fn is_plain(scan: &Scan) -> bool {
-    scan.access.path == Path::Primary
-        && !scan.queues
-        && !scan.filter.iter().any(Expression::has_task)
+    scan.access.path == Path::Primary && !scan.filter.iter().any(Expression::has_task)
 }
 
-async fn read_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
+#[inline]
+async fn find_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
     let mut key = take(&mut executor.work.key);
     key.clear();
-    for choices in &scan.access.equal {
-        let Choices::One(value) = choices else { unreachable!("a point has one key") };
-        key::encode(&executor.value(value, frame).await?, &mut key);
-    }
-    if executor.takes_places(frame) && scan.wait == LockWait::Wait && scan.queues {
-        Box::pin(executor.queue(scan.table.tree, &key)).await?;
-        Box::pin(executor.require_latest(scan.table.tree, &key)).await?;
-    }
+    encode_point(executor, scan, frame, &mut key).await?;
     // No primary key holds a null, so looking one up finds nothing, as it should.
     let is_found = read_row(executor, scan, &key, frame).await?;
     executor.work.key = key;
-    Ok(is_found)
+    Ok(is_found && executor.all_hold(&scan.filter, frame).await?)
+}
+
+async fn find_point_to_lock(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<bool> {
+    let mut key = Vec::new();
+    encode_point(executor, scan, frame, &mut key).await?;
+    let reads = executor.work.transaction.mark_reads();
+    let is_found = read_row(executor, scan, &key, frame).await?;
+    if scan.skips_locked {
+        executor.work.transaction.forget_reads_since(reads);
+    }
+    if !(is_found && executor.all_hold(&scan.filter, frame).await?) {
+        return Ok(false);
+    }
+    let Some(mode) = scan.early_lock else { return Ok(true) };
+    if !executor.lock_early(scan.table.tree, &key, mode).await? {
+        return Ok(true);
+    }
+    executor.work.transaction.forget_reads_since(reads);
+    Ok(read_row(executor, scan, &key, frame).await?
+        && executor.all_hold(&scan.filter, frame).await?)
+}
+
+#[inline]
+async fn encode_point(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+    key: &mut Vec<u8>,
+) -> Flow<()> {
+    for choices in &scan.access.equal {
+        let Choices::One(value) = choices else { unreachable!("a point has one key") };
+        key::encode(&executor.value(value, frame).await?, key);
+    }
+    Ok(())
 }
 
 async fn read_row(
@@ -235,31 +263,6 @@ async fn read_row(
     };
     scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
     Ok(true)
-}
-
-/// Locks the row that has just been found. Returns false if it is to be skipped.
-async fn take_row(executor: &mut Executor<'_>, scan: &Scan, frame: &Frame) -> Flow<bool> {
-    if scan.wait == LockWait::Wait && !executor.takes_places(frame) {
-        return Ok(true);
-    }
-    let mut key = Vec::new();
-    scan.table.encode_key(&frame.slots[scan.row()], &mut key);
-    if scan.wait == LockWait::Wait {
-        executor.queue(scan.table.tree, &key).await?;
-        return executor.require_latest(scan.table.tree, &key).await.map(|()| true);
-    }
-    let is_free = executor.work.transaction.try_queue_for(scan.table.tree, &key).await?;
-    if !is_free && scan.wait == LockWait::NoWait {
-        fail!(
-            LOCK_NOT_AVAILABLE,
-            "could not obtain lock on row in relation \"{}\"",
-            scan.table.name
-        );
-    }
-    if is_free {
-        executor.require_latest(scan.table.tree, &key).await?;
-    }
-    Ok(is_free)
 }
 
 async fn open(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<ScanState> {
@@ -466,6 +469,22 @@ async fn advance(
     state: &mut ScanState,
     frame: &mut Frame,
 ) -> Flow<bool> {
+    let transaction = &mut executor.work.transaction;
+    let reads = scan.skips_locked.then(|| transaction.mark_reads());
+    let excused = (scan.skips_locked && transaction.is_draft())
+        .then(|| transaction.excuse(&Vec::from_iter(scan.table.trees())));
+    let outcome = read_on(executor, scan, state, frame).await;
+    reads.inspect(|&reads| executor.work.transaction.forget_reads_since(reads));
+    excused.inspect(|trees| _ = executor.work.transaction.excuse(trees));
+    outcome
+}
+
+async fn read_on(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    state: &mut ScanState,
+    frame: &mut Frame,
+) -> Flow<bool> {
     if let Some(rows) = &state.stored {
         state.position += 1;
         return Ok(rows
@@ -477,7 +496,10 @@ async fn advance(
     loop {
         if let Some((key, value)) = state.batch.get(state.position) {
             state.position += 1;
-            return follow(executor, scan, key, value, frame).await;
+            if follow(executor, scan, key, value, frame).await? {
+                return Ok(true);
+            }
+            continue;
         }
         match state.stretches.pop() {
             None => return Ok(false),
@@ -487,7 +509,9 @@ async fn advance(
                     executor.get(&scan.table, tree, &key, scan.intent, frame.as_of).await?
                 {
                     let value = value.to_vec();
-                    return follow(executor, scan, &key, &value, frame).await;
+                    if follow(executor, scan, &key, &value, frame).await? {
+                        return Ok(true);
+                    }
                 }
             }
             Some(Stretch::Wave(count)) => {
@@ -566,7 +590,7 @@ async fn fetch_rows(
     Ok(transaction.prefetch(&access_set).await?)
 }
 
-/// Reads the row that an entry of the scanned tree is, or leads to.
+/// Reads the row that an entry of the scanned tree is, or leads to. Returns false if it is to be passed over.
 async fn follow(
     executor: &mut Executor<'_>,
     scan: &Scan,
@@ -581,10 +605,11 @@ async fn follow(
     };
     let index = &table.indexes[index];
     // Most likely the entry was read just before a change; then this error is never confirmed.
-    if !read_row(executor, scan, table.row_key_in(index, key, value)?, frame).await? {
+    let is_there = read_row(executor, scan, table.row_key_in(index, key, value)?, frame).await?;
+    if !is_there && !scan.skips_locked {
         fail!(INDEX_CORRUPTED, "index \"{}\" has an entry without a row", index.name);
     }
-    Ok(true)
+    Ok(is_there)
 }
 
 fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {

@@ -36,9 +36,29 @@ pub struct BeforeStep {
     drawn: Drawn,
     pending: Pending,
     locks: Option<Claims>,
+    noted_locks: usize,
 }
 
 impl Work {
+    /// For a transaction that stays open, and whose answers are about to leave.
+    pub fn settle_locks(&mut self) {
+        self.locks.settle(self.transaction.notes_mut());
+        self.locks.choices.writes =
+            self.effects.order.writes.filter(|_| !self.transaction.notes().has_deferred_rows());
+    }
+
+    /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
+    pub fn end_replay(&mut self) -> Flow<()> {
+        self.transaction.notes_mut().pass_over_undone();
+        if !self.answers.is_replaying() {
+            self.locks.choices.forget_after(self.statement);
+        }
+        match self.locks.choices.writes.zip(self.effects.order.writes) {
+            Some((then, now)) if then != now => Err(Stop::Diverged),
+            _ => Ok(()),
+        }
+    }
+
     pub fn before_step(&self) -> BeforeStep {
         BeforeStep {
             statement: self.statement + 1,
@@ -46,6 +66,7 @@ impl Work {
             drawn: self.drawn.clone(),
             pending: self.effects.places.pending.clone(),
             locks: self.effects.locks.clone(),
+            noted_locks: self.transaction.notes().len(),
         }
     }
 
@@ -55,6 +76,7 @@ impl Work {
         (self.drawn, self.effects.locks) = (before.drawn, before.locks);
         (self.effects.places.pending, self.effects.order.writes) = (before.pending, None);
         self.tape.signals.forget_from(before.statement);
+        self.transaction.notes_mut().truncate(before.noted_locks);
         self.catalog.forget_unsettled_absences();
     }
 }

@@ -203,7 +203,7 @@ async fn enter(
 ) -> Flow<()> {
     let routine = &program.source.routine;
     let path = CallersPath::replace(executor, &program.source)?;
-    let before = (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone);
+    let before = (executor.open_statements, executor.as_of, executor.runs_alone);
     executor.runs_alone &= routine.is_procedure
         && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
     executor.as_of = caller.as_of.filter(|_| !routine.volatile);
@@ -220,9 +220,6 @@ async fn enter(
     let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
     let outer = own.map(|own| replace(&mut executor.authority.principal, own));
     executor.open_statements += usize::from(caller.reads_tables);
-    // What a procedure reads reaches its client only through its outputs.
-    executor.queues &=
-        !routine.is_procedure || routine.parameters.iter().any(|parameter| parameter.is_output);
     let program = match activation.paused_in.take() {
         Some(program) => Ok(program),
         None if path.is_some() && !program.is_for(executor.catalog()) => {
@@ -241,7 +238,7 @@ async fn enter(
     };
     executor.work.context.is_called_with_name = was_ascii;
     path.inspect(|path| path.restore(executor.work));
-    (executor.open_statements, executor.queues, executor.as_of, executor.runs_alone) = before;
+    (executor.open_statements, executor.as_of, executor.runs_alone) = before;
     if let Some(outer) = outer {
         executor.authority.principal = outer;
     }
@@ -260,12 +257,11 @@ pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>)
         program.memory_bytes + program.slot_count * size_of::<Value>(),
         executor.engine,
     )?;
-    let queues = std::mem::take(&mut executor.queues);
     let was_ascii = std::mem::take(&mut executor.work.context.is_called_with_name);
     let result = Interpreter { executor, activation: &mut Activation::default() }
         .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
         .await;
-    (executor.queues, executor.work.context.is_called_with_name) = (queues, was_ascii);
+    executor.work.context.is_called_with_name = was_ascii;
     result.map(|()| Outcome::of("DO"))
 }
 

@@ -134,9 +134,7 @@ impl Work {
 impl Executor<'_> {
     /// Must precede each draw. As in PostgreSQL, it comes after the locks on the rows that were changed.
     pub(crate) async fn begin_draw(&mut self) -> Flow<()> {
-        if self.queues {
-            self.queue_for_changed_rows().await?;
-        }
+        self.before_draw().await?;
         let Work { effects, tape, statement, .. } = &mut *self.work;
         if effects.order.drawing.is_none() {
             let earlier = tape.draws.basis(*statement);

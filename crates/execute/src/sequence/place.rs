@@ -622,7 +622,7 @@ impl Executor<'_> {
 
     /// Whether they are called at all may rest on reads, and on rows that the client takes to be locked.
     async fn confirm_moves(&mut self, moves: &[Move]) -> Flow<()> {
-        self.queue_for_changed_rows().await?;
+        self.make_locks_real().await?;
         let back = || moves.iter().filter(|it| it.goes_back());
         let users = Vec::from_iter(back().flat_map(|it| self.changed_users(&it.sequence)));
         if !users.is_empty() && self.work.is_replayable {

@@ -21,7 +21,7 @@ use std::time::Duration;
 pub use conclave_profile::{Histogram, PerWait, Profile, Rates, Wait};
 use conclave_runtime::{Runtime, Watched};
 use conclave_session::Busy;
-pub use conclave_session::{Pid, Report};
+pub use conclave_session::{LockWait, Pid, Report};
 use conclave_transport::Credentials;
 use conclave_types::{Member, NodeId};
 use conclave_wire::{Failure, Gauges};
@@ -87,9 +87,9 @@ pub struct Life {
     pub heartbeat: Duration,
     pub activity: Activity,
     pub profile: Profile,
-    /// The oldest transactions, and the sessions that wait in the row queues that it keeps.
+    /// The oldest transactions, and the sessions that wait for the locks that it masters.
     pub sessions: Vec<Report>,
-    pub row_waits: Vec<(Pid, Pid)>,
+    pub lock_waits: Vec<LockWait>,
     pub busiest: Vec<Busy>,
 }
 
@@ -164,7 +164,7 @@ impl Vitals {
             member: stack.membership.me(),
             heartbeat: stack.membership.heartbeat_latency(),
             sessions: oldest(stack.engine.reports()),
-            row_waits: stack.engine.row_waits(),
+            lock_waits: stack.engine.locks().waits(),
             activity: Activity::of(&stack),
             profile: stack.profiler.profile(),
             busiest: stack.engine.busiest(window),

@@ -150,11 +150,12 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     transaction.snapshot_patience = millis(world, &[2, 50, 50, 5000]);
     transaction.merge_fan_in = *world.choose(&[2, 512]);
     transaction.turn_limit = millis(world, &[20, 1000]);
-    transaction.queue_lease = millis(world, &[100, 10_000]);
-    transaction.queue_check_interval = millis(world, &[4, 200]);
+    let remote_idle_limit = millis(world, &[100, 10_000]);
+    let lock_report_interval = millis(world, &[4, 300]);
     let sql = &mut settings.sql;
-    sql.remote_idle_limit = transaction.queue_lease;
-    sql.queued_report_interval = transaction.queue_lease / 5;
+    sql.remote_idle_limit = remote_idle_limit;
+    sql.lock_report_interval = lock_report_interval;
+    sql.queued_report_interval = remote_idle_limit / 5;
     sql.load_threshold_bytes = *world.choose(&[4, 8192]) * KIB;
     sql.small_table_rows = *world.choose(&[5, 2000]);
     sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;

@@ -333,6 +333,7 @@ impl Binder<'_> {
             | Task::Routine { .. }
             | Task::IsUnchanged(_)
             | Task::System(_)
+            | Task::LockRow(_)
             | Task::Size(_) => {}
         }
     }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use conclave_syntax::ast;
 use conclave_syntax::ast::{FromItem, JoinCondition, JoinKind, LockWait, Privilege, Statement};
-use conclave_transaction::Intent;
 use conclave_value::{Collation, Result, Type, Value};
 
 use super::Binder;
@@ -96,15 +95,13 @@ impl Binder<'_> {
         items: &[FromItem],
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
-        if let Some(locking) = locking.filter(|locking| locking.wait != LockWait::Wait) {
+        if locking.is_some_and(|locking| locking.wait == LockWait::SkipLocked) {
             let is_table = |schema: &Option<String>, name: &str| {
                 self.catalog.table(&self.catalog.resolve(&written(schema.as_deref(), name))).is_ok()
                     && (schema.is_some() || self.common_tables.iter().all(|it| it.name != name))
             };
-            if !locking.exclusive
-                || !matches!(items, [FromItem::Table { schema, name, .. }] if is_table(schema, name))
-            {
-                unsupported!("NOWAIT or SKIP LOCKED, but for FOR UPDATE of one table,");
+            if !matches!(items, [FromItem::Table { schema, name, .. }] if is_table(schema, name)) {
+                unsupported!("SKIP LOCKED on anything but one table");
             }
         }
         let mut joined: Option<(Node, Names)> = None;
@@ -122,7 +119,13 @@ impl Binder<'_> {
                 }
             });
         }
-        let (node, names) = joined.unwrap_or_default();
+        let (mut node, names) = joined.unwrap_or_default();
+        if let (Node::Scan(scan), Some(locking)) = (&mut node, locking)
+            && scan.is_locked
+            && locking.wait == LockWait::Wait
+        {
+            scan.early_lock = Some(crate::plan::RowLock::new(&scan.table, locking).mode);
+        }
         let mut locked = locking.iter().flat_map(|locking| &locking.tables);
         if let Some(name) = locked.find(|name| names.relation(name).is_none()) {
             fail!(
@@ -250,11 +253,8 @@ impl Binder<'_> {
         match object {
             Object::Table(table) => {
                 let (mut scan, mut names) = self.scan(table, name);
-                locking.inspect(|_| self.locks.add(table, scan.base));
-                // Shared locks only keep a row as it is, and the check at commit does that.
-                scan.queues = locking.is_some_and(|locking| locking.exclusive);
-                scan.wait = locking.map_or(LockWait::Wait, |locking| locking.wait);
-                scan.intent = if scan.queues { Intent::Write } else { Intent::Read };
+                locking.inspect(|locking| self.locks.add(&mut scan, locking));
+                self.uses.locked_tables.extend(locking.map(|_| table.clone()));
                 Ok((Node::Scan(Box::new(scan)), names.relations.remove(0)))
             }
             Object::View(view) => {

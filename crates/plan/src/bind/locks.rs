@@ -1,20 +1,18 @@
-//! A query with `FOR UPDATE` or `FOR SHARE` passes over the rows that its own transaction has changed
+//! A query with `FOR UPDATE` or its kin locks its rows, and passes over those that its own transaction has changed
 //! since it began. As in PostgreSQL, that comes after its order and its values, and before its limit.
 
-use std::sync::Arc;
-
-use conclave_syntax::ast::Locking;
+use conclave_syntax::ast::{LockWait, Locking};
+use conclave_transaction::{Intent, LockMode};
 use conclave_value::Type;
 
 use super::Binder;
-use crate::catalog::Table;
-use crate::plan::{Expression, Node, Slot, Task};
+use crate::plan::{Expression, Node, RowLock, Scan, Slot, Task};
 
 #[derive(Default)]
 pub(super) struct Locks {
     is_of_cursor: bool,
     /// The tables that the queries being bound lock, and where each has its row.
-    scans: Vec<(Arc<Table>, Slot)>,
+    scans: Vec<(RowLock, Slot)>,
     /// Set until the query of a locked view, or subquery in `FROM`, is reached.
     pub inherited: Option<Locking>,
 }
@@ -35,14 +33,35 @@ impl Locks {
         self.inherited = locking.map(|it| Locking { tables: Vec::new(), ..it.clone() });
     }
 
-    pub fn add(&mut self, table: &Arc<Table>, base: Slot) {
-        self.scans.push((table.clone(), base));
+    pub fn add(&mut self, scan: &mut Scan, locking: &Locking) {
+        let lock = RowLock::new(&scan.table, locking);
+        (scan.is_locked, scan.skips_locked) = (true, lock.wait == LockWait::SkipLocked);
+        if scan.skips_locked || lock.mode >= LockMode::FOR_NO_KEY_UPDATE {
+            scan.intent = Intent::Write;
+        }
+        self.scans.push((lock, scan.base));
     }
 }
 
 impl Binder<'_> {
     pub(super) fn lock_mark(&self) -> LockMark {
         LockMark { scans: self.locks.scans.len(), routines: self.uses.routines.len() }
+    }
+
+    /// The rows of `node`, each locked as it is given.
+    pub(super) fn with_rows_locked(&mut self, node: Node, mark: LockMark) -> Node {
+        let (mut assignments, mut conditions) = (Vec::new(), Vec::new());
+        for (lock, base) in self.locks.scans.split_off(mark.scans) {
+            let row = Vec::from_iter(lock.columns().map(|at| base + at));
+            self.references.extend(&row);
+            let row = row.into_iter().map(|slot| Expression::slot(slot, Type::Void)).collect();
+            let slot = self.allocate(1).start;
+            if lock.wait == LockWait::SkipLocked {
+                conditions.push(Expression::slot(slot, Type::Bool));
+            }
+            assignments.push((slot, Expression::task(Task::LockRow(lock), row, Type::Bool)));
+        }
+        node.projected(assignments, false).filtered(conditions)
     }
 
     /// The rows of `node` that are still as they were found, if anything can change them meanwhile.
@@ -52,7 +71,8 @@ impl Binder<'_> {
         outputs: &mut [Expression],
         mark: LockMark,
     ) -> Node {
-        let scans = self.locks.scans.split_off(mark.scans);
+        let scans = self.locks.scans[mark.scans..].iter();
+        let scans = Vec::from_iter(scans.map(|(lock, base)| (lock.table.clone(), *base)));
         let is_volatile = |&id| self.catalog.routine(id).is_some_and(|it| it.volatile);
         if scans.is_empty()
             || !(self.locks.is_of_cursor

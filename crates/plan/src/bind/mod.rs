@@ -428,9 +428,6 @@ impl<'a> Binder<'a> {
             slots
         });
         let node = optimize(node, needed, outer, self.variables.is_some());
-        if node.takes_rows_too_early(false, false) {
-            unsupported!("NOWAIT or SKIP LOCKED with a limit, in an order that no index has,");
-        }
         self.uses.scans |= node.has_range_scan();
         Ok(node)
     }

@@ -7,7 +7,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{
     ConflictAction, ConflictTarget, ExprKind, Privilege, QueryBody, Statement,
 };
-use conclave_transaction::Intent;
+use conclave_transaction::{Intent, LockMode};
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Coercion, DeclaredType, Result, Type, Value};
 
@@ -372,7 +372,9 @@ impl Binder<'_> {
         let (alias, first_reference) =
             (target.alias.as_ref().unwrap_or(&target.name), self.references.len());
         let (mut scan, mut names) = self.scan(&table, alias);
-        (scan.intent, scan.queues) = (Intent::Write, !change.returning.is_empty());
+        (scan.intent, scan.is_locked) = (Intent::Write, !change.returning.is_empty());
+        let mode = change.assignments.map_or(LockMode::FOR_UPDATE, |_| LockMode::FOR_NO_KEY_UPDATE);
+        scan.early_lock = change.from.is_empty().then_some(mode);
         let old = scan.row();
         let new =
             if change.assignments.is_some() { self.allocate(table.width()) } else { old.clone() };

@@ -92,8 +92,8 @@ impl Binder<'_> {
         let (node, names) = self.relations(&select.from, locking)?;
         self.scopes.push(Scope { named_windows: select.windows.clone(), ..Scope::new(names) });
         let mut locked = Vec::new();
-        if let Some(locking) = locking.filter(|_| is_loop) {
-            self.expose_locked(&node, locking, &mut locked);
+        if locking.is_some() && is_loop {
+            self.expose_locked(&node, &mut locked);
         }
         // A parameter has the type of its first use, so the clauses are bound in PostgreSQL's order.
         let (mut outputs, mut names) = self.select_list(&select.items)?;
@@ -170,14 +170,9 @@ impl Binder<'_> {
     }
 
     /// Adds the row of each table that `node` locks to `outputs`, with nulls for all but its key.
-    fn expose_locked(
-        &mut self,
-        node: &Node,
-        locking: &ast::Locking,
-        outputs: &mut Vec<Expression>,
-    ) {
+    fn expose_locked(&mut self, node: &Node, outputs: &mut Vec<Expression>) {
         match node {
-            Node::Scan(scan) if scan.queues || !locking.exclusive => {
+            Node::Scan(scan) if scan.is_locked => {
                 let table = &scan.table;
                 outputs.extend((0..table.width()).map(|at| match table.columns.get(at) {
                     None => Expression::slot(scan.base + at, Type::Bytea),
@@ -190,10 +185,10 @@ impl Binder<'_> {
                 self.locked.push(table.clone());
             }
             Node::Join(join) => {
-                self.expose_locked(&join.left, locking, outputs);
-                self.expose_locked(&join.right, locking, outputs);
+                self.expose_locked(&join.left, outputs);
+                self.expose_locked(&join.right, outputs);
             }
-            Node::Filter { input, .. } => self.expose_locked(input, locking, outputs),
+            Node::Filter { input, .. } => self.expose_locked(input, outputs),
             _ => {}
         }
     }
@@ -444,6 +439,7 @@ impl Binder<'_> {
             Some(on) => unique(node.sorted(keys), on),
         };
         node = self.without_changed_rows(node, &mut outputs, mark);
+        node = self.with_rows_locked(node, mark);
         // The rows that are skipped have their effects too.
         if query.offset.is_some() {
             node = node.projected(self.take_outputs(&mut outputs, Expression::is_volatile), false);

@@ -47,7 +47,7 @@ impl Binder<'_> {
         let is_repeatable =
             query.node.is_repeatable() && !query.outputs.iter().any(Expression::has_task);
         self.volatile_count > start.volatile_count
-            || query.node.any_scan(&|scan| scan.queues)
+            || query.node.any_scan(&|scan| scan.is_locked)
             || match sharing.materialized {
                 Some(true) => true,
                 Some(false) => sharing.is_mentioned_twice && !is_repeatable,

@@ -96,12 +96,6 @@ impl<'c> Rights<'c> {
         Ok(())
     }
 
-    /// Whether a `SELECT FOR UPDATE`, or a change of its own, could lock the table's rows.
-    pub fn may_lock_rows(self, table: &Table) -> bool {
-        let has = |privilege| self.allow(&table.grants, privilege);
-        has(Privilege::Update) || has(Privilege::Delete)
-    }
-
     /// Takes the values out of a violated constraint's error, unless the role could select them.
     pub fn redact(self, catalog: &Catalog, error: &mut SqlError) {
         let Some(oid) = error.table_oid.filter(|_| self.are_limited()) else { return };

@@ -628,12 +628,21 @@ impl Table {
         self.named_in(error)
     }
 
-    pub fn duplicate_key(&self, path: Path, mut key: &[u8], context: &Context) -> SqlError {
-        let (name, columns) = (self.name_of(path), self.columns_of(path));
+    pub fn is_temporary(&self) -> bool {
+        super::is_temporary(super::schema_name(&self.name))
+    }
+
+    pub fn describe_stored_key(&self, path: Path, mut key: &[u8], context: &Context) -> String {
+        let columns = self.columns_of(path);
         let decode = |&column: &usize| key::decode(self.columns[column].declared.base, &mut key);
         let values: Vec<_> = columns.iter().map(decode).map_while(Result::ok).collect();
+        self.describe_key(columns, &values, context)
+    }
+
+    pub fn duplicate_key(&self, path: Path, key: &[u8], context: &Context) -> SqlError {
+        let (name, columns) = (self.name_of(path), self.columns_of(path));
         let detail =
-            format!("Key {} already exists.", self.describe_key(columns, &values, context));
+            format!("Key {} already exists.", self.describe_stored_key(path, key, context));
         let error =
             error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
         self.blame(name, if columns.is_empty() { error } else { error.with_detail(detail) })

@@ -23,9 +23,6 @@ impl LockRequest {
     pub const UNLOCK_ALL: Self =
         Self { verb: LockVerb::UnlockAll, is_shared: false, ends_with_transaction: false };
 
-    pub const FOR_TRANSACTION: Self =
-        Self { verb: LockVerb::Lock, is_shared: false, ends_with_transaction: true };
-
     pub fn named(function: &str) -> Option<Self> {
         let name = function.strip_suffix("_shared").unwrap_or(function);
         let verb = match name {

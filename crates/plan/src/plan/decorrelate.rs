@@ -305,7 +305,7 @@ fn picks_rows(condition: &Expression, input: &Node) -> bool {
         let columns = scan.table.plain_paths().flat_map(|path| scan.table.columns_of(path));
         columns.map(|column| scan.base + column).any(|slot| condition.reads_any(&[slot]))
     };
-    input.any_scan(&|scan| scan.queues || is_in_key(scan))
+    input.any_scan(&|scan| scan.is_locked || is_in_key(scan))
 }
 
 impl Expression {

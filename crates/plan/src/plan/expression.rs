@@ -83,6 +83,8 @@ pub enum Task {
     Identity,
     /// Whether the transaction has left a row alone since its statement began. Its operands are the key.
     IsUnchanged(Arc<Table>),
+    /// Locks a row, and says whether it has. Its operands are the lock's columns.
+    LockRow(super::RowLock),
     Builtin(Builtin),
     System(#[serde(serialize_with = "super::never_the_same")] &'static SystemFunction),
     Size(#[serde(serialize_with = "super::never_the_same")] crate::system::Size),
@@ -328,7 +330,7 @@ impl Expression {
             Operation::Task(task) => match **task {
                 Task::Subquery(_) | Task::System(_) | Task::Size(_) => false,
                 Task::Routine { is_volatile, .. } => is_volatile,
-                Task::Identity | Task::IsUnchanged(_) => true,
+                Task::Identity | Task::IsUnchanged(_) | Task::LockRow(_) => true,
                 Task::Builtin(builtin) => matches!(
                     builtin,
                     Random

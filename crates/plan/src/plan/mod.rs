@@ -19,6 +19,7 @@ mod moment;
 mod node;
 mod optimize;
 mod prediction;
+mod row_lock;
 mod sample;
 mod trim;
 mod walk;
@@ -40,6 +41,7 @@ pub use sample::{Sample, Samples};
 use serde::Serialize;
 
 pub use self::advisory::{LockRequest, LockVerb};
+pub use self::row_lock::RowLock;
 use crate::catalog::{Basis, Catalog, Need, Object, Path, RoutineId, Table};
 use crate::memory::{GRAIN, Payer, Reservation};
 use crate::protocol::Field;
@@ -105,6 +107,8 @@ pub struct Uses {
     pub has_written_subqueries: bool,
     /// It has `FOR UPDATE` or `FOR SHARE` on a table.
     pub locks_rows: bool,
+    /// Those tables.
+    pub locked_tables: Vec<Arc<Table>>,
     /// Some task of it is not [`Task::is_reproducible`].
     pub has_effects: bool,
     /// It calls a function that may see what a trigger does, or do what a trigger sees.
@@ -184,6 +188,7 @@ impl Uses {
         self.nesting = self.nesting.max(other.nesting);
         self.scans |= other.scans;
         self.locks_rows |= other.locks_rows;
+        self.locked_tables.extend(other.locked_tables);
         self.has_effects |= other.has_effects;
         self.may_set_path |= other.may_set_path;
         self.reads_session |= other.reads_session;
@@ -357,14 +362,5 @@ impl Plan {
         matches!(self.body, Body::Query(_) | Body::CopyOut(..))
             && self.preludes.is_empty()
             && self.uses.routines.is_empty()
-    }
-
-    /// Whether its result may depend on what other transactions write.
-    pub fn may_show_stored_rows(&self) -> bool {
-        let only_inserts = matches!(&self.body, Body::Modify(modify)
-            if matches!(modify.action, Action::Insert { on_conflict: None, .. }));
-        self.fields.is_some()
-            && (self.uses.tables.len() > usize::from(only_inserts)
-                || !self.uses.routines.is_empty())
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_syntax::ast::LockWait;
+use conclave_transaction::LockMode;
 use conclave_transaction::{Direction, Intent};
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Aggregate, DeclaredType};
@@ -120,11 +120,12 @@ pub struct Scan {
     pub filter: Vec<Expression>,
     #[serde(serialize_with = "super::by_name")]
     pub intent: Intent,
-    /// An interactive transaction queues for each row.
-    pub queues: bool,
-    /// Unless it is to wait, any transaction does.
-    #[serde(serialize_with = "super::by_name")]
-    pub wait: LockWait,
+    /// The client will take the rows that it is given for locked.
+    pub is_locked: bool,
+    /// The mode in which a row that passes the filter is almost sure to be locked.
+    pub early_lock: Option<LockMode>,
+    /// Any row may be passed over, so none counts as read until it is locked.
+    pub skips_locked: bool,
     /// How many rows are likely to be enough.
     pub enough: Option<Limit>,
     /// Ascending keys at which it may be divided among workers.
@@ -389,8 +390,9 @@ impl Scan {
             access: Access::whole(Path::Primary),
             filter: Vec::new(),
             intent: Intent::Read,
-            queues: false,
-            wait: LockWait::Wait,
+            is_locked: false,
+            early_lock: None,
+            skips_locked: false,
             enough: None,
             cuts: Vec::new(),
             dense_from: usize::MAX,
@@ -481,17 +483,6 @@ impl Access {
 }
 
 impl Node {
-    /// Whether a scan that does not wait for rows would take more of them than a limit lets through.
-    pub(crate) fn takes_rows_too_early(&self, is_limited: bool, is_delayed: bool) -> bool {
-        let (is_limited, is_delayed) = match self {
-            Self::Scan(scan) => return scan.wait != LockWait::Wait && is_delayed,
-            Self::Limit { .. } => (true, is_delayed),
-            Self::Sort(_) => (is_limited, is_delayed || is_limited),
-            _ => (is_limited, is_delayed),
-        };
-        self.inputs().into_iter().any(|input| input.takes_rows_too_early(is_limited, is_delayed))
-    }
-
     pub(crate) fn filtered(self, conditions: Vec<Expression>) -> Self {
         if conditions.is_empty() {
             self

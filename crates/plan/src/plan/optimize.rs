@@ -80,11 +80,7 @@ pub fn plan_by_cost(query: &Adaptive, sizes: &Sizes) -> Node {
 /// `is_used` says whether anything reads a slot.
 pub fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
     if let Node::Scan(scan) = node {
-        // A row's queue is found by its key.
-        let table = &scan.table;
-        let is_key = |column| column == table.columns.len() || table.key.contains(&column);
-        let is_wanted = |slot| is_used(slot) || (scan.queues && is_key(slot - scan.base));
-        scan.wanted = scan.row().map(is_wanted).collect();
+        scan.wanted = scan.row().map(is_used).collect();
     }
     if let Node::Project { assignments, .. } = node {
         let is_witness =
@@ -333,6 +329,13 @@ fn pass_limit(node: &mut Node, limit: &Limit) {
         Node::Scan(scan) => scan.enough = Some(limit.clone()),
         Node::Sort(sort) => sort.limit = Some(limit.clone()),
         Node::Project { input, .. } => pass_limit(input, limit),
+        // A scan goes on beyond its limit if rows are skipped, but a sort does not.
+        Node::Filter { input, .. }
+            if input.any_scan(&|scan| scan.skips_locked)
+                && !input.any(&|node| matches!(node, Node::Sort(_))) =>
+        {
+            pass_limit(input, limit)
+        }
         _ => {}
     }
 }

@@ -206,6 +206,7 @@ impl Walk<'_> {
                 | Task::IsUnchanged(_)
                 | Task::Builtin(_)
                 | Task::System(_)
+                | Task::LockRow(_)
                 | Task::Size(_) => {}
             }
         }

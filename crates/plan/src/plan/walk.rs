@@ -1,7 +1,5 @@
 //! Questions about all the parts of a plan.
 
-use conclave_syntax::ast::LockWait;
-
 use super::*;
 
 impl Node {
@@ -160,7 +158,7 @@ impl Node {
         !self.any(&|node| match node {
             Self::Routine { .. } => true,
             Self::Spooled { source, .. } => !source.rows.is_steady,
-            Self::Scan(scan) if scan.wait != LockWait::Wait || (scan.queues && is_limited) => true,
+            Self::Scan(scan) if scan.skips_locked || (scan.is_locked && is_limited) => true,
             _ => !node.expressions().into_iter().all(Expression::is_steady),
         })
     }
@@ -169,7 +167,7 @@ impl Node {
     pub fn is_repeatable(&self) -> bool {
         !self.any(&|node| match node {
             _ if node.expressions().into_iter().any(Expression::has_task) => true,
-            Self::Scan(scan) => scan.queues,
+            Self::Scan(scan) => scan.is_locked,
             Self::Once | Self::Values { .. } | Self::Series(_) | Self::Unnest(_) => false,
             Self::Prelude { .. } => false,
             // A second run may pass the node that has it filled anew.

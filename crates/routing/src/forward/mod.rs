@@ -37,7 +37,7 @@ use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestId {
-    pub(crate) origin: Member,
+    pub origin: Member,
     number: u64,
     pub(crate) age: Age,
 }

@@ -341,7 +341,7 @@ impl Placement {
             };
             match hub {
                 Some(hub) if hub.member == self.membership.me() => {
-                    self.announce(&database, hub, report, &view);
+                    self.announce(hub, report, &view);
                 }
                 Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
                 None => {}
@@ -370,20 +370,20 @@ impl Placement {
         }
     }
 
-    fn announce(&self, database: &Database, hub: Hub, own: Report, view: &View) {
-        let routes = self.judge_interval(database, hub, own, view);
+    fn announce(&self, hub: Hub, own: Report, view: &View) {
+        let routes = self.judge_interval(hub, own, view);
         let durable = self.forest.pages().durable_position();
         let message = codec::encode(&Message::Announcement { durable, routes });
         view.members.iter().for_each(|&member| self.send(member, &message));
     }
 
-    fn judge_interval(&self, database: &Database, hub: Hub, own: Report, view: &View) -> Routes {
+    fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
         let (interval, own_load) = (self.settings.placement_interval, own.load);
         let judge = &mut *self.judge.lock();
         judge.hear(hub.member, own);
         judge.loads.retain(|&member, _| view.contains(member));
         let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = database.leave_queues_to(heir.filter(|&heir| view.is_on_duty(heir))) {
+        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
             self.runtime.probe("placement: the hub handed its role on");
             *judge = Judge::default();
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
@@ -412,8 +412,7 @@ impl Placement {
 }
 
 impl Hooks for Placement {
-    /// The hub, or else the member that is about to be.
-    fn queue_master(&self) -> Member {
+    fn hub_to_be(&self) -> Member {
         let view = self.membership.view();
         let Routes { hub, standbys, .. } = *self.routes.read();
         let hub = hub.filter(|hub| view.is_on_duty(hub.member));

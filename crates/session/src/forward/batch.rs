@@ -8,17 +8,19 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, Settings};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_routing::RequestId;
 use conclave_runtime::Runtime;
-use conclave_transaction::{Error, Transaction};
+use conclave_transaction::{Claimant, Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlState;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::doubt::forward_commit;
 use super::hub::SILENCE_WHEN_UNSURE;
-use super::message::{Message, Reply};
+use super::message::{BatchLocks, Message, Reply};
 use super::origin::go_on_queueing;
 use crate::server::Server;
 
@@ -28,33 +30,42 @@ const BATCH_BYTES_MAX: usize = 16 << 20;
 /// Has the hub confirm or commit a batch. Returns false if that is left to be done here.
 pub(crate) async fn send_batch(
     engine: &Engine,
-    transaction: &mut Transaction,
-    identity: Option<&Identity>,
+    work: &mut Work,
+    identity: &Identity,
     commits: bool,
 ) -> Flow<bool> {
-    let has_work = commits || transaction.is_unconfirmed();
+    let has_work = commits || work.transaction.is_unconfirmed();
+    // Only this member can tell whether a draw lies within the tenure of its locks.
+    let has_work = has_work && work.transaction.notes().watches.is_empty();
     let Some(hub) = engine.router().other_hub().filter(|_| has_work) else { return Ok(false) };
-    let mut request = codec::encode(&Message::Batch);
-    transaction.export(commits, &mut request).await?;
+    let (locker, pending) = (work.locks.locker(), work.transaction.notes().pending());
+    let notes = match locker {
+        Some(locker) => locker.lacking(pending),
+        None => pending.cloned().collect(),
+    };
+    let (pid, locker) = (work.locks.session().pid, locker.map(|it| it.number()));
+    let mut request = codec::encode(&Message::Batch(BatchLocks { pid, locker, notes }));
+    work.transaction.export(commits, &mut request).await?;
     if request.len() > BATCH_BYTES_MAX {
         return Ok(false);
     }
     loop {
-        let reply = match engine.router().forward(transaction, hub, &request).await {
+        let reply = match forward_commit(engine, (work, identity), hub, &request).await {
             Err(Error::Unknown) if !commits => return Err(Error::Unavailable.into()),
             reply => reply?,
         };
         return match codec::decode(&reply).map_err(|_| Error::Unknown)? {
             Reply::Queued => {
                 engine.runtime().probe("sql: a batch is still queued on the hub");
-                identity.map_or(Ok(()), |identity| go_on_queueing(identity, engine))?;
+                go_on_queueing(identity, engine)?;
                 continue;
             }
             Reply::Judged { stands } => {
                 engine.runtime().probe("sql: the hub judged a batch");
-                transaction.hear_verdict(stands);
+                work.transaction.hear_verdict(stands);
                 if stands { Ok(true) } else { Err(Stop::Conflict) }
             }
+            Reply::Locked => Err(Stop::Locked),
             Reply::Lost(error) => Err(Stop::Lost(error)),
             _ => Ok(false),
         };
@@ -120,12 +131,21 @@ async fn judge(
     let Some(_turn) = server.batch_turns.take(engine.runtime(), engine.settings()).await else {
         return Some(Reply::Queued);
     };
-    let (_, batch): (Message, _) = codec::decode_prefix(&request).expect("it was decoded");
+    let Ok((Message::Batch(locks), batch)) = codec::decode_prefix(&request) else {
+        unreachable!("it was decoded")
+    };
+    let session = SessionId { pid: locks.pid, origin: id.origin };
     let (router, reply) = (engine.router(), codec::encode(&Reply::Judged { stands: true }));
     let mut transaction = router.begin_forwarded(id);
     let error = loop {
         let attempt = async {
             transaction.import(batch).await?;
+            locks.notes.iter().for_each(|note| transaction.notes_mut().add(note.clone()));
+            transaction.check_notes_for(Some(Claimant {
+                session,
+                locker: None,
+                principal: locks.locker,
+            }));
             router.commit_forwarded(&mut transaction, id, &reply).await
         };
         match attempt.await {
@@ -139,6 +159,7 @@ async fn judge(
     };
     Some(match error {
         Error::Conflict => Reply::Judged { stands: false },
+        Error::Locked => Reply::Locked,
         Error::TooLarge => Reply::Declined,
         error => Reply::Lost(Stop::from(error).into_error()),
     })

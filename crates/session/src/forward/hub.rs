@@ -8,6 +8,7 @@ use std::time::Duration;
 use conclave_execute::Engine;
 use conclave_execute::answers::Answers;
 use conclave_execute::executor::Interrupts;
+use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
@@ -15,7 +16,7 @@ use conclave_plan::stop::{Flow, Stop};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Forwarded, RequestId};
 use conclave_runtime::Instant;
-use conclave_transaction::{AccessSet, Error};
+use conclave_transaction::{AccessSet, Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
@@ -46,6 +47,10 @@ impl ForwardedRequest {
 
     pub async fn commit(&self, engine: &Engine, work: &mut Work) -> Flow<()> {
         let reply = answered(work);
+        if let Some(principal) = work.locks.principal {
+            let (locks, session) = (engine.locks().clone(), work.locks.session());
+            work.transaction.when_durable(move || locks.release_committed(session, principal));
+        }
         Ok(engine.router().commit_forwarded(&mut work.transaction, self.id, &reply).await?)
     }
 }
@@ -86,7 +91,9 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
     let Some(server) = server else { return Some(codec::encode(&Reply::Declined)) };
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
     let (engine, request) = match (server.engine.upgrade(), message) {
-        (Some(engine), Ok(Message::Batch)) => return serve_batch(server, engine, &forwarded).await,
+        (Some(engine), Ok(Message::Batch(_))) => {
+            return serve_batch(server, engine, &forwarded).await;
+        }
         (Some(engine), Ok(Message::Request(request))) => (
             engine.for_role(request.role.as_ref().map(|role| role.oid.unwrap_or_default())),
             request,
@@ -95,22 +102,40 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
             server.hosted_sessions.dismiss((forwarded.origin, number), engine.runtime().now());
             return Some(Vec::new());
         }
+        (Some(engine), Ok(Message::Abandon(locker))) => {
+            engine.runtime().probe("sql: a hub abandoned a commit in doubt");
+            engine.locks().abandon(forwarded.origin, locker);
+            return Some(Vec::new());
+        }
         _ => return Some(codec::encode(&Reply::Declined)),
     };
+    run_request(&server, &engine, request, &forwarded).await
+}
+
+#[inline]
+async fn run_request(
+    server: &Server,
+    engine: &Engine,
+    request: Request<'_>,
+    forwarded: &Forwarded,
+) -> Option<Vec<u8>> {
     let name = request.stay.map(|stay| (forwarded.origin, stay.number));
     name.inspect(|_| engine.runtime().hurry());
     let deadline = forwarded.arrived_at + Duration::from_millis(request.time_left.into());
-    let Some(mut script) = receive(&server, &engine, request, forwarded.id, name) else {
+    let Some(mut script) = receive(server, engine, request, forwarded.id, name) else {
         return Some(codec::encode(&Reply::Unacquainted));
     };
-    script.work.transaction.time_with(forwarded.stopwatch);
+    script.work.transaction.time_with(forwarded.stopwatch.clone());
     let mut access_set = AccessSet::default();
     if name.is_none()
         && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.catalog.version)
     {
-        script.predict(&engine, 0, &mut access_set);
+        script.predict(engine, 0, &mut access_set);
     }
-    let outcome = until(&engine, deadline, pin!(script.run(&engine, None, &access_set))).await;
+    let outcome = match script.is_still_queued(engine).await {
+        true => Err(Stop::Queued),
+        false => until(engine, deadline, pin!(script.run(engine, None, &access_set))).await,
+    };
     let was_blocked =
         || engine.runtime().now() >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
     let reply = match outcome {
@@ -120,13 +145,11 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
             script.decline()
         }
         Ok((_, Some(_))) => return Some(answered(&script.work)),
-        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => script.pause(),
-        Ok((_, None)) => script.decline(),
-        Err(Stop::Queued) => {
-            script.steps.truncate(script.first);
-            script.start_over(&engine);
-            codec::encode(&Reply::Queued)
+        Ok((Ending::Stays, None)) if script.work.tape.is_portable() => {
+            Box::pin(script.pause(engine)).await
         }
+        Ok((_, None)) => script.decline(),
+        Err(Stop::Queued) => script.put_off(engine),
         Err(stop @ Stop::Dismissed) => return Some(codec::encode(&Reply::Lost(stop.into_error()))),
         Err(stop) => match stop.into_error() {
             // That this instance cannot serve does not mean that the origin cannot.
@@ -135,7 +158,7 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
             }
             error => {
                 if error.state == SqlState::CANNOT_CONNECT_NOW {
-                    script.work.transaction.dismiss_queues();
+                    script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
                 }
                 drop(script);
                 if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
@@ -145,7 +168,7 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
             }
         },
     };
-    // Even if it was declined, it has places that its origin goes on using.
+    // Even if it was declined, its origin will say farewell.
     if let Some(name) = name {
         script.work.transaction.time_with(Stopwatch::default());
         server.hosted_sessions.keep(name, Box::new(script), engine.runtime().now());
@@ -156,16 +179,40 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
 impl Script {
     fn decline(&mut self) -> Vec<u8> {
         self.work.transaction.rewind();
+        self.work.locks.release_all();
         codec::encode(&Reply::Declined)
     }
 
+    /// Has the origin send the new steps again.
+    fn put_off(&mut self, engine: &Engine) -> Vec<u8> {
+        self.steps.truncate(self.first);
+        self.start_over(engine);
+        codec::encode(&Reply::Queued)
+    }
+
+    /// Goes on with a wait that was put off. A replay would ask for other locks first, and lose its place.
+    async fn is_still_queued(&mut self, engine: &Engine) -> bool {
+        let Some(locker) = self.work.locks.locker() else { return false };
+        Box::pin(engine.runtime().timeout(self.work.patience, locker.verdict())).await.is_err()
+    }
+
     /// The reply for a remote session whose new steps have all been answered.
-    fn pause(&mut self) -> Vec<u8> {
+    async fn pause(&mut self, engine: &Engine) -> Vec<u8> {
+        let Some(grants) = self.work.locks.hand_over().await else { return self.put_off(engine) };
+        if !grants.is_empty() {
+            engine.runtime().probe("sql: a hub handed locks to their origin");
+        }
         let is_awaited = self.work.transaction.is_awaited();
-        let Work { answers, drawn, tape, .. } = &mut self.work;
+        let Work { answers, drawn, tape, locks, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
-        let reply =
-            codec::encode(&Reply::Paused { answers: answers.held(), drawn, draws, is_awaited });
+        let reply = codec::encode(&Reply::Paused {
+            answers: answers.held(),
+            drawn,
+            draws,
+            choices: Cow::Borrowed(&locks.choices),
+            grants,
+            is_awaited,
+        });
         answers.release(true, |_| ());
         reply
     }
@@ -180,42 +227,46 @@ fn receive(
     name: Option<Name>,
 ) -> Option<Script> {
     let steps = steps_of(engine, request.calls)?;
-    let (known, patience) = request.stay.map_or((0, None), |stay| (stay.known, stay.patience));
+    let (known, is_interactive) =
+        request.stay.map_or((0, false), |it| (it.known, it.is_interactive));
     let hosted = name.and_then(|name| server.hosted_sessions.take(name));
     let mut script = if known > 0 {
         let mut hosted = *hosted?;
         assert!(hosted.steps.len() == known && hosted.work.answers.given() == request.given);
-        hosted.extend(steps.into_iter(), patience.is_none());
+        hosted.extend(steps.into_iter(), !is_interactive);
         hosted
     } else {
-        let transaction = match hosted {
+        let (transaction, locks) = match hosted {
             Some(mut hosted) => {
                 hosted.work.transaction.rewind();
-                hosted.work.transaction
+                (hosted.work.transaction, hosted.work.locks)
             }
             None => {
-                let mut transaction = engine.router().begin_forwarded(id);
-                name.inspect(|&(origin, number)| transaction.stand_in_for(origin, number));
-                transaction
+                let session = SessionId { pid: request.pid, origin: id.origin };
+                (engine.router().begin_forwarded(id), TransactionLocks::new(session))
             }
         };
         let zone = request.zone.unwrap_or_default();
-        let configuration = Configuration::borrowed(
+        let mut configuration = Configuration::borrowed(
             (zone, request.interval_style),
             request.role,
             request.is_read_only,
             request.default_isolation,
             request.path,
         );
+        configuration.defers_updates = request.defers_updates;
         let mut work =
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
         (work.answers, work.tape.draws) =
             (Answers::owing(request.given), request.draws.into_owned());
-        work.is_interactive = patience.is_some();
+        (work.locks, work.is_interactive) = (locks, is_interactive);
         Script::forwarded(work, steps, request.answered)
     };
     (script.work.is_interactive, script.work.patience) =
-        (patience.is_some(), patience.unwrap_or_default());
+        (is_interactive, Duration::from_millis(request.patience.into()));
+    let locks = &mut script.work.locks;
+    (locks.principal, locks.choices) = (name.map(|it| it.1), request.choices.into_owned());
+    locks.are_told = request.stay.is_some_and(|stay| stay.has_locks);
     script.work.transaction.take_findings(request.findings);
     script.site = Site::Forwarded(ForwardedRequest { id, version: request.version });
     Some(script)

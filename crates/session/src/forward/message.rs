@@ -1,15 +1,17 @@
 //! What an origin and a hub say to each other.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use conclave_execute::answers::{Hash, Seal};
+use conclave_execute::locks::held::LockChoices;
 use conclave_execute::replay::tape::Draws;
 use conclave_execute::sequence::Drawn;
 use conclave_execute::statement::Template;
+use conclave_locks::Grants;
 use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::configuration::Isolation;
 use conclave_plan::protocol::Formats;
+use conclave_transaction::Note;
 use conclave_types::codec;
 use conclave_value::{SqlError, TimeZone, Value};
 use serde::{Deserialize, Serialize};
@@ -23,22 +25,39 @@ pub(super) enum Message<'a> {
     Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
     Farewell(u64),
+    /// Nothing may commit any more for the locker of this number.
+    Abandon(u64),
     /// An exported transaction follows.
-    Batch,
+    Batch(BatchLocks),
 }
 
-/// For a transaction that has, or may come to have, places in queues.
+/// The locks of a batch that its origin has only noted.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BatchLocks {
+    pub pid: u32,
+    pub locker: Option<u64>,
+    pub notes: Vec<Note>,
+}
+
+/// For a transaction that stays open, or has a locker at its origin.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Stay {
+    /// That locker's.
     pub number: u64,
     /// How many calls are left out, since the hub has them.
     pub known: usize,
-    /// How long it may wait for a row. Absent if the calls end the transaction.
-    pub patience: Option<Duration>,
+    /// The calls do not end the transaction.
+    pub is_interactive: bool,
+    pub has_locks: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request<'a> {
+    pub pid: u32,
+    /// For how many milliseconds it may wait for a lock.
+    pub patience: u16,
+    pub defers_updates: bool,
+    pub choices: Cow<'a, LockChoices>,
     pub stay: Option<Stay>,
     /// The hub gives up after so many milliseconds, while its word can still reach the client.
     pub time_left: u16,
@@ -89,11 +108,15 @@ pub(super) enum Reply<'a> {
         answers: &'a [u8],
         drawn: Cow<'a, Drawn>,
         draws: Cow<'a, Draws>,
+        choices: Cow<'a, LockChoices>,
+        grants: Grants,
         /// Others probably wait for its rows.
         is_awaited: bool,
     },
-    /// It is still waiting for a row, or for its turn. Send the same again.
+    /// It is still waiting for a lock, or for its turn. Send the same again.
     Queued,
+    /// Another may hold one of the locks of a batch.
+    Locked,
     Lost(SqlError),
     Declined,
     /// Send it again with the texts of its statements, and if that was done, with all of them.

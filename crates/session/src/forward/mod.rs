@@ -8,6 +8,7 @@
 //! answers that it has to give again: at its commit, or as soon as it meets a hot row (`remote`).
 
 mod batch;
+mod doubt;
 mod hub;
 mod message;
 mod origin;

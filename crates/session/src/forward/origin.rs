@@ -4,15 +4,18 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
+use conclave_execute::activity::find_cycle;
 use conclave_execute::answers::responses;
-use conclave_execute::executor::{interruptible, timed_out};
+use conclave_execute::executor::{Origin, interruptible, timed_out};
 use conclave_execute::{Engine, Identity};
+use conclave_locks::Grants;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Flow, Stop};
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
 use conclave_value::TimeZone;
 
+use super::doubt::forward_commit;
 use super::message::{Call, Message, Reference, Reply, Request, Stay};
 use crate::remote::{Deadlines, RemoteSession};
 use crate::script::{Ended, Ending, Phase, Script, Site};
@@ -61,12 +64,12 @@ impl Script {
     pub(crate) async fn forward(
         &mut self,
         engine: &Engine,
-        identity: &Identity,
+        origin: &mut Origin<'_>,
         mut hub: Member,
         access_set: &AccessSet,
     ) -> Flow<Option<Ended>> {
         let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
-        let deadlines = self.deadlines(runtime);
+        let (deadlines, identity) = (self.deadlines(runtime), origin.identity);
         // A whole transaction has done so on its way here.
         if self.first > 0 || self.work.is_interactive {
             self.work.transaction.look_ahead(access_set).await;
@@ -78,8 +81,12 @@ impl Script {
         loop {
             let Some(on_duty) = hub_or_heir(engine, hub) else { return Ok(None) };
             hub = on_duty;
-            let stay = self.stay(engine, hub, deadlines);
-            let request = self.request(stay, time_left_for_hub(identity, engine)?, with_texts);
+            let stay = self.stay(engine, hub, identity);
+            let request = self.request(
+                stay,
+                (time_left_for_hub(identity, engine)?, deadlines.patience(engine)),
+                with_texts,
+            );
             if request.len() > REQUEST_BYTES_MAX {
                 return Ok(None);
             }
@@ -95,30 +102,23 @@ impl Script {
             };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
                 Reply::Answered { answers, drawn } => {
-                    runtime.probe(match (self.first, &self.site) {
-                        (0, _) => "sql: forwarded a whole transaction",
-                        (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
-                        _ => "sql: forwarded the replay of a transaction",
-                    });
-                    self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+                    self.note_ended_on_hub(engine);
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Paused { answers, drawn, draws, is_awaited } => {
-                    if is_awaited {
-                        runtime.stay_alert(1);
+                Reply::Paused { answers, drawn, draws, choices, grants, is_awaited } => {
+                    if !self.accept(engine, grants, is_awaited) {
+                        continue;
                     }
-                    (self.work.drawn, self.work.tape.draws) =
-                        (drawn.into_owned(), draws.into_owned());
+                    (self.work.drawn, self.work.tape.draws, self.work.locks.choices) =
+                        (drawn.into_owned(), draws.into_owned(), choices.into_owned());
                     self.note_away(engine);
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Queued => {
-                    runtime.probe("sql: a transaction is still queued on the hub");
-                    deadlines.require_time_to_queue(runtime)?;
-                    go_on_queueing(identity, engine)?;
-                }
-                Reply::Judged { .. } => return Err(Error::Unknown.into()),
+                Reply::Queued
+                    if Box::pin(self.queues_on(engine, origin, hub, deadlines)).await? => {}
+                Reply::Queued => return Ok(None),
+                Reply::Judged { .. } | Reply::Locked => return Err(Error::Unknown.into()),
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Lost(error));
@@ -136,6 +136,53 @@ impl Script {
         }
     }
 
+    fn note_ended_on_hub(&mut self, engine: &Engine) {
+        engine.runtime().probe(match (self.first, &self.site) {
+            (0, _) => "sql: forwarded a whole transaction",
+            (_, Site::Remote(_)) => "sql: an interactive transaction ended on the hub",
+            _ => "sql: forwarded the replay of a transaction",
+        });
+        self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
+    }
+
+    /// Takes the locks that the hub has taken for its answers. Returns false if some are lost, so that it must begin again.
+    fn accept(&mut self, engine: &Engine, grants: Grants, is_awaited: bool) -> bool {
+        if is_awaited {
+            engine.runtime().stay_alert(1);
+        }
+        let is_whole = self.work.locks.accept(grants, engine);
+        if !is_whole {
+            engine.runtime().probe("sql: locks came too late for a roll call");
+            self.site.remote().into_iter().for_each(|remote| remote.steps_there = 0);
+        }
+        is_whole
+    }
+
+    /// The hub has said that the transaction still waits for a lock. Returns false if it is in a cycle of waits,
+    /// which it can get out of only here.
+    async fn queues_on(
+        &mut self,
+        engine: &Engine,
+        origin: &mut Origin<'_>,
+        hub: Member,
+        deadlines: Deadlines,
+    ) -> Flow<bool> {
+        engine.runtime().probe("sql: a transaction is still queued on the hub");
+        deadlines.require_time_to_queue(engine.runtime())?;
+        go_on_queueing(origin.identity, engine)?;
+        if origin.client.has_gone() {
+            return Err(Stop::Disconnected);
+        }
+        // With a number it keeps its place there from now on.
+        let number = self.work.locks.make_locker(engine).number();
+        let is_in_cycle = find_cycle(engine, origin.identity.pid()).await.is_some();
+        if is_in_cycle && self.site.remote().is_some() {
+            // The hub hears a farewell, and leaves the queue.
+            self.site.set_remote(RemoteSession::new(engine, hub, number));
+        }
+        Ok(!is_in_cycle)
+    }
+
     /// A request that cannot commit may be given up, and has no outcome to be unsure of.
     async fn send(
         &mut self,
@@ -145,11 +192,10 @@ impl Script {
         request: &[u8],
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
-        let is_interactive = self.work.is_interactive;
-        let reply = engine.router().forward(&mut self.work.transaction, hub, request);
-        if !is_interactive {
-            return Ok(reply.await?);
+        if !self.work.is_interactive {
+            return Ok(forward_commit(engine, (&mut self.work, identity), hub, request).await?);
         }
+        let reply = engine.router().forward(&mut self.work.transaction, hub, request);
         match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
             Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
             Some(reply) => Ok(reply?),
@@ -174,20 +220,28 @@ impl Script {
         Ok(next.filter(|_| dead < HUBS_MAX))
     }
 
-    fn stay(&mut self, engine: &Engine, hub: Member, deadlines: Deadlines) -> Option<Stay> {
-        if !self.work.is_interactive && !self.work.transaction.has_number() {
+    fn stay(&mut self, engine: &Engine, hub: Member, identity: &Identity) -> Option<Stay> {
+        if !self.work.is_interactive
+            && self.work.locks.locker().is_none()
+            && identity.locks.is_empty()
+        {
             return None;
         }
-        let number = self.work.transaction.number();
+        let number = self.work.locks.make_locker(engine).number();
         if self.site.remote().is_none_or(|remote| remote.hub != hub) {
             self.site.set_remote(RemoteSession::new(engine, hub, number));
         }
         let known = self.site.remote().map_or(0, |remote| remote.steps_there);
-        let patience = self.work.is_interactive.then(|| deadlines.patience(engine));
-        Some(Stay { number, known, patience })
+        let (is_interactive, has_locks) = (self.work.is_interactive, self.work.locks.are_told);
+        Some(Stay { number, known, is_interactive, has_locks })
     }
 
-    fn request(&self, stay: Option<Stay>, time_left: u16, with_texts: bool) -> Vec<u8> {
+    fn request(
+        &self,
+        stay: Option<Stay>,
+        (time_left, patience): (u16, Duration),
+        with_texts: bool,
+    ) -> Vec<u8> {
         let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
             let Step::Run(run) = step else { return None };
             let statement = &run.prepared.statement;
@@ -203,6 +257,10 @@ impl Script {
         });
         let (work, configuration) = (&self.work, self.work.initial_configuration());
         let request = Request {
+            pid: work.locks.session().pid,
+            patience: patience.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX),
+            defers_updates: configuration.defers_updates,
+            choices: Cow::Borrowed(&work.locks.choices),
             stay,
             time_left,
             version: work.catalog.version,

@@ -89,7 +89,9 @@ async fn drive(cluster: &Cluster<Engine>, node: u16, record: &Arc<Mutex<Record>>
                 let outcome = pay(&mut connection, &runtime, reference).await;
                 match outcome.as_ref().map_err(String::as_str) {
                     Ok(_) => record.lock().settled.insert(reference),
-                    Err("23514" | "40001" | "57P03") => record.lock().refused.insert(reference),
+                    Err("23514" | "40001" | "40P01" | "57P03") => {
+                        record.lock().refused.insert(reference)
+                    }
                     Err(state) => panic!(
                         "a client whose instance lives was told {state}: {:?}",
                         connection.inbox.tags

@@ -94,8 +94,10 @@ fn batches_are_committed_by_the_hub_and_refused_as_they_would_be_anywhere() {
             other.run("UPDATE parents SET n = n + 1").await;
             own.run("COMMIT; BEGIN").await;
             copy(&mut own, "t", first + 40..first + 80).await.unwrap();
-            other.run(&format!("DELETE FROM parents WHERE id = {first} + 50")).await;
-            assert_eq!(own.refusal("COMMIT").await, "40001");
+            other.run("SET lock_timeout = 500").await;
+            let delete = format!("DELETE FROM parents WHERE id = {first} + 50");
+            assert_eq!(other.refusal(&delete).await, "55P03");
+            own.run("ROLLBACK").await;
         }
         assert_eq!(b.run("SELECT count(*) FROM t").await, "130");
         assert_sound(&cluster, 1).await;

@@ -66,9 +66,6 @@ fn clients_that_lock_in_order_in_any_mix_of_ways_never_fail() {
     let coverage = simulate(0..6, |world| async move {
         let (cluster, mut a, _) = hot_table(&world).await;
         a.run("CREATE TABLE log (id int PRIMARY KEY)").await;
-        // It takes a message for the others to learn that rows of this table are being locked.
-        a.run(&format!("BEGIN; {ADD}")).await;
-        a.run("ROLLBACK").await;
         let [one, two] = [1, 2].map(|id| format!("UPDATE t SET n = n + 1 WHERE id = {id}"));
         let lock = "SELECT n FROM t WHERE id < 3 ORDER BY id FOR UPDATE";
         let upsert = "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = t.n + 1";
@@ -93,22 +90,7 @@ fn clients_that_lock_in_order_in_any_mix_of_ways_never_fail() {
         join_all(clients).await;
         assert_eq!(a.run("SELECT n FROM t WHERE id < 3").await, "54 54");
     });
-    coverage.assert_reached(&["queue: a commit queued for its rows"]);
-}
-
-#[test]
-fn an_idle_holder_keeps_whole_transactions_waiting_only_once_and_briefly() {
-    simulate(0..3, |world| async move {
-        let (_cluster, mut a, mut b) = hot_table(&world).await;
-        a.run(&format!("BEGIN; {ADD}")).await;
-        let payments = async {
-            for _ in 0..10 {
-                b.run(ADD).await;
-            }
-        };
-        world.within(Duration::from_millis(500), payments).await;
-        assert_eq!(a.refusal("COMMIT").await, "40001");
-    });
+    coverage.assert_reached(&["sql: a commit queued for passes"]);
 }
 
 #[test]
@@ -137,14 +119,15 @@ fn nothing_sent_under_an_advisory_lock_commits_once_another_has_it() {
             ("UPDATE t SET n = n + 1 WHERE id = 1", "SELECT n FROM t WHERE id = 1");
         let (first, last) = match world.seed() % 2 {
             0 => ("SELECT pg_advisory_lock(1)".to_owned(), update),
-            _ => (format!("SELECT pg_advisory_lock(1); BEGIN; {update}"), "COMMIT"),
+            _ => (
+                format!("SET defer_updates = on; SELECT pg_advisory_lock(1); BEGIN; {update}"),
+                "COMMIT",
+            ),
         };
         for statement in first.split("; ") {
             a.run(statement).await;
         }
         blocker.run(&format!("BEGIN; {read} FOR UPDATE")).await;
-        // It takes a message for the others to learn that rows of this table are being locked.
-        world.sleep(Duration::from_millis(50)).await;
         let kill = async {
             world.sleep(Duration::from_millis(20)).await;
             cluster.node(1).kill();
@@ -296,7 +279,7 @@ fn workers_skip_each_others_rows() {
         a.run("UPDATE t SET n = 1 WHERE id = 1; COMMIT").await;
         assert_eq!(a.run(next).await, "");
         b.run("UPDATE t SET n = 1 WHERE id = 3; COMMIT").await;
-        assert_eq!(a.refusal(&next.replace("BY id", "BY n")).await, "0A000");
+        assert_eq!(a.run(&next.replace("BY id", "BY n")).await, "");
     });
 }
 

@@ -156,8 +156,8 @@ fn arguments_are_read_in_the_zone_of_their_statement() {
             .await;
         a.run("EXECUTE put('2020-01-01 00:00')").await;
         b.run("DELETE FROM flag").await;
-        a.run("COMMIT").await;
-        assert_eq!(b.run("SELECT at FROM t").await, "2020-01-01 00:00:00+00");
+        // The replay reads its argument in another zone, and so would write another row.
+        assert_eq!(a.refusal("COMMIT").await, "40001");
     });
 }
 
@@ -168,7 +168,8 @@ fn a_timeout_limits_a_replay_that_the_same_message_causes() {
             simulate(0..1, move |world| async move {
                 let (_cluster, mut a, mut b) = pair(&world).await;
                 a.run(SETUP).await;
-                a.run("BEGIN; INSERT INTO small VALUES (1)").await;
+                a.run("BEGIN; SAVEPOINT w; INSERT INTO small VALUES (1); ROLLBACK TO w; RELEASE w")
+                    .await;
                 b.run("BEGIN; LOCK small").await;
                 let text = format!("{before} SET {timeout} = 200; TABLE rate");
                 let limit = std::time::Duration::from_secs(2);

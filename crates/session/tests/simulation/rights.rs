@@ -198,12 +198,13 @@ fn an_error_goes_by_the_grants_of_its_own_table() {
 }
 
 #[test]
-fn a_role_gets_no_place_in_the_queue_of_a_row_that_it_may_not_lock() {
+fn a_role_whose_updates_are_deferred_keeps_nobody_from_their_rows() {
     simulate(0..2, |world| async move {
         let setup = "CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0);
             CREATE TABLE own (id int PRIMARY KEY); INSERT INTO own VALUES (1); GRANT ALL ON own TO bank;
             CREATE PROCEDURE pay() LANGUAGE sql SECURITY DEFINER AS 'UPDATE accounts SET n = n + 1 WHERE id = 1'";
         let (_cluster, mut administrator, mut bank) = with_bank(&world, setup).await;
+        bank.run("SET defer_updates = on").await;
         for read in ["TABLE accounts", "TABLE own", "SELECT id FROM own WHERE id = 1 FOR UPDATE"] {
             bank.run("BEGIN; CALL pay(); SAVEPOINT s").await;
             _ = bank.query(read).await;
@@ -541,7 +542,7 @@ fn a_role_pays_for_its_advisory_locks_and_for_what_it_is_told_of_sessions() {
         }
         let outcomes =
             [banks[0].query(ask).await, banks[0].query(&format!("{lock}(1, 1100) g")).await];
-        assert_eq!(outcomes.map(|it| it.err().unwrap_or_default()), ["53200"; 2]);
+        assert_eq!(outcomes.map(|it| it.err().unwrap_or_default()), ["53200", "54000"]);
     });
 }
 

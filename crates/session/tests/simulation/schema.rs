@@ -132,9 +132,12 @@ fn a_parent_and_its_child_cannot_be_deleted_and_inserted_past_each_other() {
         a.run("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)").await;
         a.run("INSERT INTO parent VALUES (1)").await;
         a.run("BEGIN; DELETE FROM parent").await;
-        b.run("BEGIN; INSERT INTO child VALUES (1)").await;
-        b.run("COMMIT").await;
-        assert_eq!(a.refusal("COMMIT").await, "40001");
+        let commit = async {
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            a.run("COMMIT").await
+        };
+        let insert = b.refusal("BEGIN; INSERT INTO child VALUES (1)");
+        assert_eq!(futures::future::join(insert, commit).await.0, "23503");
     });
 }
 

@@ -15,11 +15,15 @@ use crate::{connect, pair, small_settings, start};
 const COUNTERS: &str = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0));
                         INSERT INTO t VALUES (1, 10), (2, 10)";
 
+/// Lets others change the rows that an open transaction has updated, which makes it replay.
+const DEFER: &str = "SET defer_updates = on";
+
 #[test]
 fn a_blind_update_is_replayed_and_commits() {
     let coverage = simulate(0..3, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(COUNTERS).await;
+        a.run(DEFER).await;
         a.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").await;
         b.run("UPDATE t SET n = n + 100 WHERE id = 1").await;
         a.run("UPDATE t SET n = n + 1 WHERE id = 2").await;
@@ -35,6 +39,7 @@ fn a_transaction_fails_if_what_it_was_shown_has_changed() {
     simulate(0..3, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(COUNTERS).await;
+        a.run(DEFER).await;
         // A row, a count of rows, the absence of an error, and an error.
         let cases = [
             ("SELECT n FROM t WHERE id = 1", "UPDATE t SET n = 5 WHERE id = 1"),
@@ -82,7 +87,7 @@ fn a_replay_draws_the_same_time_random_numbers_and_sequence_values() {
         let columns =
             "id serial, at timestamptz DEFAULT now(), clock timestamptz DEFAULT clock_timestamp(),
                        tag uuid DEFAULT gen_random_uuid(), luck float8 DEFAULT random()";
-        a.run(&format!("CREATE TABLE log ({columns})")).await;
+        a.run(&format!("CREATE TABLE log ({columns}); {DEFER}")).await;
         let shown = a
             .run("BEGIN; INSERT INTO log DEFAULT VALUES RETURNING *; UPDATE t SET n = n + 1")
             .await;

@@ -12,6 +12,9 @@ use crate::{connect, pair, start};
 const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
     CREATE TABLE rows (id int PRIMARY KEY); INSERT INTO rows VALUES (1)";
 
+/// It leaves no lock, but a replay of it waits for whoever holds the table.
+const UNDONE_INSERT: &str = "SAVEPOINT w; INSERT INTO t VALUES (1); ROLLBACK TO w; RELEASE w";
+
 async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
     world.sleep(Duration::from_millis(millis)).await;
     client.query(text).await
@@ -148,7 +151,7 @@ fn a_replay_is_not_held_to_the_timeouts_of_its_statements() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(TABLES).await;
         a.run("BEGIN; SET LOCAL statement_timeout = 300; SET LOCAL lock_timeout = 300").await;
-        a.run("INSERT INTO t VALUES (1)").await;
+        a.run(UNDONE_INSERT).await;
         a.run("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0").await;
         b.run("BEGIN; LOCK t").await;
         join(a.run("COMMIT"), later(&world, 1000, &mut b, "COMMIT")).await.1.unwrap();
@@ -160,7 +163,7 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(TABLES).await;
-        a.run("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s").await;
+        a.run(&format!("BEGIN; {UNDONE_INSERT}; SAVEPOINT s")).await;
         b.run("BEGIN; LOCK t").await;
         let canceller = a.session.canceller().clone();
         let cancel = async {
@@ -170,7 +173,7 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
         };
         assert_eq!(join(a.refusal("INSERT INTO u VALUES (1)"), cancel).await.0, "57014");
         a.run("ROLLBACK TO s; COMMIT").await;
-        assert_eq!(a.run("SELECT (SELECT count(*) FROM t), count(*) FROM u").await, "1|0");
+        assert_eq!(a.run("SELECT (SELECT count(*) FROM t), count(*) FROM u").await, "0|0");
     });
 }
 

@@ -93,11 +93,18 @@ pub struct OrderItem {
 /// `FOR UPDATE` and its relatives.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Locking {
-    /// False for `FOR SHARE` and `FOR KEY SHARE`.
-    pub exclusive: bool,
+    pub strength: LockStrength,
     /// Empty for all tables.
     pub tables: Vec<String>,
     pub wait: LockWait,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockStrength {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

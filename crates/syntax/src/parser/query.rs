@@ -167,11 +167,11 @@ impl Parser<'_> {
     fn locking(&mut self) -> Result<Locking> {
         self.refuse(&["read only"])?;
         Ok(Locking {
-            exclusive: self.expect_one_of(&[
-                ("update", true),
-                ("no key update", true),
-                ("share", false),
-                ("key share", false),
+            strength: self.expect_one_of(&[
+                ("update", LockStrength::Update),
+                ("no key update", LockStrength::NoKeyUpdate),
+                ("share", LockStrength::Share),
+                ("key share", LockStrength::KeyShare),
             ])?,
             tables: self.list_after("of", Self::name)?,
             wait: self

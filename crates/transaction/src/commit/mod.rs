@@ -23,7 +23,6 @@ use conclave_tree::{Generation, Needs, Supplies, TreeId};
 
 use self::large::LargeCommits;
 pub(crate) use self::last_writes::LastWrites;
-pub(crate) use self::locks::NotedLocks;
 use self::proof::Proofs;
 pub(crate) use self::proof::{MembershipProof, Standing};
 pub(crate) use self::proposal::{Goal, Proposal};
@@ -68,14 +67,16 @@ pub(crate) enum Obstacle {
     Turn(Blocker),
     /// Another transaction may hold a lock that it needs.
     Locked,
+    /// Another may have held one since a value was drawn under it.
+    Overtaken,
     Supplies(Needs),
-    /// The instance that forwarded it has been evicted.
+    /// The instance that forwarded it has been evicted, or has given it up.
     Orphaned,
 }
 
 impl Obstacle {
     pub fn lasts_long(&self) -> bool {
-        matches!(self, Self::Locked | Self::Turn(_) | Self::Spill | Self::Crowded)
+        matches!(self, Self::Turn(_) | Self::Spill | Self::Crowded)
     }
 }
 
@@ -99,7 +100,7 @@ impl<'a> Committer<'a> {
     /// Everything that is done under latches.
     fn validate_and_apply(
         self,
-        proposal: &Proposal,
+        proposal: &mut Proposal,
         supplies: &mut Supplies,
     ) -> Result<Validated, Obstacle> {
         let (shared, reads) = (self.shared(), &proposal.reads);
@@ -110,13 +111,13 @@ impl<'a> Committer<'a> {
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
             Verdict::Flushed(flushed) => return Err(Obstacle::Flushed(flushed)),
         }
-        self.check_locks(proposal)?;
         let timestamp = Timestamp(shared.pages.clock().tick());
         if timestamp.0.is_multiple_of(shared.settings.growth_sampling) {
             shared.meters.lookups.add(reads);
         }
+        self.check_locks(proposal)?;
         let logged_at = match proposal.goal {
-            Goal::Check => reads.logged_at(&latched, &shared.committing.last_writes),
+            Goal::Check => proposal.reads.logged_at(&latched, &shared.committing.last_writes),
             // This record follows all that the transaction saw, in the same log.
             Goal::Apply => self.apply(proposal, latched, timestamp, supplies)?,
         };

@@ -6,11 +6,11 @@ use conclave_tree::{Side, Supplies, TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
-use super::{NotedLocks, Obstacle, Validated};
+use super::{Obstacle, Validated};
 use crate::batch::Assumption;
 use crate::reads::ReadSet;
 use crate::writes::{Pending, WriteSet};
-use crate::{FreshTree, Patch};
+use crate::{FreshTree, Notes, Patch};
 
 /// Reads and writes that take about a millisecond under latches.
 const LARGE_ENTRIES: usize = 2048;
@@ -21,7 +21,7 @@ pub(crate) struct Proposal {
     pub reads: ReadSet,
     /// They must have become reads before it is offered.
     pub assumptions: Vec<Assumption>,
-    pub locks: NotedLocks,
+    pub locks: Notes,
     pub writes: WriteSet,
     /// The runs that its writes list above those of each tree, oldest first.
     pub patched: Vec<(TreeId, Patch)>,
@@ -32,6 +32,7 @@ pub(crate) struct Proposal {
     /// The trees that its writes keep.
     pub attached: Vec<FreshTree>,
     pub dropped_a_tree: bool,
+    pub when_durable: Option<Action>,
     pub request: Request,
     pub goal: Goal,
     /// When it will have waited long enough for before-images to be spilled.
@@ -41,6 +42,8 @@ pub(crate) struct Proposal {
     pub supplies: Supplies,
     pub(super) outcome: Option<Result<Validated, Obstacle>>,
 }
+
+pub(crate) type Action = Box<dyn FnOnce() + Send + Sync>;
 
 /// Whose commit it is.
 #[derive(Default)]

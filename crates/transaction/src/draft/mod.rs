@@ -227,6 +227,13 @@ impl Transaction {
         kept.map(|it| (it.tree, it.patch.clone())).collect()
     }
 
+    /// The trees to which the draft has writes or patches, but for the fixed ones.
+    pub fn changed_trees(&self) -> BTreeSet<TreeId> {
+        let written = self.attempt.proposal.writes.iter().map(|write| write.tree);
+        let patched = self.final_patches().into_iter().map(|it| it.0);
+        written.chain(patched).filter(|tree| !TreeId::FIXED.contains(tree)).collect()
+    }
+
     pub fn has_patches(&self) -> bool {
         !self.final_patches().is_empty()
     }

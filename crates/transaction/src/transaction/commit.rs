@@ -59,7 +59,7 @@ impl Transaction {
             .then(|| shared.membership.confirm());
         if let Some(validated) = &validated {
             // A hot row changes hands once for each write of the log, so it sets the pace.
-            if self.has_number() {
+            if self.locking.holds_locks {
                 shared.pages.hurry(validated.logged_at());
             }
             let _waiting = self.stopwatch.wait(Wait::Redo);
@@ -78,8 +78,14 @@ impl Transaction {
 
     /// Commits, and returns when that is durable. Without writes it is [`Self::confirm`]. Whoever
     /// drops this future midway cannot know the outcome.
-    pub async fn commit(&mut self) -> Result<()> {
+    pub fn commit(&mut self) -> impl Future<Output = Result<()>> {
+        self.commit_and(|| ())
+    }
+
+    /// The same. If there are writes, it calls `applied` before it waits for the log.
+    pub async fn commit_and(&mut self, applied: impl FnOnce()) -> Result<()> {
         let Some(commit) = self.commit_noting(&[]).await? else { return Ok(()) };
+        applied();
         let _waiting = self.stopwatch.wait(Wait::Redo);
         let released =
             self.database.unless_blocked(self.database.committer().release(commit)).await;
@@ -95,7 +101,6 @@ impl Transaction {
         }
         let validated = self.propose(Goal::Check).await.map_err(|error| self.outgrow(error))?;
         self.note_rows();
-        self.places = None;
         Ok(Some(validated))
     }
 
@@ -105,7 +110,6 @@ impl Transaction {
         if !self.has_writes() {
             self.confirm().await?;
             self.note_rows();
-            self.places = None;
             return Ok(None);
         }
         if self.attempt.proposal.writes.memory_bytes() > LARGE_COMMIT_BYTES && self.may_be_slowed()
@@ -120,8 +124,6 @@ impl Transaction {
         if self.is_awaited() {
             self.database.0.pages.hurry(validated.logged_at());
         }
-        // The next in a row's queue can start at once: its own record will follow this one.
-        self.places = None;
         let commit = Commit::of(&mut self.attempt.proposal, validated);
         self.attempt = Attempt::default();
         Ok(Some(commit))
@@ -189,7 +191,6 @@ impl Transaction {
         }
         let mut patience = this.database.patience();
         loop {
-            this.note_locks();
             this.database.committer().commit(std::slice::from_mut(&mut this.attempt.proposal));
             match this.attempt.proposal.take_outcome() {
                 Ok(validated) => {
@@ -203,9 +204,7 @@ impl Transaction {
                     return Err(Error::Conflict);
                 }
                 Err(obstacle) => {
-                    turn.take_if(|_| {
-                        matches!(obstacle, Obstacle::Locked | Obstacle::Turn(_) | Obstacle::Crowded)
-                    });
+                    turn.take_if(|_| matches!(obstacle, Obstacle::Turn(_) | Obstacle::Crowded));
                     patience.check(&this.database.0.runtime)?;
                     Box::pin(this.overcome(obstacle)).await?;
                 }
@@ -262,7 +261,8 @@ impl Transaction {
                 let _waiting = self.stopwatch.wait(Wait::Conflict);
                 shared.turns.wait_for(blocker).await;
             }
-            Obstacle::Locked => self.wait_for_holders().await,
+            Obstacle::Locked => return Err(Error::Locked),
+            Obstacle::Overtaken => return Err(self.note_overtaken()),
             Obstacle::Supplies(needs) => {
                 // Making room may need the very pages that are claimed.
                 self.claim.release();

@@ -2,9 +2,9 @@
 //! and `restart` after a conflict.
 
 mod commit;
+mod locking;
 mod prefetch;
 mod premise;
-mod queueing;
 mod restart;
 mod snapshot;
 
@@ -16,10 +16,9 @@ use conclave_runtime::{Bug, Instant};
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, Member};
 use futures::FutureExt;
-use smallvec::SmallVec;
 
+use self::locking::Locking;
 pub use self::premise::Premise;
-use self::queueing::Courtesy;
 use crate::access_set::Landmarks;
 use crate::cold::Entry;
 use crate::commit::{Proposal, Standing};
@@ -28,7 +27,6 @@ use crate::findings::Findings;
 use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
 use crate::overflow::{self, Header};
-use crate::queue::{Places, RowHash};
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
@@ -48,10 +46,7 @@ pub struct Transaction {
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
     pub(crate) turn: Option<Turn>,
-    pub(crate) places: Option<Box<Places>>,
-    /// It is the low half of the number by which queues know the transaction.
-    session: u32,
-    courtesy: Courtesy,
+    pub(crate) locking: Locking,
     pub(crate) standing: Standing,
     pub(crate) will_write: bool,
     pub(crate) has_assumed_wrongly: bool,
@@ -88,12 +83,6 @@ pub(crate) struct Attempt {
     /// Trees whose writers it has no right to hold up.
     spared: Vec<TreeId>,
     landmarks: Landmarks,
-    /// The rows that it has changed without queueing for them, in order.
-    deferred: SmallVec<[RowHash; 2]>,
-    /// Those of them for which only the commit queues.
-    deferred_to_commit: SmallVec<[RowHash; 2]>,
-    /// The rows that it has queued for. The transaction may also have those of earlier attempts.
-    queued: SmallVec<[RowHash; 2]>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
     piece_counts: PieceCounts,
@@ -128,9 +117,7 @@ impl Transaction {
             attempt: Attempt::default(),
             memory: Share::default(),
             turn: None,
-            places: None,
-            session: 0,
-            courtesy: Courtesy::default(),
+            locking: Locking::default(),
             standing: Standing::default(),
             will_write: false,
             has_assumed_wrongly: false,
@@ -486,6 +473,9 @@ impl Transaction {
     /// Reclaims the tree after the transaction has committed.
     pub fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
         self.attempt.proposal.dropped_a_tree = true;
+        // Locks are named after their trees, so those of others must not be left behind.
+        let (lock, mode) = (crate::Lock::table(tree), crate::LockMode::Exclusive);
+        self.notes_mut().defer(crate::Note { lock, mode, tenure: crate::Tenure::Momentary });
         self.write(TreeId::ROOT, &fresh::reference_key(tree), None)
     }
 

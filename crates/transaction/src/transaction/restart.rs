@@ -69,7 +69,7 @@ impl Transaction {
             && self.conflicting_since.is_some_and(|since| now - since > SPARED_PATIENCE)
     }
 
-    /// Forgets all reads and writes, when there has been no conflict. It keeps its places in queues.
+    /// Forgets all reads and writes, when there has been no conflict.
     pub fn rewind(&mut self) {
         self.attempt = Attempt::default();
         self.database.0.memory.give_back(&mut self.memory);
@@ -85,7 +85,7 @@ impl Transaction {
     }
 
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
-    /// again. The transaction keeps its age, and its places in queues.
+    /// again. The transaction keeps its age.
     pub async fn restart(&mut self) -> Result<()> {
         let failed = std::mem::take(&mut self.attempt);
         let shared = &self.database.0;

@@ -1,9 +1,8 @@
-//! How long the holder of a row can keep others waiting.
+//! How long the holder of a row can keep others waiting. It is never overtaken: either it commits, or it loses its session.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use conclave_bench::Failure;
 use futures::future::join;
 
 use super::{Client, only_row};
@@ -23,28 +22,41 @@ const COUNT: &str = "UPDATE audit_held SET count = count + 1 WHERE id = 1";
 struct Trial {
     what: &'static str,
     is_silent: bool,
+    /// The holder's `lock_blocking_budget`. A small one lets one waiter stand for many.
+    budget: &'static str,
     waiter: (Form, &'static [&'static str]),
-    bound: Duration,
+    /// When the holder is ended, if it is.
+    bound: Option<Duration>,
 }
 
-const TRIALS: [Trial; 3] = [
+const TRIALS: [Trial; 4] = [
     Trial {
-        what: "overtaking a silent holder",
+        what: "a payment behind a silent holder",
         is_silent: true,
+        budget: "100ms",
         waiter: (Form::Message, &[COUNT]),
-        bound: Duration::from_millis(400),
+        bound: Some(Duration::from_millis(400)),
     },
     Trial {
-        what: "a commit behind a busy holder",
+        what: "a change behind a busy holder",
         is_silent: false,
+        budget: "100ms",
         waiter: (Form::Interactive, &[COUNT]),
-        bound: Duration::from_secs(3),
+        bound: Some(Duration::from_secs(3)),
     },
     Trial {
-        what: "the queue behind a busy holder",
+        what: "a lock behind a busy holder",
         is_silent: false,
+        budget: "4s",
         waiter: (Form::Interactive, &[LOCK]),
-        bound: Duration::from_secs(10),
+        bound: Some(Duration::from_secs(4)),
+    },
+    Trial {
+        what: "a payment behind a holder within its budget",
+        is_silent: true,
+        budget: "30s",
+        waiter: (Form::Message, &[COUNT]),
+        bound: None,
     },
 ];
 
@@ -70,11 +82,12 @@ impl Trial {
     async fn run(&self, client: &Client, waiter: &mut Client, count: i64) -> Result<i64> {
         let Client { crowd, runtime, .. } = client;
         let mut holder = client.dialer.connect(runtime, usize::from(client.instance - 1)).await?;
+        holder.run(&format!("SET lock_blocking_budget = '{}'", self.budget), |_| ()).await?;
         holder.run("BEGIN", |_| ()).await?;
         holder.run(LOCK, |_| ()).await?;
         let began = crowd.now();
         let hold = async {
-            while crowd.now() - began < self.bound + OVERSTAY {
+            while crowd.now() - began < self.bound.unwrap_or_default() + OVERSTAY {
                 runtime.sleep(Duration::from_millis(20)).await;
                 if !self.is_silent {
                     holder.run("SELECT FROM audit_held WHERE id = 1", |_| ()).await?;
@@ -89,15 +102,17 @@ impl Trial {
         let wait =
             async { (waiter.attempt(&request, crowd.load.patience).await.0, crowd.now() - began) };
         let (held, (outcome, waited)) = join(hold, wait).await;
-        if crowd.load.is_strict && waited > self.bound + OWN_WORK {
-            let evidence = format!("{} took {waited:.2?}, against {:?}", self.what, self.bound);
+        if let Some(bound) = self.bound.filter(|&it| crowd.load.is_strict && waited > it + OWN_WORK)
+        {
+            let evidence = format!("{} took {waited:.2?}, against {bound:?}", self.what);
             crowd.object(Claim::Prompt, evidence);
         }
         ensure!(outcome == Outcome::Committed, "the waiter got {outcome:?}");
-        ensure!(
-            held.as_ref().err().map(Failure::code).is_none_or(|it| it == Some("40001")),
-            "{held:?}"
-        );
+        let was_overtaken = held.as_ref().is_err_and(|it| it.code() == Some("40001"));
+        if was_overtaken || (self.bound.is_none() && (held.is_err() || waited < OVERSTAY)) {
+            let evidence = format!("{} took {waited:.2?}, and the holder got {held:?}", self.what);
+            crowd.object(Claim::Exclusive, evidence);
+        }
         Ok(i64::from(held.is_ok()) + i64::from(statements.contains(&COUNT)))
     }
 }

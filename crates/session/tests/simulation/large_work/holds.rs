@@ -31,7 +31,7 @@ async fn ledger(cluster: &Cluster<Engine>) -> Connection {
 
 const LONG_READ: &str = "PERFORM count(*) FROM wide WHERE pad = '';";
 const SLEEP_UNDER_HOLDS: &str = "PERFORM pg_sleep(1000) FROM pg_locks
-    WHERE pid = pg_backend_pid() AND locktype = 'relation';";
+    WHERE pid = pg_backend_pid() AND mode = 'ExclusiveLock';";
 
 /// Returns the longest wait of a payment, and how many were made, while `attack` is sent again and again.
 async fn pay_beside(world: &World, attack: &str) -> (Duration, usize) {
@@ -270,7 +270,7 @@ fn a_routine_excuses_neither_a_loop_of_its_calls_nor_what_follows_it() {
     ] {
         simulate(0..1, move |world| async move {
             let (outcome, longest) = beside(&world, SLOW_ROUTINE, statement, &["CALL pay()"]).await;
-            assert_eq!(outcome.err().as_deref(), Some("57P01"), "{statement}");
+            assert_eq!(outcome.err().as_deref(), Some("25P03"), "{statement}");
             assert!(longest < Duration::from_secs(4), "{longest:?}");
         });
     }
@@ -339,7 +339,7 @@ fn a_count_that_rests_on_a_hold_is_checked_once_that_has_been_given_up() {
         locker.run("BEGIN; LOCK wide").await;
         let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
         let summarize = "DO $$ BEGIN
-            PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation';
+            PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'ExclusiveLock';
             IF NOT FOUND AND clock_timestamp() < now() + '1 s' THEN CALL freeze_accounts(); END IF;
             CALL remark(); PERFORM FROM wide WHERE id = 1;
             PERFORM FROM accounts WHERE id = 1 FOR SHARE;

@@ -14,6 +14,7 @@ fn a_loop_of_updates_is_watched_only_so_far() {
         a.run("CREATE TABLE days (); CREATE TABLE t (id int PRIMARY KEY, n int, done bool)").await;
         a.run(&format!("CREATE INDEX ON t (n); {}", fill("t", "g, g", 1, 200))).await;
         let update = "FOR i IN 1..200 LOOP UPDATE t SET done = true WHERE n = i; END LOOP";
+        a.run("SET defer_updates = on").await;
         a.run(&format!("BEGIN; LOCK days; DO 'BEGIN {update}; END'")).await;
         b.run("INSERT INTO t VALUES (0, 199)").await;
         a.run("COMMIT").await;

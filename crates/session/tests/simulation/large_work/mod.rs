@@ -23,7 +23,7 @@ use conclave_simulator::World;
 use crate::{Cluster, Engine, Router, small_settings, testing};
 
 /// Two instances that can make patches, one of which has become the hub.
-async fn start(world: &World) -> Cluster<Engine> {
+pub async fn start(world: &World) -> Cluster<Engine> {
     start_with(world, small_settings(), conclave_transaction::Settings::small()).await
 }
 

@@ -47,7 +47,10 @@ fn a_slow_transaction_commits_whatever_it_does_on_the_way() {
 
 #[test]
 fn all_runs_of_a_statement_share_its_timeout() {
-    for work in [PAY, "LOCK latest_rows; SELECT count(*) FROM busy"] {
+    for work in [
+        "INSERT INTO busy SELECT 2, n FROM busy WHERE id = 1",
+        "LOCK latest_rows; SELECT count(*) FROM busy",
+    ] {
         simulate(0..1, move |world| async move {
             let own = format!(
                 "CREATE TABLE latest_rows (); CREATE OR REPLACE VIEW latest AS SELECT 2 n;

@@ -37,18 +37,19 @@ fn an_idle_hub_judges_a_batch_by_the_last_patch() {
 fn a_batch_whose_table_is_truncated_runs_again_at_once() {
     simulate(0..2, |world| async move {
         let cluster = start(&world).await;
-        connect(&cluster, 1).await.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        let tables = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY)";
+        connect(&cluster, 1).await.run(tables).await;
         for node in [1, 2] {
             let (mut own, mut other) = (connect(&cluster, node).await, connect(&cluster, 1).await);
             own.run(&format!(
-                "BEGIN; {}",
+                "BEGIN; SAVEPOINT s; {} ROLLBACK TO s; INSERT INTO u VALUES ({node})",
                 fill("t", "g", node as i32 * 100, node as i32 * 100 + 29)
             ))
             .await;
             other.run("TRUNCATE t").await;
             world.sleep(Duration::from_secs(3)).await;
             own.run("COMMIT").await;
-            assert_eq!(other.run("SELECT count(*) FROM t").await, "30");
+            assert_eq!(other.run("SELECT count(*) FROM u").await, node.to_string());
         }
     });
 }

@@ -124,6 +124,8 @@ async fn answer(connection: &mut Connection, text: &str) -> String {
 async fn what_was_used_changes(world: World) {
     let [first, change, next, expected] = RELATED[world.seed() as usize % RELATED.len()];
     let (_cluster, mut a, mut b) = start(&world, small_settings()).await;
+    // Otherwise a replay that writes other rows fails, which says less.
+    a.run("SET defer_updates = on").await;
     a.run(&format!("BEGIN; {first}")).await;
     b.run(change).await;
     let read = answer(&mut a, "SELECT 0 FROM accounts WHERE id = 0").await;

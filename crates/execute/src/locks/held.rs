@@ -1,0 +1,151 @@
+//! The locks of one transaction, across its attempts.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use conclave_locks::{Grants, Locker, Release};
+use conclave_transaction::{Claimant, Lock, Notes, SessionId};
+use serde::{Deserialize, Serialize};
+
+use crate::Engine;
+use conclave_plan::memory::Charge;
+use conclave_plan::stop::{Flow, Stop, error};
+
+/// What one real lock takes, in its note, its ledger and its master's table.
+pub(super) const LOCK_BYTES: usize = 512;
+
+#[derive(Default)]
+pub struct TransactionLocks {
+    /// Absent for work that takes no locks, such as a part of a query.
+    session: Option<SessionId>,
+    /// Shared with whoever must keep the locks while a commit is in doubt.
+    locker: Option<Arc<Locker>>,
+    /// On a hub, the number of the origin's locker, to which its own hands what the client is told of.
+    pub principal: Option<u64>,
+    /// Its client knows of some lock.
+    pub are_told: bool,
+    /// Once it may hold a row, it must not rest with it.
+    pub(super) has_asked_for_rows: bool,
+    /// Since answers last left, it has let go in a deadlock.
+    has_yielded: bool,
+    released: Release,
+    pub choices: LockChoices,
+    charge: Charge,
+}
+
+/// What a replay must repeat, although no answer need show it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LockChoices {
+    /// The rows that were free for one that would not wait, each as a statement's number and a hash.
+    taken: BTreeSet<(u32, u64)>,
+    /// The digest of the rows that the answered statements have written, if it covers them all.
+    pub(crate) writes: Option<u64>,
+}
+
+impl LockChoices {
+    fn entry(statement: u32, lock: &Lock) -> (u32, u64) {
+        (statement, rustc_hash::FxBuildHasher.hash_one(lock))
+    }
+
+    pub(super) fn note_taken(&mut self, statement: u32, lock: &Lock) {
+        self.taken.insert(Self::entry(statement, lock));
+    }
+
+    pub(super) fn was_taken(&self, statement: u32, lock: &Lock) -> bool {
+        self.taken.contains(&Self::entry(statement, lock))
+    }
+
+    /// For the choices of an attempt whose answers never left.
+    pub fn forget_after(&mut self, statement: u32) {
+        if self.taken.last().is_some_and(|last| last.0 > statement) {
+            self.taken.split_off(&(statement + 1, 0));
+        }
+    }
+}
+
+impl TransactionLocks {
+    pub fn new(session: SessionId) -> Self {
+        Self { session: Some(session), ..Self::default() }
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.session.expect("only a session's transaction takes locks")
+    }
+
+    pub fn locker(&self) -> Option<&Arc<Locker>> {
+        self.locker.as_ref()
+    }
+
+    pub fn make_locker(&mut self, engine: &Engine) -> &Arc<Locker> {
+        let session = self.session();
+        self.locker.get_or_insert_with(|| Arc::new(engine.locks().for_transaction(session)))
+    }
+
+    pub fn claimant(&self) -> Claimant {
+        let locker = self.locker.as_ref().map(|locker| locker.number());
+        Claimant { session: self.session(), locker, principal: self.principal }
+    }
+
+    pub(super) fn pay_for(&mut self, count: usize, engine: &Engine) -> Flow<()> {
+        self.charge.resize(count * LOCK_BYTES, engine).map_err(|_| {
+            let error = error!(PROGRAM_LIMIT_EXCEEDED, "there is no memory for {count} locks");
+            Stop::Lost(error.with_hint("Lock fewer rows in each transaction, or lock the table."))
+        })
+    }
+
+    pub(super) fn note_release(&mut self, release: Release) {
+        self.released = std::mem::take(&mut self.released).and(release);
+    }
+
+    /// In a cycle of waits, gives up what its client does not know of, if that may help. It must then run again.
+    pub(super) fn yield_untold(&mut self) -> bool {
+        // The cycle may rest on a pass, or on a lock that only a lost attempt has needed.
+        let may_help = |it: &&Arc<Locker>| it.has_untold() && !(self.are_told && self.has_yielded);
+        let Some(locker) = self.locker.as_ref().filter(may_help) else { return false };
+        self.note_release(locker.release_untold());
+        self.has_yielded = true;
+        true
+    }
+
+    /// Gives up what only lost attempts have taken.
+    pub(super) fn release_unnoted(&mut self, notes: &Notes) {
+        if let Some(locker) = self.locker.as_ref().filter(|it| it.has_untold()) {
+            self.note_release(locker.release_unnoted(notes.all()));
+        }
+    }
+
+    /// Keeps just the locks of these notes, which are real, and whose answers are about to leave.
+    pub fn settle(&mut self, notes: &mut Notes) {
+        assert!(notes.are_real(), "invariant 14: an answer leaves under a lock that is only noted");
+        if let Some(locker) = &self.locker {
+            self.note_release(locker.settle(&notes.all()[notes.told..], notes.told == 0));
+        }
+        (notes.told, self.has_yielded) = (notes.len(), false);
+        self.are_told |= !notes.is_empty();
+    }
+
+    /// On a hub that has settled: gives its locks to the origin. Returns nothing if they must be taken again.
+    pub async fn hand_over(&self) -> Option<Grants> {
+        let Some(locker) = &self.locker else { return Some(Grants::default()) };
+        locker.hand_over(self.principal.expect("what stays open has a locker at its origin")).await
+    }
+
+    /// Takes what a hub has handed over. Returns false if some are lost, so that its answers are void.
+    pub fn accept(&mut self, grants: Grants, engine: &Engine) -> bool {
+        self.are_told |= !grants.is_empty();
+        self.make_locker(engine).accept(grants)
+    }
+
+    /// For a transaction that has ended. If its commit is in doubt, they go when that is over.
+    pub fn release_all(&mut self) {
+        if let Some(locker) = self.locker.take().and_then(Arc::into_inner) {
+            self.note_release(locker.release_all());
+        }
+    }
+
+    /// What must have arrived before the client is answered, or it could find a lock taken that it knows to be free.
+    pub fn take_releases(&mut self) -> Release {
+        std::mem::take(&mut self.released)
+    }
+}

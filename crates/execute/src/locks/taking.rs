@@ -1,0 +1,210 @@
+//! Noting locks, making them real, and waiting for them.
+
+use std::pin::pin;
+
+use conclave_locks::{Claim, Locker, Locks, Manner, Refusal, Taken};
+use conclave_profile::Wait;
+use conclave_runtime::Bug;
+use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
+use futures::FutureExt;
+
+use crate::activity::Blockage;
+use crate::executor::{Executor, interruptible};
+use conclave_plan::stop::{Flow, Stop};
+
+/// After so many attempts were lost for a draw under a noted lock, the next takes its locks first.
+const OVERTAKINGS_MAX: u32 = 6;
+
+impl Executor<'_> {
+    #[inline]
+    pub fn note_lock(&mut self, lock: Lock, mode: LockMode) {
+        self.work.transaction.notes_mut().add(Note { lock, mode, tenure: Tenure::Lasting });
+    }
+
+    /// Takes all the locks that have been noted, in their order.
+    #[inline]
+    pub async fn make_locks_real(&mut self) -> Flow<()> {
+        match self.work.transaction.notes().are_real() {
+            true => Ok(()),
+            false => Box::pin(self.take_noted_locks(None)).await.map(drop),
+        }
+    }
+
+    /// The same, with one more after them, which is kept only if it comes to be noted.
+    pub(super) async fn take_noted_locks(&mut self, next: Option<Claim>) -> Flow<Taken> {
+        let claim = |Note { lock, mode, tenure }: &Note| match tenure {
+            Tenure::Lasting => Claim::real(lock.clone(), *mode),
+            _ => Claim::pass(lock.clone(), *mode),
+        };
+        let mut claims = Vec::from_iter(self.work.transaction.notes().pending().map(claim));
+        if !claims.is_empty() {
+            // What was read under them may have been validated before they were held.
+            self.work.transaction.rely_on_reads();
+        }
+        claims.extend(next);
+        let taken = self.take(&claims, false).await?.expect("only a try is refused");
+        if self.work.is_draft() {
+            self.require_latest_rows().await?;
+        }
+        let notes = self.work.transaction.notes_mut();
+        notes.real = notes.len();
+        match self.engine.locks().end_watches(notes) {
+            true => Ok(taken),
+            false => Err(self.work.transaction.note_overtaken().into()),
+        }
+    }
+
+    /// Takes a lock at once, after those that have been noted. Returns nothing if it is taken, unless it `waits`.
+    pub async fn lock_now(
+        &mut self,
+        lock: Lock,
+        mode: LockMode,
+        waits: bool,
+    ) -> Flow<Option<Taken>> {
+        let mut taken = Some(Taken::Before);
+        let is_new = !self.work.answers.is_replaying();
+        if is_new {
+            self.make_locks_real().await?;
+            taken = self.take(&[Claim::real(lock.clone(), mode)], !waits).await?;
+        }
+        if taken.is_some() {
+            self.note_lock(lock, mode);
+        }
+        let notes = self.work.transaction.notes_mut();
+        notes.real = if is_new { notes.len() } else { notes.real };
+        Ok(taken)
+    }
+
+    /// Must follow the last of the new steps. Whatever locks this leaves noted are checked as the transaction ends.
+    #[inline]
+    pub async fn secure_locks(&mut self, stays_open: bool, commits: bool) -> Flow<()> {
+        let work = &mut *self.work;
+        if commits {
+            work.transaction.notes_mut().add_deferred(Tenure::Momentary);
+        }
+        let is_checked =
+            !work.transaction.is_on_snapshot() || (commits && work.is_draft_with_changes());
+        if stays_open || !is_checked { self.make_locks_real().await } else { Ok(()) }
+    }
+
+    /// For a commit that others' locks may be in the way of. Passes keep those out until it is done.
+    pub async fn take_passes(&mut self) -> Flow<()> {
+        self.engine.runtime().probe("sql: a commit queued for passes");
+        let pending = self.work.transaction.notes().pending();
+        let passes = Vec::from_iter(pending.map(|it| Claim::pass(it.lock.clone(), it.mode)));
+        self.take(&passes, false).await.map(drop)
+    }
+
+    /// Must precede each draw from a sequence or the clock, which has to lie within the tenure of the locks so far.
+    #[inline]
+    pub async fn before_draw(&mut self) -> Flow<()> {
+        let (work, engine) = (&mut *self.work, self.engine);
+        work.transaction.notes_mut().add_deferred(Tenure::Lasting);
+        if !Locks::needs_watch(work.transaction.notes_mut())
+            || work.answers.is_replaying()
+            || engine.runtime().planted(Bug::DrawsIgnoreTenures)
+        {
+            return Ok(());
+        }
+        let may_watch = !work.is_interactive
+            && !work.transaction.is_on_snapshot()
+            && work.transaction.times_overtaken() < OVERTAKINGS_MAX;
+        if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
+            Box::pin(self.take_passes()).await?;
+        }
+        if may_watch && engine.locks().watch(self.work.transaction.notes_mut()) {
+            return Ok(());
+        }
+        self.make_locks_real().await
+    }
+
+    /// For the transaction.
+    pub(super) async fn take(&mut self, claims: &[Claim], only_tries: bool) -> Flow<Option<Taken>> {
+        let work = &mut *self.work;
+        if claims.iter().any(Claim::is_real) {
+            work.locks.pay_for(work.transaction.notes().len(), self.engine)?;
+            work.transaction.note_holding();
+            if !work.locks.has_asked_for_rows && self.engine.role().is_some() {
+                Box::pin(self.rest_after_blocking(claims)).await?;
+            }
+        }
+        let work = &mut *self.work;
+        let locker = work.locks.make_locker(self.engine).clone();
+        let may_yield = !work.locks.are_told && work.is_replayable;
+        let manner = Manner { only_tries, may_yield, jumps_queue: false };
+        let outcome = self.ask(&locker, claims, manner).await?;
+        let work = &mut *self.work;
+        if outcome == Err(Refusal::Deadlock) && work.is_replayable && work.locks.yield_untold() {
+            self.engine.runtime().probe("sql: let go of its locks in a deadlock");
+            return Err(Stop::Again);
+        }
+        self.judge_outcome(outcome)
+    }
+
+    pub(super) fn judge_outcome(&self, outcome: Result<Taken, Refusal>) -> Flow<Option<Taken>> {
+        match outcome {
+            Ok(taken) => Ok(Some(taken)),
+            Err(Refusal::Taken) => Ok(None),
+            Err(Refusal::Deadlock) => Err(self.deadlock()),
+            Err(Refusal::Dismissed) => Err(Stop::Dismissed),
+            Err(Refusal::Unavailable) => Err(Error::Unavailable.into()),
+        }
+    }
+
+    pub(super) async fn ask(
+        &mut self,
+        locker: &Locker,
+        claims: &[Claim],
+        manner: Manner,
+    ) -> Flow<Result<Taken, Refusal>> {
+        if let Some(outcome) = locker.take(claims, manner).now_or_never() {
+            return Ok(outcome);
+        }
+        // No page is kept from others meanwhile.
+        self.work.transaction.let_go();
+        let _waiting = self.work.transaction.stopwatch().wait(Wait::RowQueue);
+        let outcome = if self.origin.is_some() {
+            let outcome = Box::pin(self.await_locks(locker, claims, manner)).await;
+            self.work.locks.note_release(locker.withdraw());
+            outcome?
+        } else {
+            let wait =
+                self.engine.runtime().timeout(self.work.patience, locker.take(claims, manner));
+            wait.await.map_err(|_| Stop::Queued)?
+        };
+        if locker.has_waited() {
+            self.work.transaction.note_wait_for_holder();
+        }
+        Ok(outcome.map(|_| Taken::Later))
+    }
+
+    async fn await_locks(
+        &mut self,
+        locker: &Locker,
+        claims: &[Claim],
+        mut manner: Manner,
+    ) -> Flow<Result<Taken, Refusal>> {
+        let (engine, identity) = (self.engine, self.identity()?);
+        let _shown = claims.last().map(|it| identity.activity.wait(Blockage::Lock(it.lock.kind)));
+        let mut wait = self.begin_waiting(None);
+        if manner.only_tries {
+            wait.deadline = None;
+        }
+        let mut is_lost = false;
+        let waiting = async {
+            loop {
+                let (until, taking) = (wait.next_look(self), pin!(locker.take(claims, manner)));
+                if let Some(outcome) = interruptible(engine, identity, Some(until), taking).await {
+                    return if is_lost { Err(Stop::Conflict) } else { Ok(outcome) };
+                }
+                self.check_interrupts()?;
+                if self.is_deadlocked(&mut wait).await? {
+                    return Ok(Err(Refusal::Deadlock));
+                }
+                is_lost |= wait.is_in_cycle() && self.yield_holds();
+                manner.jumps_queue = wait.may_jump_queue;
+            }
+        };
+        identity.deadline.suspended(engine.runtime(), waiting).await
+    }
+}

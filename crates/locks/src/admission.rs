@@ -1,0 +1,167 @@
+//! The check of a commit's notes, and the watch on those under which it has drawn values.
+//!
+//! A transaction that only notes a lock has it for one instant, that of its commit. A value that it drew earlier
+//! would lie outside that tenure: another could take the lock in between, draw a later value and commit first.
+//! So the draw remembers how many opposing locks had ended, and the commit requires that no more have.
+
+use std::sync::Weak;
+
+use conclave_runtime::Bug;
+use conclave_transaction::{
+    Admission, Claimant, LockCheck, LockKind, Note, Notes, Result, SessionId, Tenure, Watch,
+};
+
+use crate::Locks;
+use crate::claim::{Domain, Modes};
+use crate::service::{Shared, State};
+use crate::slots::{Slots, slot_of};
+
+pub(crate) struct Check(pub Weak<Shared>);
+
+/// Only one of those who insert a key commits, and what opposes the weak locks on a table is never just noted.
+fn orders_draws(note: &Note) -> bool {
+    matches!(note.lock.kind, LockKind::Row | LockKind::Advisory)
+}
+
+impl LockCheck for Check {
+    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
+        self.0.upgrade().map_or(Admission::Abandoned, |it| it.admit(claimant, notes))
+    }
+}
+
+impl Shared {
+    fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
+        if !self.masters.is_loaded() {
+            return Admission::Locked;
+        }
+        if claimant.principal.is_none() {
+            let is_vacant = |note: &Note| !self.taken.may_have(Domain::of(&note.lock));
+            if notes.watches.is_empty() && notes.pending().all(is_vacant) {
+                return Admission::Admitted;
+            }
+            let slots = &mut *self.slots.lock();
+            if notes.pending().all(|note| slots.is_surely_free(note)) {
+                return slots.end_notes(notes);
+            }
+        }
+        let state = self.state.lock();
+        let slots = &mut *self.slots.lock();
+        let principal = claimant.principal.map(|number| (claimant.session.origin, number));
+        if principal.is_some_and(|it| state.abandoned.contains(&it)) {
+            return Admission::Abandoned;
+        }
+        if !notes.pending().all(|it| slots.is_surely_free(it) || state.is_free_for(claimant, it))
+            && !self.runtime.planted(Bug::CommitsIgnoreLocks)
+        {
+            return Admission::Locked;
+        }
+        // Whoever commits elsewhere is counted only when its pass is released, which may be after this.
+        let is_passed_elsewhere = |Note { lock, mode, .. }: &Note| {
+            let opponents = Modes::real(*mode).opponents();
+            state.table.rivals(lock, claimant.session, opponents).any(|it| it.keeper != self.me)
+        };
+        match notes.watches.iter().map(|watch| &notes.all()[watch.note]).any(is_passed_elsewhere) {
+            true => Admission::Overtaken,
+            false => slots.end_notes(notes),
+        }
+    }
+}
+
+impl State {
+    fn is_free_for(&self, claimant: Claimant, note @ Note { lock, mode, .. }: &Note) -> bool {
+        let ledger = claimant.locker.and_then(|number| self.ledgers.get(&number));
+        let opponents = Modes::pass(*mode).opponents();
+        ledger.is_some_and(|ledger| ledger.covers(note))
+            || (self.serves(Domain::of(lock))
+                && self.table.rivals(lock, claimant.session, opponents).next().is_none())
+    }
+}
+
+impl Slots {
+    fn is_surely_free(&self, Note { lock, mode, .. }: &Note) -> bool {
+        let domain = self.domains.get(&Domain::of(lock));
+        domain.is_none_or(|it| it.term.is_some() && !self.may_be_opposed(slot_of(lock), *mode))
+    }
+
+    /// How things stand, if its domain is served here.
+    fn watch(&self, position: usize, Note { lock, mode, .. }: &Note) -> Option<Watch> {
+        let term = self.domains.get(&Domain::of(lock))?.term?.0;
+        Some(Watch { note: position, term, endings: self.opposing_endings(slot_of(lock), *mode) })
+    }
+
+    fn is_overtaken(&self, notes: &[Note], watches: &[Watch]) -> bool {
+        let has_moved = |then: &Watch| {
+            let now = self.watch(then.note, &notes[then.note]);
+            now.is_none_or(|now| (now.term, now.endings) != (then.term, then.endings))
+        };
+        watches.iter().any(has_moved)
+    }
+
+    /// Checks and counts in one step.
+    fn end_notes(&mut self, notes: &mut Notes) -> Admission {
+        if self.is_overtaken(notes.all(), &notes.watches) {
+            return Admission::Overtaken;
+        }
+        for Note { lock, mode, .. } in notes.pending().filter(|note| orders_draws(note)) {
+            if self.domains.get(&Domain::of(lock)).is_some_and(|it| it.term.is_some()) {
+                self.count_ending(slot_of(lock), *mode);
+            }
+        }
+        // The commit may yet lack a page and come again, and must not then be overtaken by itself.
+        let mut watches = std::mem::take(&mut notes.watches);
+        for watch in &mut watches {
+            *watch = self.watch(watch.note, &notes.all()[watch.note]).expect("it has not moved");
+        }
+        notes.watches = watches;
+        Admission::Admitted
+    }
+}
+
+impl Locks {
+    /// Whether a draw must first [watch](Self::watch) some of the notes, or have them made real.
+    pub fn needs_watch(notes: &mut Notes) -> bool {
+        notes.drawn_under = notes.drawn_under.max(notes.real);
+        let is_lasting = |note: &Note| orders_draws(note) && note.tenure == Tenure::Lasting;
+        let unseen = &notes.all()[notes.drawn_under..];
+        notes.drawn_under += unseen.iter().take_while(|note| !is_lasting(note)).count();
+        notes.drawn_under < notes.len()
+    }
+
+    /// Whether another session holds one of the noted locks that are mastered here, so that a draw would be in vain.
+    pub fn is_any_held(&self, session: SessionId, notes: &Notes) -> bool {
+        let mut unseen = notes.all()[notes.drawn_under..].iter().filter(|it| orders_draws(it));
+        let slots = self.0.slots.lock();
+        if unseen.clone().all(|note| slots.is_surely_free(note)) {
+            return false;
+        }
+        drop(slots);
+        let table = &self.0.state.lock().table;
+        unseen.any(|it| {
+            table.rivals(&it.lock, session, Modes::pass(it.mode).opponents()).next().is_some()
+        })
+    }
+
+    /// Must precede a draw. Returns false if some lock is not mastered here, so that it has to be made real.
+    pub fn watch(&self, notes: &mut Notes) -> bool {
+        let slots = &mut *self.0.slots.lock();
+        while Self::needs_watch(notes) {
+            let note = &notes.all()[notes.drawn_under];
+            let Some(watch) = slots.watch(notes.drawn_under, note) else { return false };
+            slots.domains.get_mut(&Domain::of(&note.lock)).expect("it is served").is_watched = true;
+            notes.watches.push(watch);
+            notes.drawn_under += 1;
+        }
+        true
+    }
+
+    /// For notes that have been made real. Returns whether nobody has had their locks since the draws.
+    pub fn end_watches(&self, notes: &mut Notes) -> bool {
+        let watches = std::mem::take(&mut notes.watches);
+        watches.is_empty() || !self.0.slots.lock().is_overtaken(notes.all(), &watches)
+    }
+
+    /// Until then no commit with notes is admitted, since any domain may have a master.
+    pub async fn loaded(&self) -> Result<()> {
+        self.0.masters.loaded().await
+    }
+}

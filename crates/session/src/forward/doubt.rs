@@ -1,0 +1,56 @@
+//! Sending a commit to a hub while its session holds locks.
+//!
+//! If no reply comes, or the session ends first, the hub may still commit. Releasing the locks then would let
+//! another session hold them at that commit. So they are kept until the hub has abandoned it, or is evicted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use conclave_execute::work::Work;
+use conclave_execute::{Engine, Identity};
+use conclave_locks::Locker;
+use conclave_runtime::Bug;
+use conclave_transaction::{Error, Result};
+use conclave_types::{Member, codec};
+
+use super::message::Message;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Forwards a request that may commit.
+#[inline]
+pub(super) async fn forward_commit(
+    engine: &Engine,
+    (work, identity): (&mut Work, &Identity),
+    hub: Member,
+    request: &[u8],
+) -> Result<Bytes> {
+    let locker =
+        work.locks.locker().filter(|_| !engine.runtime().planted(Bug::LocksReleasedInDoubt));
+    let mut doubt = scopeguard::guard(locker.cloned(), |locker| {
+        let Some(locker) = locker else { return };
+        // Its client could unlock the session's own locks meanwhile.
+        let of_session = identity.locks.keeper().inspect(|_| identity.canceller.terminate());
+        engine.runtime().spawn(keep_until_abandoned(engine.clone(), hub, locker, of_session));
+    });
+    let reply = engine.router().forward(&mut work.transaction, hub, request).await;
+    doubt.take_if(|_| !matches!(reply, Err(Error::Unknown)));
+    reply
+}
+
+async fn keep_until_abandoned(
+    engine: Engine,
+    hub: Member,
+    locker: Arc<Locker>,
+    _of_session: Option<Arc<Locker>>,
+) {
+    let (database, request) =
+        (engine.database(), codec::encode(&Message::Abandon(locker.number())));
+    while !database.has_evicted(hub)
+        && !database.membership().is_evicted()
+        && engine.router().forward(&mut database.begin(), hub, &request).await.is_err()
+    {
+        engine.runtime().sleep(RETRY_INTERVAL).await;
+    }
+}

@@ -1,0 +1,230 @@
+//! Locks exclude, and order the draws under them, while their masters and holders fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::Bug;
+use conclave_session::Engine;
+use conclave_simulator::{World, catch_bug, simulate};
+use conclave_transaction::testing::Cluster;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+
+use crate::connection::Connection;
+use crate::{connect, start};
+
+/// Stream 0 is guarded by an advisory lock, and the others by their rows. Nothing that is read under a lock
+/// ever changes, so no conflict can stand in for it.
+const SCHEMA: &str = "CREATE TABLE stream (id int PRIMARY KEY); INSERT INTO stream VALUES (1), (2);
+    CREATE TABLE event (id bigserial PRIMARY KEY, stream int);
+    CREATE PROCEDURE guard(s int, is_shared bool) LANGUAGE plpgsql AS $$ BEGIN
+        IF s = 0 AND is_shared THEN PERFORM pg_advisory_xact_lock_shared(0);
+        ELSIF s = 0 THEN PERFORM pg_advisory_xact_lock(0);
+        ELSIF is_shared THEN PERFORM FROM stream WHERE id = s FOR SHARE;
+        ELSE PERFORM FROM stream WHERE id = s FOR UPDATE; END IF; END $$;
+    CREATE PROCEDURE publish(s int, work int) LANGUAGE plpgsql AS $$ BEGIN
+        CALL guard(s, false); INSERT INTO event (stream) VALUES (s);
+        PERFORM count(*) FROM generate_series(1, work); END $$";
+
+/// What a committed transaction's client knows of its lock.
+#[derive(Debug)]
+struct Tenure {
+    stream: u64,
+    is_shared: bool,
+    /// It surely had the lock by the first, and until the second. For a whole transaction those are its
+    /// answer and its request.
+    had_by: Duration,
+    had_until: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    tenures: Vec<Tenure>,
+    /// A stream, and its count and last id at one moment.
+    sights: Vec<(u64, String)>,
+    is_over: bool,
+}
+
+async fn hold(world: &World, client: &mut Connection, stream: u64) -> Result<Tenure, String> {
+    let (is_shared, asked_at) = (world.chance(0.3), world.elapsed());
+    if world.chance(0.5) {
+        let text = match is_shared {
+            true => format!("CALL guard({stream}, true)"),
+            false => format!("CALL publish({stream}, {})", world.choose(&[0, 5000])),
+        };
+        client.query(&text).await?;
+        return Ok(Tenure { stream, is_shared, had_by: world.elapsed(), had_until: asked_at });
+    }
+    client.query(&format!("BEGIN; CALL guard({stream}, {is_shared})")).await?;
+    let had_by = world.elapsed();
+    world.sleep(Duration::from_millis(*world.choose(&[1, 5, 20, 20, 400]))).await;
+    if !is_shared && world.chance(0.7) {
+        client.query(&format!("INSERT INTO event (stream) VALUES ({stream})")).await?;
+    }
+    let had_until = world.elapsed();
+    client.query("COMMIT").await.map(|_| Tenure { stream, is_shared, had_by, had_until })
+}
+
+fn sight_of(stream: u64) -> String {
+    format!("SELECT count(*), coalesce(max(id), 0) FROM event WHERE stream = {stream}")
+}
+
+async fn drive(world: &World, cluster: &Cluster<Engine>, node: u16, record: &Arc<Mutex<Record>>) {
+    for _ in 0..3 {
+        let (mut client, world, record) =
+            (connect(cluster, node).await, world.clone(), record.clone());
+        cluster.next_life(node).await.runtime.spawn(async move {
+            while !record.lock().is_over {
+                let stream = world.random_in(0..3);
+                match hold(&world, &mut client, stream).await {
+                    Ok(tenure) => record.lock().tenures.push(tenure),
+                    Err(state) => {
+                        assert!(["57P03", "08007"].contains(&&*state), "{:?}", client.inbox.tags);
+                        _ = client.query("ROLLBACK").await;
+                    }
+                }
+                if let Ok(mut sight) = client.query(&sight_of(stream)).await {
+                    record.lock().sights.push((stream, sight.remove(0)));
+                }
+                world.sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+}
+
+fn judge_tenures(record: &Record) {
+    for (position, one) in record.tenures.iter().enumerate() {
+        for other in &record.tenures[..position] {
+            let oppose = one.stream == other.stream && !(one.is_shared && other.is_shared);
+            let overlap = one.had_by < other.had_until && other.had_by < one.had_until;
+            assert!(!(oppose && overlap), "two have held one lock: {one:?} and {other:?}");
+        }
+    }
+}
+
+async fn judge_draws(client: &mut Connection, mut record: Record) {
+    record.sights.sort_unstable();
+    record.sights.dedup();
+    for (stream, sight) in record.sights {
+        let until = format!("{} AND id <= {}", sight_of(stream), sight.split_once('|').unwrap().1);
+        assert_eq!(client.run(&until).await, sight, "an earlier id was committed later");
+    }
+}
+
+async fn hold_locks_under_faults(world: World) {
+    let (cluster, record) = (start(&world, 3).await, Arc::<Mutex<Record>>::default());
+    connect(&cluster, 1).await.run(SCHEMA).await;
+    for node in 1..=3 {
+        drive(&world, &cluster, node, &record).await;
+    }
+    for fault in 0..6 {
+        world.sleep(Duration::from_millis(1500)).await;
+        let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+        let node = if world.chance(0.7) { hub } else { *world.choose(&[1, 2, 3]) };
+        match fault % 3 {
+            0 => cluster.node(node).kill(),
+            1 => cluster.node(node).pause(),
+            _ => {
+                let life = cluster.next_life(node).await;
+                let membership = life.layers.database().membership().clone();
+                life.runtime.spawn(async move { _ = membership.drain().await });
+                world.sleep(Duration::from_secs(1)).await;
+                cluster.node(node).kill();
+            }
+        }
+        cluster.members((1..=3).filter(|&other| other != node)).await;
+        if fault % 3 == 1 {
+            cluster.node(node).resume();
+            world.sleep(Duration::from_millis(100)).await;
+            cluster.node(node).kill();
+        }
+        cluster.node(node).restart();
+        cluster.whole().await;
+        drive(&world, &cluster, node, &record).await;
+    }
+    record.lock().is_over = true;
+    world.sleep(Duration::from_secs(5)).await;
+    let (mut client, record) = (connect(&cluster, 1).await, std::mem::take(&mut *record.lock()));
+    assert!(record.tenures.len() > 100, "only {} have committed", record.tenures.len());
+    judge_tenures(&record);
+    client
+        .run("SET lock_timeout = 1000; CALL publish(0, 0); CALL publish(1, 0); CALL publish(2, 0)")
+        .await;
+}
+
+#[test]
+fn holders_never_overlap_under_kills_pauses_drains_and_joins() {
+    let coverage = simulate(0..8, hold_locks_under_faults);
+    coverage.assert_reached(&[
+        "locks: restored a lock from its holder",
+        "sql: a hub handed locks to their origin",
+        "sql: a commit queued for passes",
+    ]);
+}
+
+#[test]
+fn planted_bugs_let_holders_overlap() {
+    for bug in [Bug::NewMasterForgetsLocks, Bug::CommitsIgnoreLocks] {
+        catch_bug(bug, 0..8, hold_locks_under_faults);
+    }
+}
+
+/// A slow publisher draws first, and a quick one comes to its commit first.
+async fn race_whole_publishers(world: World) {
+    let (cluster, record) = (start(&world, 1).await, Mutex::<Record>::default());
+    let mut client = connect(&cluster, 1).await;
+    client.run(SCHEMA).await;
+    for stream in [0, 1, 0, 1, 0, 1] {
+        let publish = async |work| {
+            connect(&cluster, 1).await.run(&format!("CALL publish({stream}, {work})")).await
+        };
+        let look = async |work| {
+            let text =
+                format!("SELECT count(*) FROM generate_series(1, {work}); {}", sight_of(stream));
+            let sight = connect(&cluster, 1).await.query(&text).await.unwrap().remove(1);
+            record.lock().sights.push((stream, sight));
+        };
+        join(join_all([90_000, 0, 60_000].map(publish)), join_all([30_000, 75_000].map(look)))
+            .await;
+    }
+    judge_draws(&mut client, record.into_inner()).await;
+}
+
+#[test]
+fn values_that_are_drawn_under_a_noted_lock_are_in_the_order_of_their_commits() {
+    simulate(0..4, race_whole_publishers)
+        .assert_reached(&["transaction: a draw lay outside its lock's tenure"]);
+    catch_bug(Bug::DrawsIgnoreTenures, 0..4, race_whole_publishers);
+}
+
+/// The holder's session ends while its commit lies on the hub, for want of room in the log.
+async fn leave_a_commit_in_doubt(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, mut holder, _) = crate::remote_sessions::hot_table(&world).await;
+    let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+    let mut next = connect(&cluster, hub).await;
+    holder.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)").await;
+    let pages = cluster.next_life(hub).await.layers.database().forest().pages().clone();
+    let full_log = pages.hold_log();
+    tokio::select! {
+        biased;
+        outcome = holder.query("COMMIT") => panic!("it was not held up: {outcome:?}"),
+        () = world.sleep(Duration::from_millis(100)) => {}
+    }
+    drop(holder);
+    let seen = next.run("SELECT pg_advisory_lock(1); SELECT n FROM t WHERE id = 1").await;
+    drop(full_log);
+    world.sleep(Duration::from_millis(100)).await;
+    assert_eq!(
+        next.run("SELECT; SELECT n FROM t WHERE id = 1").await,
+        seen,
+        "it committed under another"
+    );
+}
+
+#[test]
+fn a_lock_is_kept_until_a_commit_in_doubt_can_no_longer_happen() {
+    simulate(0..3, leave_a_commit_in_doubt)
+        .assert_reached(&["sql: a hub abandoned a commit in doubt"]);
+    catch_bug(Bug::LocksReleasedInDoubt, 0..3, leave_a_commit_in_doubt);
+}

@@ -1,0 +1,262 @@
+//! Locks on rows and keys exclude as PostgreSQL's do, wherever their holders and waiters are connected.
+
+use std::time::Duration;
+
+use conclave_simulator::{World, simulate};
+use futures::future::{join, join_all};
+
+use crate::connection::{Connection, Outcome};
+use crate::{connect, start};
+
+const TABLES: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, code text UNIQUE);
+    INSERT INTO t VALUES (1, 1, 'a'), (2, 9, 'b'), (3, 1, 'c');
+    CREATE TABLE child (id serial PRIMARY KEY, t int REFERENCES t, code text REFERENCES t (code))";
+const FREE: &str = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
+
+/// Runs `case` with each of two clients on the hub and off it. The second gives up a wait after a second.
+fn with_two(
+    case: impl AsyncFn(&World, &mut Connection, &mut Connection) + Copy + Send + Sync + 'static,
+) {
+    for (seed, nodes) in (0..).zip([(1, 1), (1, 2), (2, 1), (2, 2)]) {
+        simulate(seed..seed + 1, move |world| async move {
+            let cluster = crate::large_work::start(&world).await;
+            let (mut a, mut b) =
+                (connect(&cluster, nodes.0).await, connect(&cluster, nodes.1).await);
+            a.run(&format!("{TABLES}; SET lock_blocking_budget = 0")).await;
+            b.run("SET lock_timeout = '1s'").await;
+            case(&world, &mut a, &mut b).await;
+        });
+    }
+}
+
+async fn later(world: &World, millis: u64, client: &mut Connection, text: &str) -> Outcome {
+    world.sleep(Duration::from_millis(millis)).await;
+    client.query(text).await
+}
+
+/// Whether the statement waits, both as a transaction of its own and in a block. It leaves no effect.
+async fn waits(client: &mut Connection, text: &str) -> bool {
+    let mut errors = Vec::new();
+    for text in [format!("BEGIN; {text}; ROLLBACK"), format!("BEGIN; {text}")] {
+        errors.push(client.query(&text).await.err());
+        client.run("ROLLBACK").await;
+    }
+    assert_eq!(errors[0], errors[1], "{text}");
+    if let Some(state) = &errors[0] {
+        assert_eq!([state, &client.refusal(text).await], ["55P03"; 2], "{text}");
+    }
+    errors[0].is_some()
+}
+
+#[test]
+fn modes_conflict_as_in_postgresql() {
+    // From the weakest. Two conflict if their strengths add up to three.
+    const STATEMENTS: [(u8, &str); 10] = [
+        (0, "SELECT FROM t WHERE id = 1 FOR KEY SHARE"),
+        (0, "INSERT INTO child (t) VALUES (1)"),
+        (0, "INSERT INTO child (code) SELECT 'a' FROM generate_series(1, 30)"),
+        (1, "SELECT FROM t WHERE code = 'a' FOR SHARE"),
+        (2, "SELECT FROM t WHERE id < 2 FOR NO KEY UPDATE"),
+        (2, "UPDATE t SET n = n + 1 WHERE id = 1"),
+        (2, "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 0 WHERE false"),
+        (3, "SELECT FROM t, t other WHERE t.id = 1 AND other.id = 3 FOR UPDATE OF t"),
+        (3, "UPDATE t SET code = 'z' WHERE id = 1"),
+        (3, "DELETE FROM t WHERE id = 1"),
+    ];
+    with_two(async |_, a, b| {
+        for (held, hold) in STATEMENTS {
+            a.run(&format!("BEGIN; {hold}")).await;
+            for (wanted, want) in STATEMENTS {
+                assert_eq!(waits(b, want).await, held + wanted >= 3, "{hold}; {want}");
+            }
+            assert!(!waits(b, "DELETE FROM t WHERE id = 3").await, "{hold}");
+            a.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn only_one_client_is_told_that_it_has_inserted_a_key() {
+    with_two(async |world, a, b| {
+        for (row, end, told) in
+            [("4, 0, 'x'", "ROLLBACK", "4"), ("5, 0, 'd'", "ROLLBACK", "5"), ("4", "COMMIT", "")]
+        {
+            let claim = |row| {
+                format!("BEGIN; INSERT INTO t VALUES ({row}) ON CONFLICT DO NOTHING RETURNING id")
+            };
+            assert_eq!(a.run(&claim("4, 0, 'd'")).await, "4");
+            assert!(waits(b, &format!("INSERT INTO t VALUES ({row})")).await);
+            assert_eq!(join(b.run(&claim(row)), later(world, 500, a, end)).await.0, told);
+            b.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_waiter_reads_what_the_holder_has_committed() {
+    with_two(async |world, a, b| {
+        for (n, read) in (2..).zip([
+            "SELECT n FROM t WHERE id = 1 FOR SHARE",
+            "BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE",
+            "BEGIN; SELECT n FROM t ORDER BY code LIMIT 1 FOR UPDATE",
+            "BEGIN; UPDATE t SET n = n WHERE id = 1 RETURNING n",
+        ]) {
+            a.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").await;
+            assert_eq!(join(b.run(read), later(world, 700, a, "COMMIT")).await.0, n.to_string());
+            b.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn just_the_rows_that_are_returned_and_not_rolled_back_are_locked() {
+    with_two(async |_, a, b| {
+        for (hold, free) in [
+            ("DELETE FROM t WHERE id = 2", "1 3"),
+            ("SELECT FROM t ORDER BY n DESC LIMIT 1 FOR UPDATE", "1 3"),
+            ("SELECT FROM t ORDER BY n DESC LIMIT 1 FOR SHARE SKIP LOCKED", "1 3"),
+            ("SELECT FROM t ORDER BY id OFFSET 1 LIMIT 1 FOR UPDATE NOWAIT", "3"),
+            ("SELECT FROM t WHERE id = 1 AND n = 9 FOR UPDATE", "1 2 3"),
+            ("SELECT FROM t JOIN child ON child.t = t.id FOR UPDATE", "1 2 3"),
+            ("UPDATE t SET n = 0 WHERE id = 3; SAVEPOINT s\nDELETE FROM t\nROLLBACK TO s", "1 2"),
+        ] {
+            for text in format!("BEGIN; {hold}").lines() {
+                a.run(text).await;
+            }
+            assert_eq!(b.run(FREE).await, free, "{hold}");
+            a.run("ROLLBACK").await;
+            assert_eq!(b.run(FREE).await, "1 2 3");
+        }
+    });
+}
+
+#[test]
+fn batches_that_skip_locked_rows_share_none_and_survive_new_rows_and_replays() {
+    const TAKE: &str = "BEGIN; SELECT min(id), max(id), count(*) FROM
+        (SELECT id FROM t ORDER BY id LIMIT 500 FOR UPDATE SKIP LOCKED) mine";
+    with_two(async |_, a, b| {
+        a.run("INSERT INTO t SELECT generate_series(4, 800)").await;
+        assert_eq!(a.run(TAKE).await, "1|500|500");
+        assert_eq!(b.run(TAKE).await, "501|800|300");
+        a.run("ROLLBACK; INSERT INTO t VALUES (0), (801); CREATE TABLE causes_a_replay ()").await;
+        b.run("DELETE FROM t WHERE id = 501").await;
+        assert_eq!(a.run(&format!("SELECT count(*) FROM ({FREE}) free")).await, "502");
+        b.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn a_refusal_to_wait_is_repeated_by_a_replay() {
+    with_two(async |_, a, b| {
+        a.run("BEGIN; SELECT FROM t WHERE id = 1 FOR SHARE").await;
+        b.run("BEGIN; SAVEPOINT s").await;
+        assert_eq!(b.refusal("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT").await, "55P03");
+        a.run("COMMIT; CREATE TABLE causes_a_replay ()").await;
+        b.run("ROLLBACK TO s; DELETE FROM t WHERE id = 2; COMMIT").await;
+    });
+}
+
+#[test]
+fn a_deadlock_of_rows_fails_one_unless_it_can_be_undone_unseen() {
+    with_two(async |world, a, b| {
+        let add = |id| format!("UPDATE t SET n = n + 1 WHERE id = {id};");
+        a.run(&format!("BEGIN; {}", add(1))).await;
+        b.run(&format!("BEGIN; {}", add(3))).await;
+        let outcomes = join(a.query(&add(3)), later(world, 100, b, &add(1))).await;
+        assert_eq!(outcomes, (Ok(Vec::new()), Err("40P01".to_owned())));
+        let (whole, last) = (format!("ROLLBACK; {}{}", add(2), add(1)), add(2) + "COMMIT");
+        join(b.run(&whole), later(world, 100, a, &last)).await.1.unwrap();
+        assert_eq!(a.run("SELECT n FROM t ORDER BY id").await, "3 11 2");
+    });
+}
+
+#[test]
+fn a_bulk_change_locks_no_rows_but_waits_for_those_of_others() {
+    with_two(async |world, a, b| {
+        a.run("INSERT INTO t SELECT generate_series(4, 3000), 0").await;
+        for (hold, bulk) in [
+            ("SELECT FROM t WHERE id = 2000 FOR SHARE", "UPDATE t SET n = 7"),
+            ("SELECT FROM t WHERE id = 2000 FOR SHARE", "UPDATE t SET n = 6 WHERE id > 1"),
+            ("SELECT FROM t WHERE id = 2900 FOR KEY SHARE", "DELETE FROM t WHERE id > 2000"),
+            ("INSERT INTO t VALUES (5000)", "INSERT INTO t SELECT generate_series(4000, 7000)"),
+            ("SELECT FROM t WHERE id = 9 FOR UPDATE", "INSERT INTO child (t) SELECT id FROM t"),
+        ] {
+            a.run(&format!("BEGIN; {hold}")).await;
+            assert_eq!(b.refusal(bulk).await, "55P03", "{bulk}");
+            let patient = format!("BEGIN; SET LOCAL lock_timeout = 0; {bulk}; COMMIT");
+            join(b.run(&patient), later(world, 2000, a, "ROLLBACK")).await.1.unwrap();
+        }
+        assert!(world.probe_count("sql: a bulk change met another's lock") >= 4);
+        a.run("BEGIN; UPDATE t SET n = 8 WHERE id > 1").await;
+        assert!(!waits(b, "UPDATE t SET n = 0 WHERE id = 2000").await);
+        a.run("ROLLBACK; BEGIN; UPDATE t SET n = 8 RETURNING 1").await;
+        assert!(waits(b, "UPDATE t SET n = 0 WHERE id = 2000").await);
+    });
+}
+
+#[test]
+fn a_replay_that_would_write_other_rows_than_it_was_answered_for_fails() {
+    with_two(async |_, a, b| {
+        a.run("BEGIN; INSERT INTO t SELECT 4, n FROM t WHERE id = 1").await;
+        b.run("UPDATE t SET n = 5 WHERE id = 1").await;
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+    });
+}
+
+#[test]
+fn a_report_that_gets_a_lock_reads_what_its_last_holder_wrote_unless_it_named_a_level() {
+    with_two(async |_, a, b| {
+        for (level, seen) in [("", "2"), (", ISOLATION LEVEL REPEATABLE READ", "2")] {
+            a.run(&format!("BEGIN READ ONLY{level}; SELECT FROM child")).await;
+            b.run("SELECT pg_advisory_xact_lock(1); UPDATE t SET n = n + 1").await;
+            a.run("SELECT pg_advisory_xact_lock(1)").await;
+            assert_eq!(a.run("SELECT n FROM t WHERE id = 1; COMMIT").await, seen);
+        }
+    });
+}
+
+#[test]
+fn open_writers_can_be_seen() {
+    const WRITERS: &str = "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass
+        AND mode = 'RowExclusiveLock'; SELECT count(backend_xid) FROM pg_stat_activity";
+    with_two(async |_, a, b| {
+        a.run("BEGIN; INSERT INTO t VALUES (4)").await;
+        assert_eq!(b.run(WRITERS).await, "1 1");
+        a.run("COMMIT").await;
+        assert_eq!(b.run(WRITERS).await, "0 0");
+    });
+}
+
+#[test]
+fn a_silent_holder_loses_its_session_once_others_have_waited_thirty_seconds_in_sum() {
+    for (waiters, least, most) in [(200, 250, 500), (16, 1800, 2200), (1, 29_500, 31_000)] {
+        simulate(0..2, move |world| async move {
+            let cluster = start(&world, 2).await;
+            let mut holder = connect(&cluster, *world.choose(&[1, 2])).await;
+            holder.run(TABLES).await;
+            holder.run("BEGIN; UPDATE t SET n = -1000 WHERE id = 1").await;
+            let began = world.elapsed();
+            let pay = async |it: u16| {
+                connect(&cluster, 1 + it % 2)
+                    .await
+                    .run("UPDATE t SET n = n + 1 WHERE id = 1")
+                    .await;
+                (world.elapsed() - began).as_millis()
+            };
+            // As its connection would, it closes once it has been ended.
+            let close = async {
+                let canceller = holder.session.canceller().clone();
+                while canceller.termination().is_none() {
+                    world.sleep(Duration::from_millis(1)).await;
+                }
+                assert_eq!(canceller.termination().unwrap().state.as_str(), "25P03");
+                drop(holder);
+            };
+            let first =
+                join(join_all((0..waiters).map(pay)), close).await.0.into_iter().min().unwrap();
+            assert!((least..most).contains(&first), "{waiters} waited for {first} ms");
+            let sum = connect(&cluster, 1).await.run("SELECT n FROM t WHERE id = 1").await;
+            assert_eq!(sum, (1 + waiters).to_string());
+        });
+    }
+}

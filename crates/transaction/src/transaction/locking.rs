@@ -1,0 +1,89 @@
+//! A transaction's noted locks, and what it must know of the real ones that the layer above takes for it.
+
+use super::Transaction;
+use crate::{Claimant, Error, Notes, ReadMark};
+
+/// While a contended row is held, its holder's next statement should not wait behind those of others.
+const ALERT_THREADS: usize = 3;
+
+/// What outlasts an attempt.
+#[derive(Default)]
+pub(crate) struct Locking {
+    pub holds_locks: bool,
+    has_waited: bool,
+    times_overtaken: u32,
+}
+
+impl Transaction {
+    #[inline]
+    pub fn notes(&self) -> &Notes {
+        &self.attempt.proposal.locks
+    }
+
+    #[inline]
+    pub fn notes_mut(&mut self) -> &mut Notes {
+        &mut self.attempt.proposal.locks
+    }
+
+    /// While there is a claimant, a commit or a confirmation fails with `Locked` if another may hold a noted lock.
+    #[inline]
+    pub fn check_notes_for(&mut self, claimant: Option<Claimant>) {
+        if claimant.is_some() && !self.notes().are_real() {
+            assert!(
+                !self.is_on_snapshot(),
+                "invariant 1: a snapshot has no instant to check notes at"
+            );
+            self.attempt.unconfirmed = true;
+        }
+        self.notes_mut().claimant = claimant;
+    }
+
+    /// Must precede taking a real lock. Its answers then set the pace for others, so they wait for no more than they must.
+    pub fn note_holding(&mut self) {
+        let shared = &self.database.0;
+        self.locking.holds_locks = true;
+        shared.committing.last_writes.keep_for_a_while(&shared.pages);
+        self.standing.note_time(shared.runtime.now());
+    }
+
+    /// Must follow a wait for a lock's holder. That time was not lost to conflicts.
+    pub fn note_wait_for_holder(&mut self) {
+        (self.locking.has_waited, self.conflicting_since) = (true, None);
+    }
+
+    /// Whether it has had to wait for a lock, so that others are probably waiting for it in turn.
+    pub fn is_awaited(&self) -> bool {
+        self.locking.has_waited
+    }
+
+    pub(crate) fn note_activity(&mut self) {
+        if self.is_awaited() {
+            self.database.0.runtime.stay_alert(ALERT_THREADS);
+        }
+    }
+
+    /// For an attempt that has drawn a value under a noted lock, which another has had since.
+    pub fn note_overtaken(&mut self) -> Error {
+        self.database.0.runtime.probe("transaction: a draw lay outside its lock's tenure");
+        self.locking.times_overtaken += 1;
+        Error::Conflict
+    }
+
+    pub fn times_overtaken(&self) -> u32 {
+        self.locking.times_overtaken
+    }
+
+    /// Has `action` done once this attempt's writes are durable, and only then.
+    pub fn when_durable(&mut self, action: impl FnOnce() + Send + Sync + 'static) {
+        self.attempt.proposal.when_durable = Some(Box::new(action));
+    }
+
+    pub fn mark_reads(&self) -> ReadMark {
+        self.attempt.proposal.reads.mark()
+    }
+
+    /// For reads on which nothing rests: neither an answer, nor a write. They need not stand at the commit.
+    pub fn forget_reads_since(&mut self, mark: ReadMark) {
+        self.attempt.proposal.reads.truncate(mark);
+    }
+}
