@@ -29,8 +29,9 @@ The saving keeps redo that was cut readable for longer instead.
 
 ## What failed
 
-All three were in the search, and were found by the simulator.
+All were in the search. The simulator found the first three, and reading the code the last.
 
 - It took a later lap of the same log for "overwritten", though the position was in that lap.
 - It passed over a stretch because a disk that had just returned showed an earlier lap there. A stale copy may now only raise the lower bound.
 - A probe beyond the log's end waited for every disk, and so for one that stood still. A majority's "nothing" is now enough, since it is only a hint.
+- In a full ring, a first block that was lost on every copy passed for overwritten, which recovery takes for a log that has been retired. The directory now decides which it is.

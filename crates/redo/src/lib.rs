@@ -319,13 +319,19 @@ impl Redo {
     /// Reads one chunk of any member's log. Many chunks may be read at once, by different members.
     pub async fn read(&self, chunk: Chunk) -> Result<Records, Error> {
         let member = chunk.member();
-        match self.read_once_or_twice(chunk).await {
-            // The log may have been retired meanwhile, and its ring discarded.
-            Err(Error::Corrupt { .. } | Error::Storage(_)) if self.is_retired(member).await => {
-                Err(Error::Cut)
-            }
-            outcome => outcome,
-        }
+        let error = match self.read_once_or_twice(chunk).await {
+            Err(error) if self.0.membership.view().has_evicted(member) => error,
+            outcome => return outcome,
+        };
+        // A search cannot tell a block that is lost from one that is overwritten, but the directory can.
+        Err(match self.sealed_logs().await?.into_iter().find(|log| log.member == member) {
+            None => Error::Cut,
+            Some(log) if error == Error::Cut && chunk.start() >= log.start => Error::Corrupt {
+                node: member.node,
+                detail: format!("a block after position {} is sound on no copy", chunk.start()),
+            },
+            Some(_) => error,
+        })
     }
 
     /// A search that knows no end of the log can be misled by the node's next log.
@@ -348,11 +354,6 @@ impl Redo {
             }
             outcome => outcome,
         }
-    }
-
-    async fn is_retired(&self, member: Member) -> bool {
-        self.0.membership.view().has_evicted(member)
-            && self.sealed_logs().await.is_ok_and(|logs| logs.iter().all(|it| it.member != member))
     }
 
     /// Takes over the space of this node's earlier logs as they are retired.

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use crate::directory::Sealed;
 use crate::frame::{FRAME_BLOCKS_MAX, Frame};
 use crate::quorum::Seating;
-use crate::register::{Cut, CutMark};
+use crate::register::{Cut, CutMark, Version};
 use crate::ring::Ring;
 use crate::space::Space;
 use crate::tail::{Tail, blocks_for};
@@ -117,7 +117,9 @@ impl Log {
         let (first, quorum) = (opening.boundary.block, ring.quorum()?);
         assert!(quorum.seating() >= opening.seating, "redo invariant 3: a writer's view goes back");
         let me = membership.me();
-        let mark = CutMark { incarnation: me.incarnation, cut: opening, ..CutMark::default() };
+        // The first write was that of the ring's maker, perhaps in this very epoch.
+        let version = Version { seating: opening.seating, writes: 1 };
+        let mark = CutMark { version, incarnation: me.incarnation, cut: opening };
         let log = Arc::new(Self {
             runtime: ring.runtime.clone(),
             me,

@@ -25,6 +25,10 @@ impl Chunk {
         self.span.member
     }
 
+    pub(crate) fn start(&self) -> Lsn {
+        self.from
+    }
+
     /// Where the next chunk begins.
     pub fn end(&self) -> Lsn {
         self.to

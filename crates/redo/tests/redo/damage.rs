@@ -1,11 +1,12 @@
 //! Blocks that rot or tear.
 
+use conclave_redo::Error;
 use conclave_runtime::Watched;
 use conclave_simulator::{DeviceFailure, DeviceSpeed, Outcome, Probe, World, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
 
 use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, Scene, ZEROS};
-use crate::{SECOND, commit, restart};
+use crate::{SECOND, commit, read_all, restart};
 
 const RECORDS: usize = 40;
 
@@ -45,7 +46,7 @@ fn one_sound_copy_of_each_block_is_enough() {
         let (scene, blocks) = filled(&world).await;
         spoil_all_copies_but_one(&scene, &blocks);
         let redo = scene.writer().await;
-        assert!(crate::read_all(&redo, redo.span(), BLOCK_SIZE).await.unwrap() == scene.written);
+        assert!(read_all(&redo, redo.span(), BLOCK_SIZE).await.unwrap() == scene.written);
         scene.kill_writer().await;
         scene.expect(Outcome::Whole).await;
     });
@@ -73,7 +74,22 @@ fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
         let victim = blocks[world.seed() as usize % RECORDS];
         scene.disks().into_iter().for_each(|disk| spoil(&scene, disk, victim));
         scene.kill_writer().await;
-        assert!(matches!(scene.recover().await, Some(Err(conclave_redo::Error::Corrupt { .. }))));
+        assert!(matches!(scene.recover().await, Some(Err(Error::Corrupt { .. }))));
+    });
+}
+
+/// Recovery takes a dead log that has been cut for one that has been retired, and reads on.
+#[test]
+fn nor_does_it_pass_for_a_cut_after_the_log_has_lapped_its_ring() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::with(&world, 3, u16::MAX, 48 * BLOCK_SIZE as u64).await;
+        fill(&mut scene).await;
+        scene.cut().await;
+        let blocks = fill(&mut scene).await;
+        scene.kill_writer().await;
+        scene.disks().into_iter().for_each(|disk| spoil(&scene, disk, blocks[0]));
+        let found = scene.recover().await;
+        assert!(matches!(found, Some(Err(Error::Corrupt { .. }))), "{found:?}");
     });
 }
 

@@ -27,7 +27,19 @@ fn a_dropped_commit_is_recovered_beside_a_rotten_copy_while_a_third_is_away() {
 }
 
 #[test]
-fn on_three_seats_that_waits_for_the_third_and_is_then_an_error_until_it_is_given_up() {
+fn so_it_is_in_two_failure_groups_while_none_is_away() {
+    simulate(0..8, |world| async move {
+        let mut scene = Scene::with(&world, [3, 5][world.seed() as usize % 2], 2, 1 << 20).await;
+        let last = scene.commit(b"a payment").await;
+        scene.drop_write(1, last);
+        scene.cluster.drive(2).corrupt(scene.offset(2, last));
+        scene.kill_writer().await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
+#[test]
+fn on_three_seats_it_waits_for_a_third_that_is_away_and_is_then_an_error_until_it_is_given_up() {
     holds_unless(&[Bug::SealerTrustsEveryDisk, Bug::DamageDenies], |world| async move {
         let mut scene = Scene::set(&world, 3).await;
         scene.stop(&[3]).await;
