@@ -90,7 +90,7 @@ impl Compactor {
         let database = self.database();
         let has_growth = !report.growth.is_empty() || !report.handed_over.is_empty();
         let has_news = has_growth || !report.clutter.is_empty() || report.misses > 0;
-        if !has_news && !database.is_slowing_large_commits() && !database.has_runs() {
+        if !has_news && !database.meters().growth.is_too_fast() && !database.has_runs() {
             return None;
         }
         let call = self.membership().mesh().call(hub, Channel::Growth, &codec::encode(&report));

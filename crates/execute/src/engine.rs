@@ -72,8 +72,6 @@ pub struct Settings {
     pub excused_hold_limit: Duration,
     /// How long a hub keeps another instance's idle transaction.
     pub remote_idle_limit: Duration,
-    /// How often a hub tells an origin that its transaction is still waiting for its turn.
-    pub queued_report_interval: Duration,
     /// The same for one that waits for a lock, whose origin then heeds a cancellation and looks for a deadlock.
     pub lock_report_interval: Duration,
     /// How long a short request may take. It must outlast the limits of the waits below, which can
@@ -106,7 +104,6 @@ impl Default for Settings {
             lent_hold_limit: Duration::from_secs(2),
             excused_hold_limit: Duration::from_secs(30),
             remote_idle_limit: Duration::from_secs(600),
-            queued_report_interval: Duration::from_secs(2),
             lock_report_interval: Duration::from_millis(300),
             request_limit: Duration::from_secs(9),
         }

@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `placement` | who is the hub, who is next, and which transactions go there |
 //! | `forward` | sending a transaction, running it in its turn, and learning its outcome |
+//! | `proposal` | sending only its reads and writes |
 //!
 //! # Invariants
 //!
@@ -27,13 +28,17 @@
 //! 5. **Nothing commits for an instance whose failure has been recovered from.** The hub looks at its
 //!    view under the commit's latches, and every recovery waits for the hub to have that view.
 
+#![recursion_limit = "256"] // Proving that a commit is `Send` goes through every layer below.
+
 mod forward;
 mod placement;
+mod proposal;
 mod router;
 mod settings;
 #[cfg(feature = "testing")]
 mod testing;
 
 pub use forward::{Forwarded, Pressure, RequestId};
+pub use proposal::{Proposed, ProposedLocks, Verdict};
 pub use router::{Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

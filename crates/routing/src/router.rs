@@ -9,9 +9,10 @@ use conclave_types::Member;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::forward::Forwarder;
 use crate::forward::replies::Replies;
+use crate::forward::{Forwarder, Kind};
 use crate::placement::Placement;
+use crate::proposal::ProposalQueue;
 use crate::{Forwarded, Pressure, RequestId, Settings};
 
 /// A reader with a longer reply waits with it, and so stays within the limits on its memory.
@@ -25,6 +26,7 @@ pub struct Router {
     placement: Arc<Placement>,
     forwarder: Arc<Forwarder>,
     replies: Arc<Replies>,
+    pub(crate) proposals: Arc<ProposalQueue>,
 }
 
 /// Counts since this incarnation began, and the present placement.
@@ -55,6 +57,8 @@ impl Router {
         Self {
             database: database.clone(),
             profiler: profiler.clone(),
+            proposals: ProposalQueue::new(database.runtime(), settings.queued_report_interval)
+                .into(),
             placement: Placement::start(database, &forwarder, settings),
             replies: Replies::start(database, &forwarder),
             forwarder,
@@ -96,9 +100,15 @@ impl Router {
         self.placement.hub().into_iter().collect()
     }
 
-    /// The hub, if it is another instance.
-    pub fn other_hub(&self) -> Option<Member> {
-        self.placement.hub().filter(|&hub| hub != self.database.me())
+    /// The same for the first row of `access_set`, or else for the catalog.
+    pub fn other_owner_of(&self, access_set: &AccessSet) -> Option<Member> {
+        let (tree, key) = access_set.first_row().unwrap_or((TreeId::ROOT, &[]));
+        self.other_owner(tree, key)
+    }
+
+    /// The other instance that has taken over the rows of `member`.
+    pub fn heir_of(&self, member: Member) -> Option<Member> {
+        self.placement.hub().filter(|&heir| heir != member && heir != self.database.me())
     }
 
     /// Whether `member` is about to leave, so that work which it began had better go on elsewhere.
@@ -144,15 +154,25 @@ impl Router {
     /// Has `hub` run `request` in the transaction's place, and returns its handler's reply.
     /// `Conflict` means that the hub died and the request surely had no effect: route it again.
     /// `Fatal` means the same, but that it died of this request.
-    pub async fn forward(
+    pub fn forward(
         &self,
         transaction: &mut Transaction,
         hub: Member,
         request: &[u8],
+    ) -> impl Future<Output = Result<Bytes>> {
+        self.send(transaction, hub, Kind::Work, request)
+    }
+
+    pub(crate) async fn send(
+        &self,
+        transaction: &mut Transaction,
+        hub: Member,
+        kind: Kind,
+        request: &[u8],
     ) -> Result<Bytes> {
         let weight = transaction.stopwatch().weight();
         let waiting = transaction.stopwatch().wait(Wait::Forwarding);
-        let answer = self.forwarder.send(hub, request, weight);
+        let answer = self.forwarder.send(hub, kind, request, weight);
         transaction.abandon_prefetch();
         let reply = answer?.await.unwrap_or(Err(Error::Unknown));
         if weight > 0 && self.database.has_evicted(hub) {
@@ -169,7 +189,17 @@ impl Router {
         &self,
         handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
     ) {
-        self.forwarder.serve(handler);
+        let router = self.clone();
+        self.forwarder.serve(move |forwarded| match forwarded.kind {
+            Kind::Work => handler(forwarded),
+            // In a task of its own, so that the small transactions of this worker do not wait for it.
+            Kind::Proposal => {
+                let Forwarded { id, request, .. } = forwarded;
+                let taking = id.answer_for(router.clone().take_proposal(id, request));
+                let task = router.database.runtime().spawn_owned(taking);
+                Box::pin(async { task.await.ok().flatten() })
+            }
+        });
     }
 
     pub fn begin_forwarded(&self, id: RequestId) -> Transaction {

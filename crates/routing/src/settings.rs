@@ -16,6 +16,8 @@ pub struct Settings {
     /// How long a transaction waits for its leaves before it asks again where it should run. Until
     /// then it may be taking them from the hub.
     pub first_recheck: Duration,
+    /// How long a proposal waits in a queue that moves before its origin is told so.
+    pub queued_report_interval: Duration,
     /// A tree, or a leaf, that is written less often than this is cold.
     pub hot_writes_per_second: u32,
 }
@@ -38,6 +40,7 @@ impl Default for Settings {
             second_standby_rate_max: None,
             placement_interval: Duration::from_millis(250),
             first_recheck: Duration::from_millis(2),
+            queued_report_interval: Duration::from_secs(2),
             hot_writes_per_second: 25,
         }
     }

@@ -133,7 +133,7 @@ impl Script {
             let on_a_whim = || {
                 engine
                     .router()
-                    .other_hub()
+                    .other_owner_of(access_set)
                     .filter(|_| engine.runtime().buggify("sql: go to the hub for no reason"))
             };
             let Some(hub) = there.or(routed).or_else(on_a_whim) else {

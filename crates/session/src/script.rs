@@ -189,7 +189,9 @@ impl Script {
             engine.runtime().hurry();
         }
         let may_go_remote = match self.site {
-            Site::Local(_) => self.work.is_interactive && engine.router().other_hub().is_some(),
+            Site::Local(_) => {
+                self.work.is_interactive && engine.router().other_owner_of(access_set).is_some()
+            }
             Site::Remote(_) => true,
             Site::Pinned(_) | Site::Forwarded(_) => false,
         };
@@ -681,7 +683,7 @@ impl Script {
             self.begin_commit();
         }
         let (work, commits) = (&mut self.work, ending == Ending::Committed);
-        if let Some(identity) = identity.filter(|_| work.transaction.is_batch())
+        if let Some(identity) = identity.filter(|_| work.transaction.row_of_batch().is_some())
             && Box::pin(send_batch(engine, work, identity, commits)).await?
         {
             if ending == Ending::Stays {

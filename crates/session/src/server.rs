@@ -7,24 +7,20 @@ use conclave_execute::{Engine, Settings, WeakEngine};
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
 
-use crate::forward::{BatchTurns, serve};
+use crate::forward::serve;
 use crate::remote::HostedSessions;
 use crate::sweeper::sweep_temporary_schemas;
 
 pub(super) struct Server {
     pub engine: WeakEngine,
     pub hosted_sessions: HostedSessions,
-    pub batch_turns: BatchTurns,
 }
 
 /// Starts an incarnation's SQL layer, which also serves the transactions that other instances forward.
 pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Engine {
     let engine = Engine::new(runtime.clone(), router, settings);
-    let server = Arc::new(Server {
-        engine: engine.downgrade(),
-        hosted_sessions: HostedSessions::default(),
-        batch_turns: BatchTurns::new(runtime.parallelism().div_ceil(2).max(2)),
-    });
+    let server =
+        Arc::new(Server { engine: engine.downgrade(), hosted_sessions: HostedSessions::default() });
     runtime.spawn(sweep_temporary_schemas(
         runtime.clone(),
         engine.tenancies().clone(),

@@ -64,6 +64,10 @@ impl Touch {
 }
 
 impl AccessSet {
+    pub fn first_row(&self) -> Option<(TreeId, &[u8])> {
+        self.touches().next().map(|touch| (touch.tree, &touch.key[..]))
+    }
+
     pub fn clear(&mut self) {
         self.touches.clear();
     }

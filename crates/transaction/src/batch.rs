@@ -81,19 +81,23 @@ impl Transaction {
         self.account_for_memory().map(|()| guess)
     }
 
-    /// Whether another member had better confirm or commit it, and can.
-    pub fn is_batch(&self) -> bool {
-        let attempt = &self.attempt;
-        let changes_trees =
-            !attempt.proposal.attached.is_empty() || attempt.proposal.dropped_a_tree;
-        !attempt.proposal.assumptions.is_empty()
-            && !attempt.proposal.reads.has_ranges()
-            && !changes_trees
+    /// One of its rows, if their owner had better confirm or commit it, and can. Forwarded work is never
+    /// sent on: its origin looks for the outcome in this member's log alone.
+    pub fn row_of_batch(&self) -> Option<(TreeId, &[u8])> {
+        let proposal = &self.attempt.proposal;
+        let assumption = proposal.assumptions.first()?;
+        let changes_trees = !proposal.attached.is_empty() || proposal.dropped_a_tree;
+        // Only this member can tell whether a draw lies within the tenure of its locks.
+        let can_leave = proposal.locks.watches.is_empty()
+            && self.origin.is_none()
+            && !proposal.reads.has_ranges()
+            && !changes_trees;
+        can_leave.then_some((assumption.tree, &assumption.key[..]))
     }
 
     /// Appends a batch's reads for [`Self::import`], and its writes if it is to be committed.
     pub async fn export(&mut self, with_writes: bool, output: &mut Vec<u8>) -> Result<()> {
-        assert!(self.is_batch(), "invariant 1: a scan cannot be exported");
+        assert!(self.row_of_batch().is_some(), "invariant 1: a scan cannot be exported");
         self.require_premise()?;
         self.let_go();
         self.ask_runs().await?;

@@ -12,7 +12,7 @@ use conclave_tree::Forest;
 use conclave_types::Member;
 
 use crate::clutter::ClutterMeter;
-use crate::commit::{Commit, Committer, Committing};
+use crate::commit::{Committer, Committing};
 use crate::fresh::FreshTrees;
 use crate::growth::GrowthMeter;
 use crate::lookups::LookupMeter;
@@ -159,19 +159,6 @@ impl Database {
 
     pub fn committer(&self) -> Committer<'_> {
         Committer(self)
-    }
-
-    /// See [`Committer::release`].
-    pub async fn release(&self, commit: Commit) -> Result<()> {
-        self.committer().release(commit).await
-    }
-
-    pub fn slow_large_commits(&self, is_too_fast: bool) {
-        self.0.meters.growth.set_too_fast(is_too_fast);
-    }
-
-    pub fn is_slowing_large_commits(&self) -> bool {
-        self.0.meters.growth.is_too_fast()
     }
 
     pub fn meters(&self) -> &Meters {

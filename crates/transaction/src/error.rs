@@ -3,7 +3,7 @@
 use crate::KEY_LENGTH_MAX;
 
 /// Every error but [`Error::Unknown`] means that the transaction had no effect.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {
     /// The instance that ran it for another has stopped because of it. It had no effect.
     #[error("the transaction met a bug, which stopped the instance that ran it")]

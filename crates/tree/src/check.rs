@@ -462,7 +462,7 @@ mod tests {
             // Splits reach their parents a little later.
             world.sleep(std::time::Duration::from_secs(1)).await;
             assert_eq!(forest.check_all().await.unwrap().problems, Vec::<String>::new());
-            let leaf = Node::new(forest.borrow_page(tree.root).await.unwrap().body()).child(1);
+            let leaf = Node::new(forest.borrow_page(tree.root).await.unwrap().body()).child(0);
             let (mut claim, pages) = (forest.claim(), [SPACE_PAGE, leaf]);
             let freeing = forest.rewrite(&mut claim, &pages, |latches, changes| {
                 let mut space = Space::of(latches.body(SPACE_PAGE));

@@ -261,7 +261,7 @@ impl Changer<'_, '_> {
             }
         }
         for commit in commits {
-            database.unless_blocked(database.release(commit)).await?;
+            database.unless_blocked(database.committer().release(commit)).await?;
         }
         Ok(refused)
     }

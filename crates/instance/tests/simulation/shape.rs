@@ -155,7 +155,7 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
     let sql = &mut settings.sql;
     sql.remote_idle_limit = remote_idle_limit;
     sql.lock_report_interval = lock_report_interval;
-    sql.queued_report_interval = remote_idle_limit / 5;
+    settings.routing.queued_report_interval = remote_idle_limit / 5;
     sql.load_threshold_bytes = *world.choose(&[4, 8192]) * KIB;
     sql.small_table_rows = *world.choose(&[5, 2000]);
     sql.stream_chunk_bytes = *world.choose(&[1, 128]) * KIB;

@@ -50,10 +50,19 @@ impl RequestId {
     }
 }
 
+/// What the bytes of a request are.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// Something for the layer above to run.
+    Work,
+    Proposal,
+}
+
 /// A transaction that another instance has sent here.
 pub struct Forwarded {
     pub origin: Member,
     pub id: RequestId,
+    pub(crate) kind: Kind,
     pub request: Bytes,
     pub arrived_at: Instant,
     /// For [`conclave_transaction::Transaction::time_with`].
@@ -67,6 +76,7 @@ enum Header {
     /// `weight` is that of the origin's stopwatch.
     Request {
         number: u64,
+        kind: Kind,
         weight: u32,
         clock: Reading,
     },
@@ -144,6 +154,7 @@ impl Forwarder {
     pub fn send(
         &self,
         hub: Member,
+        kind: Kind,
         request: &[u8],
         weight: u32,
     ) -> Result<oneshot::Receiver<Result<Bytes>>> {
@@ -170,7 +181,8 @@ impl Forwarder {
             number
         };
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            let header = Header::Request { number, weight, clock: self.pages.clock().reading() };
+            let header =
+                Header::Request { number, kind, weight, clock: self.pages.clock().reading() };
             codec::encode_into(&header, buffer);
             buffer.extend_from_slice(request);
         });
@@ -232,13 +244,20 @@ impl Forwarder {
                     let entry = forwarder.state.lock().unanswered.remove(&number);
                     drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
                 }
-                (Header::Request { number, weight, clock }, request) => {
+                (Header::Request { number, kind, weight, clock }, request) => {
                     forwarder.observe(clock);
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
                     let (origin, arrived_at) = (from, forwarder.runtime.now());
-                    forwarder.enqueue(Forwarded { origin, id, request, arrived_at, stopwatch });
+                    forwarder.enqueue(Forwarded {
+                        origin,
+                        id,
+                        kind,
+                        request,
+                        arrived_at,
+                        stopwatch,
+                    });
                 }
             }
         });

@@ -3,6 +3,7 @@
 //! If no reply comes, or the session ends first, the hub may still commit. Releasing the locks then would let
 //! another session hold them at that commit. So they are kept until the hub has abandoned it, or is evicted.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,15 +27,26 @@ pub(super) async fn forward_commit(
     hub: Member,
     request: &[u8],
 ) -> Result<Bytes> {
-    let locker =
-        work.locks.locker().filter(|_| !engine.runtime().planted(Bug::LocksReleasedInDoubt));
+    let forward = pin!(engine.router().forward(&mut work.transaction, hub, request));
+    keeping_locks(engine, (work.locks.locker(), identity), hub, forward).await
+}
+
+/// Awaits the `reply` to anything that `hub` may commit.
+#[inline]
+pub(super) async fn keeping_locks<T>(
+    engine: &Engine,
+    (locker, identity): (Option<&Arc<Locker>>, &Identity),
+    hub: Member,
+    reply: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let locker = locker.filter(|_| !engine.runtime().planted(Bug::LocksReleasedInDoubt));
     let mut doubt = scopeguard::guard(locker.cloned(), |locker| {
         let Some(locker) = locker else { return };
         // Its client could unlock the session's own locks meanwhile.
         let of_session = identity.locks.keeper().inspect(|_| identity.canceller.terminate());
         engine.runtime().spawn(keep_until_abandoned(engine.clone(), hub, locker, of_session));
     });
-    let reply = engine.router().forward(&mut work.transaction, hub, request).await;
+    let reply = reply.await;
     doubt.take_if(|_| !matches!(reply, Err(Error::Unknown)));
     reply
 }

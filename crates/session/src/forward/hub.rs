@@ -29,7 +29,7 @@ use crate::step::{Arguments, Prepared, Run, Step};
 
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
 /// origin finds the outcome in its log.
-pub(super) const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
 /// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
 /// the origin would only double its client's wait.
 const BLOCKED_AFTER: Duration = Duration::from_secs(5);
@@ -64,16 +64,6 @@ fn answered(work: &Work) -> Vec<u8> {
     reply
 }
 
-/// In a task of its own, so that the small transactions of this worker do not wait for it.
-async fn serve_batch(
-    server: Arc<Server>,
-    engine: Engine,
-    Forwarded { id, request, .. }: &Forwarded,
-) -> Option<Vec<u8>> {
-    let serving = super::batch::serve(server, engine.clone(), *id, request.clone());
-    engine.runtime().spawn_owned(id.answer_for(serving)).await.ok().flatten()
-}
-
 /// Nothing is awaited once a commit has been applied, so giving a run up is giving up all of it.
 async fn until<T>(
     engine: &Engine,
@@ -91,9 +81,6 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
     let Some(server) = server else { return Some(codec::encode(&Reply::Declined)) };
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
     let (engine, request) = match (server.engine.upgrade(), message) {
-        (Some(engine), Ok(Message::Batch(_))) => {
-            return serve_batch(server, engine, &forwarded).await;
-        }
         (Some(engine), Ok(Message::Request(request))) => (
             engine.for_role(request.role.as_ref().map(|role| role.oid.unwrap_or_default())),
             request,

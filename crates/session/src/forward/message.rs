@@ -11,7 +11,6 @@ use conclave_locks::Grants;
 use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::configuration::Isolation;
 use conclave_plan::protocol::Formats;
-use conclave_transaction::Note;
 use conclave_types::codec;
 use conclave_value::{SqlError, TimeZone, Value};
 use serde::{Deserialize, Serialize};
@@ -27,16 +26,6 @@ pub(super) enum Message<'a> {
     Farewell(u64),
     /// Nothing may commit any more for the locker of this number.
     Abandon(u64),
-    /// An exported transaction follows.
-    Batch(BatchLocks),
-}
-
-/// The locks of a batch that its origin has only noted.
-#[derive(Serialize, Deserialize)]
-pub(super) struct BatchLocks {
-    pub pid: u32,
-    pub locker: Option<u64>,
-    pub notes: Vec<Note>,
 }
 
 /// For a transaction that stays open, or has a locker at its origin.
@@ -115,16 +104,10 @@ pub(super) enum Reply<'a> {
     },
     /// It is still waiting for a lock, or for its turn. Send the same again.
     Queued,
-    /// Another may hold one of the locks of a batch.
-    Locked,
     Lost(SqlError),
     Declined,
     /// Send it again with the texts of its statements, and if that was done, with all of them.
     Unacquainted,
-    /// Whether a batch's reads were right. If so, its writes are committed.
-    Judged {
-        stands: bool,
-    },
 }
 
 pub(crate) fn farewell(number: u64) -> Vec<u8> {

@@ -13,7 +13,6 @@ mod hub;
 mod message;
 mod origin;
 
-pub(crate) use self::batch::BatchTurns;
 pub(super) use self::batch::send_batch;
 pub(super) use self::hub::ForwardedRequest;
 pub(crate) use self::hub::serve;

@@ -55,7 +55,7 @@ fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
         return Some(hub);
     }
     engine.runtime().probe("sql: a transaction left a draining hub");
-    engine.router().other_hub().filter(|&heir| heir != hub)
+    engine.router().heir_of(hub)
 }
 
 impl Script {
@@ -118,7 +118,6 @@ impl Script {
                 Reply::Queued
                     if Box::pin(self.queues_on(engine, origin, hub, deadlines)).await? => {}
                 Reply::Queued => return Ok(None),
-                Reply::Judged { .. } | Reply::Locked => return Err(Error::Unknown.into()),
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
                     return Err(Stop::Lost(error));
@@ -214,7 +213,7 @@ impl Script {
             return Err(Error::Unavailable.into());
         }
         let next = match self.site {
-            Site::Remote(_) => engine.router().other_hub(),
+            Site::Remote(_) => engine.router().other_owner_of(access_set),
             _ => engine.router().route(access_set),
         };
         Ok(next.filter(|_| dead < HUBS_MAX))

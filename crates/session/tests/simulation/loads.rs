@@ -54,7 +54,7 @@ fn loads_at_the_same_time_all_succeed_and_lose_no_writer() {
 fn batches_that_wait_long_for_a_hub_that_is_merely_slow_all_succeed() {
     simulate(0..2, |world| async move {
         let open = async |runtime, database: conclave_transaction::Database| {
-            database.slow_large_commits(true);
+            database.meters().growth.set_too_fast(true);
             conclave_session::start(runtime, Router::small(&database), Settings::default())
         };
         let cluster = testing::start(&world, 2, Default::default(), open).await;
