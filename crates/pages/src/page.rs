@@ -168,6 +168,14 @@ mod tests {
     }
 
     #[test]
+    fn golden_bytes_of_a_page() {
+        let block = block(0x105, 0x209);
+        let label = [[1, 0, 0, 0], [5, 1, 0, 0], [0; 4], [9, 2, 0, 0], [0; 4]];
+        assert_eq!(block[4..], [label.as_flattened(), &[7; BODY_SIZE]].concat());
+        assert_eq!(block[..4], crc32c::crc32c(&block[4..]).to_le_bytes());
+    }
+
+    #[test]
     fn any_changed_byte_is_noticed() {
         let sound = block(5, 9);
         assert_eq!(Block::parse(PageId(5), &sound), Block::Sound(Version(9), &[7; BODY_SIZE]));

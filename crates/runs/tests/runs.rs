@@ -322,3 +322,23 @@ fn a_full_resync_keeps_the_only_good_copy_of_a_block() {
         assert_eq!(tree.levels.get(&[0, 0, 4]).await, Ok(Some(vec![7; 24])));
     });
 }
+
+/// Rows, a tombstone, the block index, prefix ends, the filter and the directory.
+#[test]
+fn golden_bytes_of_a_run() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut tree) = start(&world, Settings::default()).await;
+        let entry = |n: u16| {
+            ([n / 8, n].map(u16::to_be_bytes).concat(), (n != 9).then(|| vec![n as u8; 20]))
+        };
+        tree.flush((0..400).map(entry).collect()).await;
+        let meta = &tree.levels.runs().next().unwrap().1.meta().clone();
+        let file = cluster.next_life(1).await.layers.open_file(&meta.id.file_name()).await.unwrap();
+        let bytes =
+            file.read(0, meta.bytes() as usize, conclave_storage::Priority::Read).await.unwrap();
+        // A block's own checksum depends on the run's random name.
+        let sums = Vec::from_iter(bytes.chunks(4096).map(|block| crc32c::crc32c(&block[..4092])));
+        assert_eq!(bytes[..16], [174, 0, 0, 0, 0, 0, 0, 0, 213, 2, 0, 0, 190, 5, 0, 0]);
+        assert_eq!(sums, [3041711684, 80031725, 2972674979, 1592026070, 4086411046]);
+    });
+}

@@ -9,6 +9,8 @@ mod manifest;
 mod node;
 mod objects;
 mod pages;
+#[cfg(test)]
+mod tests;
 mod texts;
 
 use std::sync::Arc;

@@ -187,7 +187,7 @@ pub struct ConvertedPages {
     /// These take the place of old pages, or are new.
     made: BTreeMap<u64, PageCopy>,
     /// The new pages for what no longer fits the old.
-    overflow: std::ops::Range<u64>,
+    pub(super) overflow: std::ops::Range<u64>,
     frontier: u64,
 }
 
