@@ -144,6 +144,8 @@ impl Binder<'_> {
         if let Some(candidate) = self.choose_routine(call, &types)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
+            let name = || (candidate.types() != types).then(|| call.name.clone());
+            self.trace(|trace| trace.inexact_calls.extend(name()));
             return self.routine_function(candidate, arguments);
         }
         require_built_in(call, &types)?;

@@ -21,6 +21,8 @@ pub struct Trace {
     pub stars: BTreeMap<u32, String>,
     /// The aliases of the tables whose primary keys make other columns one for each group.
     pub grouped_by_key: Vec<String>,
+    /// The names by which the user's functions are called with arguments of other types than their own.
+    pub inexact_calls: Vec<String>,
 }
 
 /// Both lists are in the order in which they were bound.

@@ -32,7 +32,7 @@ pub struct Backup {
     store: Arc<dyn Store>,
     pub manifest: Manifest,
     pages: Option<ConvertedPages>,
-    /// The stored texts that this release does not accept, and why. Using one gives that error.
+    /// The stored texts that this release would not accept in a new definition, and why.
     pub warnings: Vec<String>,
 }
 

@@ -91,13 +91,35 @@ fn a_page_that_an_old_backup_lacks_is_noticed() {
 #[test]
 fn a_view_that_no_longer_binds_is_named_and_costs_no_data() {
     with_backup("4faee0d", async |backup| {
-        let old = Contents::from((&backup.store, &backup.manifest));
-        let mut rows = old.root_rows(&Settings::default()).await.unwrap();
-        let row = rows.get_mut(&b"\x01\x00\x04fees"[..]).unwrap();
-        let Ok(Object::View(mut view)) = codec::decode(row) else { panic!() };
-        Arc::make_mut(&mut view).text = "SELECT id, vanished(id) AS fee FROM public.banks".into();
-        *row = codec::encode(&Object::View(view));
-        let warnings = texts::restate(&mut rows).unwrap();
-        assert!(matches!(&warnings[..], [one] if one.starts_with("view fees")), "{warnings:?}");
+        let (_, warnings) = restate_view(&backup, "SELECT vanished()").await;
+        assert!(matches!(&warnings[..], [one] if one.starts_with("view rounded")), "{warnings:?}");
     });
+}
+
+/// The user has a `round(double precision, int)`, which today's rules would choose for integers.
+#[test]
+fn a_stored_call_means_the_function_that_it_meant() {
+    with_backup("4faee0d", async |backup| {
+        let text = "SELECT public.round(1, 2) AS built_in, public.round(public.round(1, 2)::float8, 2) AS own";
+        let (text, warnings) = restate_view(&backup, text).await;
+        let meant = "SELECT pg_catalog.round(1, 2) AS built_in, \
+                     public.round(pg_catalog.round(1, 2)::float8, 2) AS own";
+        assert_eq!((&*text, warnings.len()), (meant, 0));
+    });
+}
+
+/// What becomes of a view with this text, and the warnings.
+async fn restate_view(backup: &Backup, text: &str) -> (String, Vec<String>) {
+    const KEY: &[u8] = b"\x01\x00\x07rounded";
+    let view = |row: &[u8]| match codec::decode(row) {
+        Ok(Object::View(view)) => view,
+        _ => panic!("the fixture has this view"),
+    };
+    let old = Contents::from((&backup.store, &backup.manifest));
+    let mut rows = old.root_rows(&Settings::default()).await.unwrap();
+    let mut changed = view(&rows[KEY]);
+    Arc::make_mut(&mut changed).text = text.into();
+    rows.insert(KEY.into(), codec::encode(&Object::View(changed)));
+    let warnings = texts::restate(&mut rows).unwrap();
+    (view(&rows[KEY]).text.clone(), warnings)
 }

@@ -1,16 +1,16 @@
 //! From format 6 of the SQL catalog to format 8. Objects have the same bytes, but not their stored texts.
 //!
 //! Format 6 wrote the schema of a user's function before each call by that name, even one that meant the
-//! built-in function, and format 2 wrote no schemas at all. So those schemas are taken out, and each text
-//! is resolved as it would be in a new definition.
+//! built-in function, and format 2 wrote no schemas at all. So those schemas are taken out, each call is
+//! decided as the old release did, and the text is resolved as it would be in a new definition.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_execute::define::{TextKind, resolve_text};
-use conclave_plan::bind::bind_stored_view;
-use conclave_plan::catalog::{Catalog, ColumnDefault, Object, PUBLIC};
+use conclave_plan::bind::{bind_stored_view, trace_condition, trace_query};
+use conclave_plan::catalog::{Catalog, ColumnDefault, Object, PUBLIC, spell_fully};
 use conclave_syntax::ast::{schema_of, unqualified};
 use conclave_syntax::{Referent, quote_identifier};
 use conclave_transaction::RowMap;
@@ -105,21 +105,53 @@ fn defaults_of(object: &mut Object) -> Vec<&mut String> {
 
 fn resolve(catalog: &Catalog, object: &mut Object) -> Result<()> {
     for text in defaults_of(object) {
-        *text = resolve_text(catalog, text, TextKind::Default)?;
+        *text = restate_text(catalog, text, TextKind::Default)?;
     }
     match object {
         Object::View(view) => {
-            Arc::make_mut(view).text = resolve_text(catalog, &view.text, TextKind::Query)?;
+            Arc::make_mut(view).text = restate_text(catalog, &view.text, TextKind::Query)?;
         }
         Object::Table(table) => {
             let whole = table.clone();
             for text in Arc::make_mut(table).triggers.iter_mut().flat_map(|it| &mut it.condition) {
-                *text = resolve_text(catalog, text, TextKind::Condition(&whole))?;
+                *text = restate_text(catalog, text, TextKind::Condition(&whole))?;
             }
         }
         _ => {}
     }
     Ok(())
+}
+
+/// The old releases called the user's function only if its types were just those of the arguments, or
+/// no built-in one would do. Inner calls come first, as they give the outer ones their types.
+fn restate_text(catalog: &Catalog, text: &str, kind: TextKind) -> Result<String> {
+    let trace = |text: &str| match kind {
+        TextKind::Query => trace_query(catalog, text),
+        TextKind::Default => trace_query(catalog, &format!("SELECT {text}\n")),
+        TextKind::Condition(table) => trace_condition(catalog, table, text),
+    };
+    let calls = RefCell::new(BTreeMap::new());
+    let mut text = conclave_syntax::rewrite_at(text, |referent, name, position| {
+        if referent == Referent::Function && conclave_value::is_built_in(name) {
+            let own = catalog.respelt(referent, name, spell_fully)?;
+            calls.borrow_mut().insert(position, (name.to_owned(), own));
+        }
+        None
+    })?;
+    for (position, (name, own)) in calls.into_inner().into_iter().rev() {
+        let calling = |function: String| {
+            conclave_syntax::rewrite_at(&text, |_, _, at| {
+                (at == position).then(|| function.clone())
+            })
+        };
+        let is_it = |call: &String| schema_of(call).is_some() && unqualified(call) == name;
+        let is_exact = trace(&calling(own)?).is_ok_and(|it| !it.inexact_calls.iter().any(is_it));
+        let built_in = calling(format!("pg_catalog.{}", quote_identifier(&name)))?;
+        if !is_exact && trace(&built_in).is_ok() {
+            text = built_in;
+        }
+    }
+    resolve_text(catalog, &text, kind)
 }
 
 fn note_uses(catalog: &Catalog, object: &mut Object) -> Result<()> {
