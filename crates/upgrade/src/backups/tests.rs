@@ -70,7 +70,7 @@ fn a_conversion_can_be_resumed_at_any_page() {
 #[test]
 fn the_backup_of_bd4fd95_has_nodes_that_overflow_and_a_piece_like_a_tombstone() {
     with_backup("bd4fd95", async |backup| {
-        assert!(!backup.pages.as_ref().unwrap().overflow.is_empty());
+        assert!(backup.pages.as_ref().unwrap().overflow.clone().count() > 2, "a root takes two");
         let pages = pages_from(&backup, 0).await.unwrap();
         let nodes = pages.iter().filter_map(|page| Node::decode(page.body(), Format::WithMarks));
         assert_eq!(nodes.flat_map(|node| node.cells).filter(|it| it.1 == [0xF7, 0]).count(), 1);
