@@ -170,6 +170,14 @@ bugs! {
     /// An origin releases its locks although a hub may still commit for it.
     LocksReleasedInDoubt,
 
+    // Sequences.
+    /// A master gives values below a new ceiling before that is durable.
+    CeilingUsedBeforeDurable,
+    /// A new master carries out a setting again that its predecessor has committed.
+    SetvalRepeatsInANewTerm,
+    /// A setting is answered while instances still have cached values from before it.
+    CachesOutliveSetval,
+
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.
     ReuseLoadByTables,

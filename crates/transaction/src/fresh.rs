@@ -18,7 +18,7 @@ use conclave_types::{HashMap, codec};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
 
-use crate::{Database, Error, Intent, KeyBuffer, RESERVED, Result};
+use crate::{Database, Error, Intent, KeyBuffer, RESERVED, Result, Transaction};
 
 /// Each piece of news has every member look at all trees.
 const NEWS_PAUSE: Duration = Duration::from_secs(1);
@@ -88,6 +88,13 @@ pub(crate) fn reference_key(tree: TreeId) -> KeyBuffer {
     let mut key = KeyBuffer::from_slice(&[RESERVED, b't']);
     key.extend_from_slice(&codec::encode(&tree));
     key
+}
+
+impl Transaction {
+    /// Whether the tree has been attached, and not dropped. If so, the transaction commits only while that lasts.
+    pub async fn keeps_tree(&mut self, tree: TreeId) -> Result<bool> {
+        Ok(self.get(TreeId::ROOT, &reference_key(tree), Intent::Read).await?.is_some())
+    }
 }
 
 impl Database {
@@ -182,7 +189,7 @@ impl Database {
     /// Whether the tree has been attached, and not dropped.
     pub async fn is_kept(&self, tree: TreeId) -> Result<bool> {
         let mut transaction = self.begin();
-        if transaction.get(TreeId::ROOT, &reference_key(tree), Intent::Read).await?.is_some() {
+        if transaction.keeps_tree(tree).await? {
             return Ok(true);
         }
         // The delete must be durable before the tree is touched.

@@ -31,6 +31,8 @@ pub(crate) struct Standing {
     /// A time at which it had begun.
     since: Option<Instant>,
     has_answered: bool,
+    /// It has learnt something other than from pages since its last answer, so no earlier proof will do.
+    pub needs_new_proof: bool,
 }
 
 impl Standing {
@@ -40,6 +42,7 @@ impl Standing {
 
     /// Returns whether this is its first.
     pub fn note_answer(&mut self) -> bool {
+        self.needs_new_proof = false;
         !std::mem::replace(&mut self.has_answered, true)
     }
 }
@@ -55,6 +58,7 @@ impl Proofs {
     pub fn cover(&self, standing: &Standing, wanted: MembershipProof) -> bool {
         self.0.lock().is_some_and(|proof| {
             (standing.has_answered || standing.since.is_some_and(|since| since < proof.at))
+                && !standing.needs_new_proof
                 && proof.arrivals == wanted.arrivals
                 && wanted.at < proof.at + LIFETIME
         })

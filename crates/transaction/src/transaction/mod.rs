@@ -484,6 +484,13 @@ impl Transaction {
         self.attempt.unconfirmed = true;
     }
 
+    /// The same, and that something rests on a master's word, which counts only if this instance is still a
+    /// member afterwards.
+    pub fn rely_on_membership(&mut self) {
+        self.rely_on_reads();
+        self.standing.needs_new_proof = true;
+    }
+
     /// Says that the transaction will write, so that a long read does not try a snapshot first.
     pub fn expect_writes(&mut self) {
         self.will_write = true;

@@ -1,0 +1,324 @@
+//! What every member does: it asks the master, and asks again in each new term until it has an answer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use conclave_masters::{Kind, Masters, Mastership, Service, Term};
+use conclave_transaction::{Database, TreeId};
+use conclave_types::{HashMap, Member};
+use parking_lot::RwLock;
+use tokio::sync::oneshot;
+
+use crate::master::{Master, Stage};
+use crate::protocol::{Action, Answer, Message, Request, Setting};
+use crate::{Block, Definition, Error, Place, Result, Version};
+
+const PAUSE_LENGTH_MAX: Duration = Duration::from_secs(3);
+
+/// One incarnation's handle on all sequences. Cheap to clone.
+#[derive(Clone)]
+pub struct Sequences(Arc<Local>);
+
+pub(crate) struct Local {
+    pub database: Database,
+    pub masters: Masters<Self>,
+    entries: RwLock<HashMap<TreeId, Entry>>,
+    last_number: AtomicU64,
+}
+
+/// A sequence that has a master, or is about to get one.
+#[derive(Default)]
+struct Entry {
+    mastership: Mastership,
+    /// Present while this member serves it.
+    master: Option<Arc<Master>>,
+    unanswered: BTreeMap<u64, Unanswered>,
+    /// Values of this term, if the sequence has a cache.
+    cache: VecDeque<Block>,
+    /// The master remembers only an instance's last setting, so it makes one at a time.
+    setter: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Unanswered {
+    request: Request,
+    /// It has been sent to a master that did not answer, and may have carried it out.
+    is_in_doubt: bool,
+    answer: oneshot::Sender<Result<(Answer, Term)>>,
+}
+
+/// Lets a transaction draw from a sequence and then set it, with no draw of others in between. It begins
+/// with the draw or a look, and ends with the setting, with its time, or when this is dropped. No value rests on it.
+pub struct Pause {
+    sequences: Sequences,
+    definition: Definition,
+    name: u64,
+    length: Duration,
+}
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        let (local, definition) = (&self.sequences.0, self.definition);
+        if let Mastership { term, master: Some(master) } = local.masters.of(definition.tree) {
+            let request = Request::new(&definition, Some(self), Action::Resume);
+            let message = Message::Request(local.next_number(), request);
+            local.masters.send(master, definition.tree, term, message);
+        }
+    }
+}
+
+impl Request {
+    fn new(definition: &Definition, pause: Option<&Pause>, action: Action) -> Self {
+        Self { definition: *definition, pause: pause.map(|it| (it.name, it.length)), action }
+    }
+}
+
+impl Sequences {
+    /// Once for each database. Its tasks run in the database's scope.
+    pub fn start(database: &Database) -> Self {
+        Self(Masters::start(database, |masters| Local {
+            database: database.clone(),
+            masters,
+            entries: RwLock::default(),
+            last_number: AtomicU64::new(0),
+        }))
+    }
+
+    /// Whether a draw is likely to need no message.
+    pub fn is_mastered_here(&self, tree: TreeId) -> bool {
+        self.0.entries.read().get(&tree).is_some_and(|entry| entry.master.is_some())
+    }
+
+    /// Draws one value, if that needs no waiting.
+    pub fn try_draw(&self, definition: &Definition) -> Option<Block> {
+        if definition.cache > 1 {
+            return self.0.take_cached(definition, 1);
+        }
+        match self.0.try_answer(&Request::new(definition, None, Action::Draw { count: 1 }))? {
+            Ok((Answer::Drawn(block), _)) => Some(block),
+            _ => None,
+        }
+    }
+
+    /// Draws at least one value, and at most `count`.
+    pub async fn draw(
+        &self,
+        definition: &Definition,
+        count: u64,
+        pause: Option<&Pause>,
+    ) -> Result<Block> {
+        let is_cached = definition.cache > 1 && pause.is_none();
+        if is_cached && let Some(block) = self.0.take_cached(definition, count) {
+            return Ok(block);
+        }
+        let total = if is_cached { count.max(definition.cache.unsigned_abs()) } else { count };
+        let answer =
+            self.0.ask(Request::new(definition, pause, Action::Draw { count: total })).await?;
+        let (Answer::Drawn(mut block), term) = answer else { unreachable!("a draw gets a block") };
+        let taken = block.take(count);
+        if block.left > 0
+            && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
+            && entry.mastership.term == term
+        {
+            entry.cache.push_back(block);
+        }
+        Ok(taken)
+    }
+
+    /// Where the sequence stands, and its version, which this look ends.
+    pub async fn look(
+        &self,
+        definition: &Definition,
+        pause: Option<&Pause>,
+    ) -> Result<(Place, Version)> {
+        match self.0.ask(Request::new(definition, pause, Action::Look)).await? {
+            (Answer::Seen(place, version), _) => Ok((place, version)),
+            _ => unreachable!("a look gets a place"),
+        }
+    }
+
+    /// Gives back what is left of `block`, which may be nothing, and returns the sequence's version. That
+    /// is absent, and the values are skipped, if anybody has used the sequence since the block was drawn.
+    pub async fn give_back(
+        &self,
+        definition: &Definition,
+        block: Block,
+        pause: Option<&Pause>,
+    ) -> Result<Option<Version>> {
+        if definition.cache > 1
+            && let Some(entry) = self.0.entries.write().get_mut(&definition.tree)
+            && let Some(cached) = entry.cache.front_mut()
+        {
+            let follows = (cached.last_taken(), cached.version) == (block.last, block.version);
+            return Ok(follows.then(|| cached.left += block.left).map(|()| block.version));
+        }
+        match self.0.ask(Request::new(definition, pause, Action::GiveBack(block))).await? {
+            (Answer::Done(version), _) => Ok(Some(version)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Durably has everybody go on from `place`. Returns false, and does not, if the value `unless_given`
+    /// has been given to anybody.
+    pub async fn set(
+        &self,
+        definition: &Definition,
+        place: Place,
+        mut unless_given: Option<i128>,
+        pause: Option<&Pause>,
+    ) -> Result<bool> {
+        let (cache, setter) = {
+            let mut entries = self.0.entries.write();
+            let entry = entries.entry(definition.tree).or_default();
+            (std::mem::take(&mut entry.cache), entry.setter.clone())
+        };
+        // This instance's cached values will now never be given.
+        for block in cache {
+            if unless_given == Some(Place::after(block.last_taken()).next(definition)) {
+                unless_given = Some(Place::after(block.last).next(definition));
+            }
+        }
+        let _alone = setter.lock().await;
+        let setting = Setting { place, unless_given, number: self.0.database.runtime().random() };
+        let (answer, _) = self.0.ask(Request::new(definition, pause, Action::Set(setting))).await?;
+        Ok(matches!(answer, Answer::Done(_)))
+    }
+
+    /// A pause that has yet to begin.
+    pub fn pause(&self, definition: &Definition, length: Duration) -> Pause {
+        let (name, length) = (self.0.database.runtime().random(), length.min(PAUSE_LENGTH_MAX));
+        Pause { sequences: self.clone(), definition: *definition, name, length }
+    }
+
+    /// For an instance that is about to leave: gives up the sequences of which that would skip values.
+    pub async fn store_exact_places(&self) {
+        let masters = Vec::from_iter(self.0.entries.read().iter().filter_map(|(&tree, entry)| {
+            entry.master.clone().filter(|it| it.has_headroom()).map(|it| (tree, it))
+        }));
+        masters.iter().for_each(|(tree, master)| self.0.masters.vacate(*tree, master.term));
+        for (_, master) in masters {
+            master.stage.wait_until(|&stage| stage == Stage::Deposed).await;
+        }
+    }
+}
+
+impl Local {
+    fn next_number(&self) -> u64 {
+        self.last_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn take_cached(&self, definition: &Definition, count: u64) -> Option<Block> {
+        let mut entries = self.entries.write();
+        let cache = &mut entries.get_mut(&definition.tree)?.cache;
+        // They may have been drawn within wider limits, which were never committed.
+        cache.retain(|block| definition.admit(block.last.into()).is_some());
+        let taken = cache.front_mut()?.take(count);
+        cache.pop_front_if(|block| block.left == 0);
+        Some(taken)
+    }
+
+    fn try_answer(&self, request: &Request) -> Option<Result<(Answer, Term)>> {
+        let entries = self.entries.read();
+        let master = entries.get(&request.definition.tree)?.master.as_ref()?;
+        Some(master.try_answer(self.database.me(), request)?.map(|answer| (answer, master.term)))
+    }
+
+    async fn ask(&self, request: Request) -> Result<(Answer, Term)> {
+        if let Some(answer) = self.try_answer(&request) {
+            return answer;
+        }
+        let (tree, number) = (request.definition.tree, self.next_number());
+        self.masters.find(tree, self.database.me()).await?;
+        let (answer, answered) = oneshot::channel();
+        {
+            let mut entries = self.entries.write();
+            let entry = entries.entry(tree).or_default();
+            entry.unanswered.insert(number, Unanswered { request, is_in_doubt: false, answer });
+            self.send(entry.mastership, number, request);
+        }
+        scopeguard::defer! {
+            self.entries.write().get_mut(&tree).and_then(|entry| entry.unanswered.remove(&number));
+        }
+        let limit = self.database.settings().blocked_limit;
+        match self.database.runtime().timeout(limit, answered).await {
+            Ok(Ok(answer)) => answer,
+            _ if matches!(request.action, Action::Set(_)) => Err(Error::Unknown),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    fn send(&self, Mastership { term, master }: Mastership, number: u64, request: Request) {
+        let tree = request.definition.tree;
+        match master {
+            Some(master) => {
+                self.masters.send(master, tree, term, Message::Request(number, request))
+            }
+            None => self.masters.seek(tree, self.database.me()),
+        }
+    }
+}
+
+impl Service for Local {
+    type Domain = TreeId;
+    type Report = ();
+    type Message = Message;
+
+    const KIND: Kind = Kind::Sequences;
+
+    fn adopt(&self, tree: TreeId, new: Mastership) {
+        let mut entries = self.entries.write();
+        let entry = entries.entry(tree).or_default();
+        entry.master.take().inspect(|master| master.stop(Stage::Deposed));
+        entry.mastership = new;
+        entry.cache.clear();
+        for (&number, unanswered) in &mut entry.unanswered {
+            unanswered.is_in_doubt = matches!(unanswered.request.action, Action::Set(_));
+            self.send(new, number, unanswered.request);
+        }
+        let is_unused = entry.unanswered.is_empty() && Arc::strong_count(&entry.setter) == 1;
+        if new.master.is_none() && is_unused {
+            entries.remove(&tree);
+        }
+    }
+
+    fn serve(&self, tree: TreeId, term: Term, _: Vec<(Member, ())>) {
+        self.entries.write().entry(tree).or_default().master =
+            Some(Master::start(self, tree, term));
+    }
+
+    fn receive(&self, from: Member, tree: TreeId, term: Term, message: Message) {
+        match message {
+            Message::Request(number, request) => {
+                let entries = self.entries.read();
+                let master = entries.get(&tree).and_then(|entry| entry.master.as_ref());
+                master.inspect(|master| master.receive(from, number, request));
+            }
+            Message::Answer(number, answer) => {
+                let mut entries = self.entries.write();
+                let asker = entries.get_mut(&tree).and_then(|it| it.unanswered.remove(&number));
+                let Some(Unanswered { is_in_doubt, answer: asker, .. }) = asker else { return };
+                let blame = |error| {
+                    if is_in_doubt && error != Error::Dropped { Error::Unknown } else { error }
+                };
+                // The asker may have given up.
+                _ = asker.send(answer.map(|it| (it, term)).map_err(blame));
+            }
+        }
+    }
+
+    fn heir(&self) -> Member {
+        self.database.hub_to_be()
+    }
+
+    async fn resign(self: Arc<Self>, domains: Vec<(TreeId, Term)>) {
+        let master_of = |&(tree, term): &(TreeId, Term)| {
+            self.entries.read().get(&tree)?.master.clone().filter(|it| it.term == term)
+        };
+        let masters = Vec::from_iter(domains.iter().filter_map(master_of));
+        masters.iter().for_each(|master| master.stop(Stage::Resigning));
+        for master in masters {
+            master.stage.wait_until(|&stage| stage >= Stage::Resigned).await;
+        }
+    }
+}
