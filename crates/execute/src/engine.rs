@@ -21,8 +21,8 @@ use crate::loader::Loader;
 use crate::locks::bars::LastingBars;
 use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::oversight::Rests;
-use crate::sequence::Stocks;
 use crate::statement::StatementCache;
+use conclave_sequences::Sequences;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -144,7 +144,7 @@ struct Shared {
     catalogs: Loader,
     sessions: Arc<Sessions>,
     statements: StatementCache,
-    stocks: Stocks,
+    sequences: Sequences,
     rests: Rests,
     locks: Locks,
     blockers: Blockers,
@@ -165,13 +165,14 @@ fn worker_threads(runtime: &Runtime) -> usize {
 impl Engine {
     /// It serves no transaction of another instance: `conclave_session::start` sees to those.
     pub fn new(runtime: Runtime, router: Router, settings: Settings) -> Self {
-        let (catalogs, statements, stocks) = Default::default();
+        let (catalogs, statements) = Default::default();
         let engine = Self(
             Arc::new(Shared {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
                 locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
+                sequences: Sequences::start(router.database()),
                 pulse: Pulse::start(&runtime, router.database(), settings.request_limit),
                 runtime,
                 router,
@@ -180,7 +181,6 @@ impl Engine {
                 catalogs,
                 sessions: Arc::default(),
                 statements,
-                stocks,
                 rests: Rests::default(),
                 blockers: Blockers::default(),
                 lasting_bars: LastingBars::default(),
@@ -242,10 +242,10 @@ impl Engine {
         Ok(self.serving(self.current_catalog()).await?.role(role).map(|role| role.oid))
     }
 
-    /// For an instance that is about to leave, so that the values which it has taken and not given leave no gap.
+    /// For an instance that is about to leave, so that the sequences which it masters go on with no gap.
     /// It may be dropped at any point.
     pub async fn hand_back_sequences(&self) {
-        crate::sequence::surplus::hand_back_surplus(self).await;
+        self.0.sequences.store_exact_places().await;
     }
 
     /// Checks every row against its table, and every index against its table. Returns what is wrong.
@@ -324,8 +324,8 @@ impl Engine {
         &self.0.rests
     }
 
-    pub(crate) fn stocks(&self) -> &Stocks {
-        &self.0.stocks
+    pub(crate) fn sequences(&self) -> &Sequences {
+        &self.0.sequences
     }
 
     pub fn role(&self) -> Option<Oid> {

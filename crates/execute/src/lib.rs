@@ -51,13 +51,11 @@
 //!   - *Prepared statements and portals' names* are resolved once, before the first run.
 //!   - *`now()` and random numbers* say nothing about other transactions, and are simply repeated.
 //!   - *`nextval` and the clock* are drawn anew, unless nobody has drawn since, or they may have been shown
-//!     and all that led up to them is the same (`sequence::order`). A draw counts as a read of the schema version.
+//!     and all that led up to them is the same (`replay::order`). A draw counts as a read of the schema version.
 //!   - *Sessions, locks and timings* are repeated in a replay (`replay::sights`).
-//!   - *`last_value`* is repeated only in a replay. The commit checks it if a new place rests on it.
-//!   - *`setval`* takes effect with the commit or the confirmed rollback. If its answer leaves earlier, or
-//!     one that may show a value which rests on it, it is carried out first, and every later run must call it
-//!     just so (`sequence::place`). Where there can be no later run, it moves the sequence's row and ends all stocks.
-//!     What even that cannot show goes onwards although the transaction is lost (`sequence::promise`).
+//!   - *`last_value`* is repeated only in a replay.
+//!   - *`setval`* is carried out once its locks are real and its reads confirmed, and every later run must
+//!     come to it again (`sequence::set`).
 //!   - *Locks:* when answers leave, the session has all that the run has noted or claims, and none that it has
 //!     given up (`locks`). A replay writes the same rows as the statements that were answered.
 //!   - *Holds* only make others wait, and end with the transaction.

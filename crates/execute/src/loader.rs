@@ -110,7 +110,6 @@ impl Loader {
         };
         assert!(new.version >= old.version, "invariant 3: the schema version went back");
         engine.runtime().probe("sql: loaded the catalog");
-        engine.stocks().forget_dropped(&new);
         self.latest.store(Arc::new(new));
         Ok(())
     }

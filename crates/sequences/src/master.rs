@@ -73,7 +73,7 @@ enum Chore {
     Load(Definition),
     Raise(Place),
     Cycle(Counter, Place),
-    Set(Counter, Waiter, Setting),
+    Set(Counter, Box<Waiter>, Setting),
 }
 
 /// What a commit does, given that the term and the tree are current.
@@ -93,8 +93,10 @@ enum Outcome {
 }
 
 impl State {
+    /// A setting does not wait, since that of the pause's owner may be behind it at their instance.
     fn is_paused_for(&self, request: &Request) -> bool {
-        self.pause.is_some_and(|(pause, _)| Some(pause) != request.pause.map(|it| it.0))
+        self.pause.is_some_and(|(name, _)| !request.owns_pause(name))
+            && !matches!(request.action, Action::Set(_))
     }
 }
 
@@ -237,7 +239,7 @@ impl Master {
                 }
                 Need::Cycle(start) => Chore::Cycle(state.counter.take()?, start),
                 Need::Setting(setting) => {
-                    Chore::Set(state.counter.take()?, state.queue.remove(at)?, setting)
+                    Chore::Set(state.counter.take()?, Box::new(state.queue.remove(at)?), setting)
                 }
             });
         }
@@ -285,7 +287,7 @@ impl Master {
         let is_given = |value| counter.place.has_given(&waiter.request.definition, value);
         let place = Some(setting.place).filter(|_| !setting.unless_given.is_some_and(is_given));
         let outcome = self.commit(Change::Set((waiter.member.node, setting.number), place)).await?;
-        self.state.lock().pause = None;
+        self.state.lock().pause.take_if(|&mut (name, _)| waiter.request.owns_pause(name));
         match (outcome, place) {
             (Outcome::SetEarlier, _) => {
                 self.runtime().probe("sequences: a setting had been made in an earlier term");

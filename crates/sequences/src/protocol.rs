@@ -45,6 +45,12 @@ pub(crate) struct Request {
     pub action: Action,
 }
 
+impl Request {
+    pub fn owns_pause(&self, name: u64) -> bool {
+        self.pause.is_some_and(|(own, _)| own == name)
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Action {
     /// Gives at least one value.

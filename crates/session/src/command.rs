@@ -130,7 +130,8 @@ impl Block {
                         )
                     }
                     Some(
-                        ast::Statement::Declare { is_held: false, .. } | ast::Statement::Lock(..),
+                        ast::Statement::Declare { is_held: false, .. }
+                        | ast::Statement::Lock { .. },
                     ) if !self.is_block(run.sent, executor.work) => {
                         fail!(
                             NO_ACTIVE_SQL_TRANSACTION,

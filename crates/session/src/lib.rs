@@ -440,7 +440,6 @@ impl Session {
         let mut is_released = true;
         let (mut ending, mut failed) = match result {
             Ok(ended) => {
-                script.work.drop_promises();
                 let released = self.identity.locks.settle(&script.work.effects.locks);
                 let released = released.and(script.work.locks.take_releases());
                 is_released = self.await_release(engine, released).await;
@@ -455,11 +454,6 @@ impl Session {
                 if self.was_blocked {
                     script.work.locks.locker().inspect(|locker| locker.dismiss_waiters());
                 }
-                // Otherwise they are kept a little later, when the script is dropped.
-                if !is_refusal {
-                    let kept = script.work.keep_promises(engine);
-                    Box::pin(engine.see_out(&self.identity.deadline, kept)).await;
-                }
                 client.send(Response::Error(error));
                 (script.ending_when_lost(), Some(script.unanswered()))
             }
@@ -468,7 +462,6 @@ impl Session {
             engine.runtime().probe("sql: committed a change of schema");
         }
         if ending == Ending::Stays && !is_released && failed.is_none() {
-            script.work.make_promises(engine);
             script.work.deliver(client, true);
             ending = script.ending_when_lost();
         }

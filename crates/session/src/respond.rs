@@ -83,7 +83,6 @@ impl<'e, 'a> Responder<'e, 'a> {
         limit: u64,
     ) -> Flow<u64> {
         let (mut count, mut row) = (0, Vec::new());
-        self.executor.shown_draws = (!self.executor.may_write(&plan.uses.routines)).then(Vec::new);
         while count < limit && self.next_output(query, cursor, frame, &mut row).await? {
             self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, &row)?;
             self.executor.relieve(plan.uses.scans).await?;

@@ -148,7 +148,7 @@ impl Script {
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
-        (self.work.answered_steps, self.work.tape.redraws_from) = (0, None);
+        self.work.answered_steps = 0;
         (self.work.tape.naps, self.work.tape.spending) = Default::default();
         self.patience = Patience::of(&self.work.configuration);
         self.guarded = self
@@ -409,7 +409,8 @@ impl Script {
             };
             if is_long && !self.work.is_draft() {
                 origin.as_ref().ok_or(Stop::Declined)?;
-                Box::pin(self.become_draft(engine)).await?;
+                engine.runtime().probe("sql: a transaction became a draft");
+                self.work.start_drafting(engine, self.tables_in_use());
             }
             self.phase = Phase::Running;
             self.work.tape.spending.lose_run()?;
@@ -432,28 +433,14 @@ impl Script {
         }
     }
 
-    async fn become_draft(&mut self, engine: &Engine) -> Flow<()> {
-        engine.runtime().probe("sql: a transaction became a draft");
-        self.work.start_drafting(engine, self.tables_in_use());
-        if self.work.tape.contests.is_open() {
-            // Large work may hold fewer of them.
-            self.phase = Phase::Running;
-            self.work.transaction.let_go();
-            self.work.release_sequences(engine).await?;
-        }
-        Ok(())
-    }
-
     /// After a conflict, takes the measures that this layer has against the next. A role's run `began` then.
     async fn needs_draft(
         &mut self,
         engine: &Engine,
-        mut origin: Option<&mut Origin<'_>>,
+        origin: Option<&mut Origin<'_>>,
         began: Option<Instant>,
     ) -> Flow<bool> {
-        if self.hold_sequences(engine, origin.as_deref_mut()).await? {
-            return Ok(false);
-        } else if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
+        if self.work.is_long_writer(engine) || self.work.spare_other_tables() {
             return Ok(true);
         } else if self.is_starving(origin.as_deref()) {
             return Ok(!self.relieve(engine, origin).await?);
@@ -469,22 +456,6 @@ impl Script {
             executor.rest_before_turn(run_time).await?;
         }
         Ok(false)
-    }
-
-    /// Returns whether it has kept out those whose draws end its runs.
-    async fn hold_sequences(
-        &mut self,
-        engine: &Engine,
-        origin: Option<&mut Origin<'_>>,
-    ) -> Flow<bool> {
-        let is_starving = self.is_starving(origin.as_deref());
-        let Some(origin) = origin.filter(|_| self.work.tape.contests.is_open()) else {
-            return Ok(false);
-        };
-        self.phase = Phase::Running;
-        Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call)
-            .hold_contested_sequences(is_starving)
-            .await
     }
 
     /// A short request that loses for long is blocked by a failure, and must not stop all others.
@@ -511,15 +482,9 @@ impl Script {
         match std::mem::replace(&mut self.phase, Phase::Running) {
             Phase::InDoubt => panic!("invariant 7: work that may have committed is run again"),
             Phase::Behind => 0,
-            _ if self.owes_a_run(engine) && !only_rolls_back => self.begin_again(engine),
+            _ if self.work.has_given_up_tables() && !only_rolls_back => self.begin_again(engine),
             Phase::Running => self.first,
         }
-    }
-
-    /// Whether it must run again before it goes on, or before its steps are dropped.
-    fn owes_a_run(&self, engine: &Engine) -> bool {
-        self.work.has_given_up_tables()
-            || (self.work.is_behind_its_setvals() && self.work.has_outgrown_replay(engine))
     }
 
     /// Returns the step to begin with.
@@ -627,12 +592,6 @@ impl Script {
         vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
-        } else if executor.work.has_pending_setval() {
-            Box::pin(executor.secure_values(ending == Ending::Stays)).await?;
-            if ending != Ending::Stays {
-                // It is confirmed there, and must not be run again afterwards.
-                return Box::pin(executor.outlast_rollback()).await.map(|()| (ending, failed));
-            }
         }
         if ending == Ending::Committed && executor.work.is_draft_with_changes() {
             let commit = commit_draft(&mut executor, &mut self.phase);
@@ -709,9 +668,6 @@ impl Script {
         if ending == Ending::Stays {
             self.work.settle_locks();
         }
-        if ending == Ending::Stays && self.work.tape.contests.is_open() {
-            Box::pin(self.work.end_contests(engine)).await?;
-        }
         if ending == Ending::Stays && self.work.tape.has_holds() {
             Box::pin(self.work.give_up_tables(engine)).await?;
         }
@@ -732,7 +688,7 @@ impl Script {
     /// that were held, and a block stays failed unless those steps would have ended it.
     pub fn ending_when_lost(&mut self) -> Ending {
         self.work.answers.abandon();
-        self.work.forget_unreserved_values();
+        self.work.drawn.forget_private_values();
         self.work.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
@@ -752,7 +708,6 @@ impl Script {
         client: &mut dyn Client,
     ) {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
-        self.work.make_promises(engine);
         self.work.deliver(client, true);
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
         Step::announce(answered, &self.work.catalog);
@@ -761,7 +716,7 @@ impl Script {
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
-        if self.work.has_outgrown_replay(engine) && !self.owes_a_run(engine) {
+        if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
             (self.steps, self.work.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;
@@ -830,7 +785,7 @@ async fn take_step(
         }
         outcome => outcome,
     };
-    executor.check_order(outcome.is_ok()).await?;
+    executor.end_draws().await;
     outcome.and_then(|()| executor.follow_mode())
 }
 
@@ -847,7 +802,7 @@ async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()
     let _excuse = executor.excuse_last_round(&targets);
     let settled = Changer::new(executor).settle_draft().await?;
     // Others' rows may have got values from its own sequences meanwhile.
-    executor.store_places().await?;
+    executor.store_places()?;
     *phase = Phase::InDoubt;
     settled.commit(executor).await
 }

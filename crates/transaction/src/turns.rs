@@ -3,8 +3,7 @@
 //! An optimistic transaction that is slow, or reads many rows, may never find a gap between the
 //! writers of those rows. So it takes a turn on the leaves that it read last time, and younger
 //! transactions on this instance wait before they change them. Only the younger wait, so turns
-//! cannot deadlock; and they wait for a bounded time. One that waits for a younger, as for the next
-//! values of a sequence, first takes that tree out of its turn (`Transaction::make_way_in`).
+//! cannot deadlock; and they wait for a bounded time.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,11 +11,8 @@ use std::time::Duration;
 
 use conclave_pages::{Age, PageId};
 use conclave_runtime::{Instant, Runtime, Watched};
-use conclave_tree::TreeId;
 use conclave_types::HashSet;
 use parking_lot::Mutex;
-
-type Leaves = HashSet<(TreeId, PageId)>;
 
 pub(crate) struct Turns {
     runtime: Runtime,
@@ -45,7 +41,6 @@ struct State {
 pub(crate) struct Turn {
     taken: Arc<Taken>,
     state: Arc<State>,
-    leaves: Leaves,
 }
 
 impl Turns {
@@ -53,25 +48,14 @@ impl Turns {
         Self { runtime, taken: Arc::default() }
     }
 
-    pub fn take(&self, age: Age, leaves: Leaves, limit: Duration) -> Turn {
+    pub fn take(&self, age: Age, pages: HashSet<PageId>, limit: Duration) -> Turn {
         self.runtime.probe("transaction: took a turn");
-        self.begin(age, leaves, self.runtime.now() + limit)
-    }
-
-    /// The rest of a turn, without the leaves of `tree`. Those who wait for it look again.
-    pub fn narrow(&self, mut turn: Turn, tree: TreeId) -> Turn {
-        self.runtime.probe("transaction: narrowed a turn that was in its own way");
-        turn.leaves.retain(|&(own, _)| own != tree);
-        self.begin(turn.state.age, std::mem::take(&mut turn.leaves), turn.state.deadline)
-    }
-
-    fn begin(&self, age: Age, leaves: Leaves, deadline: Instant) -> Turn {
-        let pages = leaves.iter().map(|&(_, page)| page).collect();
+        let deadline = self.runtime.now() + limit;
         let state = Arc::new(State { age, pages, deadline, over: Watched::new(false) });
         let mut all = self.taken.all.lock();
         all.push(Blocker(state.clone()));
         self.taken.count.store(all.len(), Ordering::Relaxed);
-        Turn { taken: self.taken.clone(), state, leaves }
+        Turn { taken: self.taken.clone(), state }
     }
 
     /// An older transaction's turn on one of `pages`.
@@ -90,12 +74,6 @@ impl Turns {
     pub async fn wait_for(&self, Blocker(turn): Blocker) {
         // Either way the turn no longer blocks.
         let _ = self.runtime.timeout_at(turn.deadline, turn.over.wait_until(|&over| over)).await;
-    }
-}
-
-impl Turn {
-    pub fn covers(&self, tree: TreeId) -> bool {
-        self.leaves.iter().any(|&(own, _)| own == tree)
     }
 }
 

@@ -26,8 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use self::deadlock::{Cycle, find_cycle};
 pub use self::progress::{Meter, Progress, Stage};
 pub use self::survey::{
-    Signal, all_locks, announce_offence, blocking_pids, end_stocks, rest_of, send_signal, serve,
-    surplus_of, survey, waiter_for,
+    Signal, all_locks, announce_offence, blocking_pids, rest_of, send_signal, serve, survey,
+    waiter_for,
 };
 use crate::{Canceller, Engine};
 

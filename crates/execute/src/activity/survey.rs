@@ -1,4 +1,4 @@
-//! Asking all members about their sessions, and to give up their stocks of a sequence.
+//! Asking all members about their sessions.
 
 use std::future::pending;
 use std::pin::pin;
@@ -9,8 +9,7 @@ use conclave_locks::Listed;
 use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::stop::{Flow, fail};
-use conclave_transaction::{Error, TreeId};
-use conclave_types::{Epoch, Member, codec};
+use conclave_types::{Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -21,7 +20,6 @@ use super::{LockWait, Pid, Report, Waiter};
 use crate::Engine;
 use crate::executor::{Executor, interruptible};
 use crate::locks::blockade::Offence;
-use crate::sequence::surplus::RunEnd;
 
 /// For questions that can do without the answer of a member that is paused or cut off.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -53,10 +51,6 @@ enum Question {
     IsAwaited(u64),
     /// How long this role has yet to rest after its holds.
     Rest(Oid),
-    /// That of the sequence with this tree.
-    EndStock(TreeId),
-    /// For what it has not used of the run with which this row ends.
-    Surplus(RunEnd),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,10 +64,6 @@ enum Answer {
     Signalled,
     Awaited(Option<Waiter>),
     Rest(Duration),
-    /// With the epoch in which the members last changed, as far as it knows.
-    StockEnded(Epoch),
-    /// The last value before those that it has given up.
-    Surplus(Option<i64>),
 }
 
 /// Answers the other members, for as long as `engine` gives one.
@@ -82,9 +72,6 @@ pub fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + Sync + '
         let engine = engine();
         async move {
             let question = codec::decode(&question).expect("members speak one protocol");
-            if let (Some(engine), Question::Surplus(end)) = (&engine, &question) {
-                _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(end)).await;
-            }
             codec::encode(&engine.map_or(Answer::NoSuchSession, |it| answer(&it, &question)))
         }
     });
@@ -98,13 +85,6 @@ fn answer(engine: &Engine, question: &Question) -> Answer {
     }
     if let Question::Rest(role) = *question {
         return Answer::Rest(engine.rests().left_of(role, engine.runtime().now()));
-    }
-    if let Question::EndStock(tree) = *question {
-        engine.stocks().end(tree);
-        return Answer::StockEnded(engine.database().membership().view().members_since);
-    }
-    if let Question::Surplus(end) = question {
-        return Answer::Surplus(engine.stocks().give_up(end));
     }
     if let Question::Locks = question {
         return Answer::Locks(engine.locks().list());
@@ -247,43 +227,6 @@ pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
 pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
     let left = |answer| if let Answer::Rest(left) = answer { Some(left) } else { None };
     ask_briefly(engine, &Question::Rest(role)).await.filter_map(left).max().unwrap_or_default()
-}
-
-/// Has whoever holds this run give up the rest of it. Returns the last value before those, if any member that answers
-/// soon has some.
-pub async fn surplus_of(engine: &Engine, end: RunEnd) -> Option<i64> {
-    _ = engine.runtime().timeout(PATIENCE / 8, engine.stocks().await_refill(&end)).await;
-    let is_shorter = |kept: &i64| *kept != end.last;
-    if let Some(kept) = engine.stocks().give_up(&end) {
-        return Some(kept).filter(is_shorter);
-    }
-    let kept = |answer| if let Answer::Surplus(kept) = answer { kept } else { None };
-    ask_briefly(engine, &Question::Surplus(end)).await.filter_map(kept).find(is_shorter)
-}
-
-/// Once this returns, no member gives a value that it had taken from the sequence before the call. It waits
-/// for a silent member until that is evicted, or the request has been blocked for too long.
-pub async fn end_stocks(engine: &Engine, sequence: TreeId) -> Flow<()> {
-    let (membership, question) = (engine.database().membership(), Question::EndStock(sequence));
-    let (mesh, encoded) = (membership.mesh(), codec::encode(&question));
-    let ask = async |member| {
-        if member == membership.me() {
-            return Some(answer(engine, &question));
-        }
-        mesh.room(member, Channel::Sessions).await;
-        let reply = mesh.call(member, Channel::Sessions, &encoded).await.ok()?;
-        Some(codec::decode(&reply).expect("members speak one protocol"))
-    };
-    let mut view = membership.view();
-    loop {
-        // One that has joined can have had the sequence's row only through a member that knows of it.
-        let is_ahead = |it: &Answer| matches!(it, Answer::StockEnded(at) if *at > view.epoch);
-        let answers = join_all(view.members.iter().copied().map(ask)).await;
-        if !answers.iter().flatten().any(is_ahead) {
-            return Ok(());
-        }
-        view = membership.view_after(view.epoch).await.map_err(|_| Error::Unavailable)?;
-    }
 }
 
 /// All sessions of the cluster.

@@ -20,7 +20,6 @@ use crate::activity::Stage;
 use crate::executor::Executor;
 use crate::large::newcomers::{altered_names, note_names, remarks};
 use crate::locks::hold::removal_of_all;
-use crate::sequence::renewal::Renewals;
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
 const ROUNDS_MAX: usize = 16;
@@ -36,13 +35,11 @@ pub struct Settled {
     excludes: Exclusion,
     /// The altered names that it has not barred, and that nobody may miss.
     unbarred: Vec<Absence>,
-    renewals: Renewals,
 }
 
 impl Changer<'_, '_> {
     pub async fn settle_draft(&mut self) -> Flow<Settled> {
         self.executor.take_passes().await?;
-        let renewals = Renewals::prepare(self.executor).await?;
         let work = &mut *self.executor.work;
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
         let changes = work.catalog.changes_since(&base, &keys);
@@ -94,7 +91,7 @@ impl Changer<'_, '_> {
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
-        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred, renewals })
+        Ok(Settled { base, changes, held, excludes: exclusion(&read), unbarred })
     }
 
     /// Those of the names that it had not barred at its snapshot.
@@ -285,9 +282,6 @@ impl Settled {
         for remark in remarks(&catalog, &executor.uninformed_in(&catalog, &absences), &absences) {
             catalog = write_change(transaction, &catalog, remark).await?.into();
         }
-        if !executor.work.check_guards(Some(transaction)).await? {
-            return Ok(false);
-        }
         transaction.adopt(&executor.work.transaction).await?;
         catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.
@@ -297,7 +291,6 @@ impl Settled {
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
-        catalog = self.renewals.write(transaction, catalog).await?;
         note_names(transaction, &barred, &self.unbarred, catalog.version).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_patches();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");

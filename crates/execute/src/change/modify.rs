@@ -142,6 +142,7 @@ impl Changer<'_, '_> {
         }
         self.executor.refuse_if_read_only(modify.name())?;
         self.executor.await_access(&modify.table).await?;
+        self.executor.note_table_lock(&modify.table, conclave_transaction::LockMode::RowExclusive);
         self.upserted = modify.is_upsert().then(HashSet::default);
         self.shares_table = modify.shares_table(plan);
         if modify.is_interleaved(&plan.uses)

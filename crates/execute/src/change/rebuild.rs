@@ -107,6 +107,10 @@ impl Changer<'_, '_> {
         self.executor.await_access(table).await?;
         if !self.executor.is_still(table) && !self.is_small(table).await? {
             self.executor.require_draft(std::slice::from_ref(table))?;
+            // An open writer would wait for the hold, with rows that the transaction may go on to change.
+            self.executor
+                .lock_table(table, conclave_transaction::LockMode::ShareRowExclusive)
+                .await?;
             self.executor.hold(std::slice::from_ref(table)).await?;
         }
         Ok(())

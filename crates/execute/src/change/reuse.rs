@@ -55,7 +55,7 @@ impl<'a> Recipe<'a> {
             (load.statement, load.recipe) == (statement, recipe)
                 && drawn_from.all(|tree| {
                     let mut all = work.catalog.candidate_sequences();
-                    let found = all.find(|own| work.tape.draws.tree_of(own) == tree);
+                    let found = all.find(|own| own.tree == tree);
                     found.inspect(|own| work.catalog.note_name(&own.name)).is_some()
                 })
         };

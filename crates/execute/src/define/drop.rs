@@ -6,6 +6,7 @@ use conclave_plan::catalog::{Audience, Catalog, Object, PUBLIC, Routine, Table};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ObjectKind, ObjectName};
+use conclave_transaction::LockMode;
 use conclave_value::{DeclaredType, Result, SqlError};
 
 use super::Definer;
@@ -170,6 +171,7 @@ impl Definer<'_, '_> {
     pub(super) async fn remove(&mut self, object: &Object) -> Flow<()> {
         match object {
             Object::Table(table) => {
+                self.executor.lock_table(table, LockMode::AccessExclusive).await?;
                 self.executor.await_access(table).await?;
                 self.changer().refuse_if_pending(table)?;
                 self.changer().refuse_if_unsettled(table)?;
@@ -181,7 +183,8 @@ impl Definer<'_, '_> {
                 }
             }
             Object::Sequence(sequence) => {
-                self.executor.work.transaction.drop_tree(sequence.tree)?
+                self.executor.lock_sequence(sequence).await?;
+                self.executor.work.transaction.drop_tree(sequence.tree)?;
             }
             _ => {}
         }

@@ -57,8 +57,9 @@ impl Definer<'_, '_> {
         Box::pin(self.provide_for_temporary(statement)).await?;
         names::resolve_names(self.catalog(), statement)?;
         match statement {
-            Statement::Lock(names, mode) => {
-                return Box::pin(self.lock(names, *mode)).await.map(|()| Outcome::of("LOCK TABLE"));
+            Statement::Lock { tables, mode, waits } => {
+                Box::pin(self.lock(tables, *mode, *waits)).await?;
+                return Ok(Outcome::of("LOCK TABLE"));
             }
             Statement::SetConstraints { names, is_deferred } => {
                 return self
@@ -99,31 +100,30 @@ impl Definer<'_, '_> {
     }
 
     /// Keeping writers out costs everybody a change of schema, so only an administrator may.
-    async fn lock(&mut self, names: &[String], mode: LockMode) -> Flow<()> {
+    async fn lock(&mut self, names: &[String], mode: LockMode, waits: bool) -> Flow<()> {
+        use Privilege::{Delete, Insert, Select, Truncate, Update};
+        let (mut tables, is_weak) = (Vec::new(), mode <= LockMode::RowExclusive);
         for name in names {
             self.executor.authorize_naming(name)?;
-            self.executor.authorize(self.catalog().relation(name)?, Privilege::Select)?;
+            let relation = self.catalog().relation(name)?;
+            let to_read = (mode == LockMode::AccessShare).then_some(Select);
+            let sufficient = to_read.into_iter().chain([Insert, Update, Delete, Truncate]);
+            sufficient
+                .map(|it| self.executor.authorize(relation, it))
+                .reduce(Result::or)
+                .transpose()?;
+            match relation {
+                Object::Table(table) => tables.push(table.clone()),
+                _ if is_weak => {}
+                _ => unsupported!("this mode of LOCK on anything but a table"),
+            }
         }
-        if mode == LockMode::Open {
-            return Ok(());
+        if !is_weak {
+            self.require_administrator()?;
+            self.begin_change()?;
         }
-        self.require_administrator()?;
-        self.begin_change()?;
-        let tables = names.iter().map(|name| match self.catalog().relation(name)? {
-            Object::Table(table) => Ok(table.clone()),
-            _ => unsupported!("this mode of LOCK on anything but a table"),
-        });
-        let tables: Vec<_> = tables.collect::<Flow<_>>()?;
-        if mode == LockMode::NoWriters {
-            return self.executor.lock_tables(&tables).await;
-        }
-        for table in tables {
-            let mode = conclave_transaction::LockMode::ShareUpdateExclusive;
-            self.executor
-                .lock_now(conclave_transaction::Lock::table(table.tree), mode, true)
-                .await?;
-        }
-        Ok(())
+        let mode = conclave_transaction::LockMode::ALL[mode as usize];
+        self.executor.lock_tables(&tables, mode, waits).await
     }
 
     fn begin_change(&mut self) -> Flow<()> {

@@ -208,7 +208,7 @@ impl Resolver<'_> {
                 .iter_mut()
                 .flatten()
                 .try_for_each(|object| self.object(grant.kind, object))?,
-            Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock(tables, _) => {
+            Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock { tables, .. } => {
                 tables.iter_mut().for_each(|table| self.old(table))
             }
             _ => {}

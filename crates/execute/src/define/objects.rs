@@ -128,15 +128,6 @@ impl Definer<'_, '_> {
         }
         let mut new = Sequence::clone(&old);
         self.apply_options(&mut new, options, false)?;
-        if options.restart.is_none() && (new.minimum > old.minimum || new.maximum < old.maximum) {
-            let last = self.executor.place_of(&old).await?.last;
-            if !(new.minimum..=new.maximum).contains(&last) {
-                fail!(
-                    INVALID_PARAMETER_VALUE,
-                    "the sequence's value ({last}) must lie between MINVALUE and MAXVALUE"
-                );
-            }
-        }
         match options.restart {
             Some(value) => self.executor.restart_sequence(&new, value.unwrap_or(new.start)).await,
             None => self.executor.redefine_sequence(&old, new).await,

@@ -13,6 +13,7 @@ use conclave_value::{Result, Value, fuel};
 
 use super::{Executor, Frame, Principal, RowStore};
 use crate::activity::{Pid, Signal};
+use crate::sequence::Naming;
 use crate::{activity, query};
 
 impl Executor<'_> {
@@ -37,7 +38,9 @@ impl Executor<'_> {
             }
             Task::Identity => {
                 let name = self.value(&operands[0], frame).await?;
-                self.next_value(name.as_str().unwrap_or_default(), false).await.map(Value::Int)
+                self.next_value(name.as_str().unwrap_or_default(), Naming::Identity)
+                    .await
+                    .map(Value::Int)
             }
             Task::IsUnchanged(table) => {
                 let key = self.values(operands, frame).await?;
@@ -81,6 +84,8 @@ impl Executor<'_> {
         if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue) {
             self.authorize_naming(&self.catalog().resolve(&parse_name(text(0))))?;
         }
+        self.work.effects.waits +=
+            usize::from(matches!(builtin, Builtin::Sleep | Builtin::Lock(_)));
         let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
             Builtin::Random if self.engine.runtime().planted(Bug::MistypedValue) => Value::Int(1),
@@ -93,15 +98,12 @@ impl Executor<'_> {
             }
             Builtin::Clock => Value::TimestampTz(self.read_clock().await?),
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
-            Builtin::NextValue | Builtin::StoredNextValue => {
-                Value::Int(self.next_value(text(0), true).await?)
-            }
+            Builtin::NextValue => Value::Int(self.next_value(text(0), Naming::Call).await?),
+            Builtin::StoredNextValue => Value::Int(self.next_value(text(0), Naming::Stored).await?),
             Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
             Builtin::LastValue => Value::Int(self.current_value(None)?),
             Builtin::SequencePlace => {
-                let sequence =
-                    self.catalog().sequence(&self.catalog().resolve(&parse_name(text(0))))?.clone();
-                self.authorize_any(&sequence, &[Privilege::Usage, Privilege::Select])?;
+                let sequence = self.sequence(text(0), &[Privilege::Usage, Privilege::Select])?;
                 let place = Box::pin(self.place_of(&sequence)).await?;
                 if place.is_called { Value::Int(place.last) } else { Value::Null }
             }

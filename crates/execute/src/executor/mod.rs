@@ -100,8 +100,6 @@ pub struct Executor<'a> {
     pub runs_alone: bool,
     /// Within a stable function, the point as of which its caller reads.
     pub as_of: Option<Savepoint>,
-    /// Present in a query that changes nothing: the sequences that it has drawn from.
-    pub shown_draws: Option<Vec<TreeId>>,
     /// Whether even single rows of tables that stand still are read outside the transaction.
     pub(crate) is_loading: bool,
     /// The sessions of the cluster, with the statement that asked and when.
@@ -217,7 +215,6 @@ impl<'a> Executor<'a> {
             trigger_depth: 0,
             runs_alone: false,
             as_of: None,
-            shown_draws: None,
             is_loading: false,
             survey: None,
             survey_charge: Charge::default(),
@@ -282,7 +279,7 @@ impl<'a> Executor<'a> {
         self.enter_stage(Stage::Running);
         self.deadline = self.statement_deadline();
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
-        (self.in_use, self.shown_draws) = Default::default();
+        self.in_use = Default::default();
         self.act_for_session()?;
         self.check_interrupts()
     }

@@ -206,7 +206,6 @@ impl Executor<'_> {
         if self.has_unsettled_absences() {
             Box::pin(self.settle_absences()).await?;
         }
-        self.secure_values(true).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());
@@ -216,7 +215,6 @@ impl Executor<'_> {
         if self.engine.runtime().timeout(limit, released.done()).await.is_err() {
             return Err(Stop::Lost(release_is_blocked()));
         }
-        self.work.make_promises(self.engine);
         self.work.deliver(origin.client, true);
         self.work.answered_steps = self.work.step;
         self.await_client(|client| client.flush()).await?;

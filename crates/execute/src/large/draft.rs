@@ -202,7 +202,7 @@ impl Work {
     }
 
     pub fn is_draft_with_changes(&self) -> bool {
-        self.is_draft() && (self.transaction.has_writes() || self.has_set_by_row())
+        self.is_draft() && (self.transaction.has_writes())
     }
 
     pub fn draft(&mut self) -> &mut Draft {

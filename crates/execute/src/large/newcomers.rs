@@ -85,6 +85,20 @@ pub async fn note_names(
     Ok(())
 }
 
+async fn latest_note(engine: &Engine, key: &[u8]) -> Flow<Option<Vec<u8>>> {
+    let mut transaction = engine.database().begin();
+    loop {
+        let attempt = async {
+            let row = transaction.get(TreeId::ROOT, key, Intent::Read).await?.map(<[u8]>::to_vec);
+            transaction.confirm().await.map(|()| row)
+        };
+        match attempt.await {
+            Err(conclave_transaction::Error::Conflict) => transaction.restart().await?,
+            row => return Ok(row?),
+        }
+    }
+}
+
 impl Newcomers {
     pub fn expect(&mut self) {
         self.is_expected = true;
@@ -249,7 +263,7 @@ impl Executor<'_> {
     }
 
     async fn is_noted_since(&mut self, key: &[u8]) -> Flow<bool> {
-        let note = self.read_apart(TreeId::ROOT, key).await?;
+        let note = latest_note(self.engine, key).await?;
         let noted = note.and_then(|it| codec::decode::<SchemaVersion>(&it).ok());
         Ok(noted > Some(self.work.effects.order.version))
     }

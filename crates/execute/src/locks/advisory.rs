@@ -143,10 +143,7 @@ impl Executor<'_> {
     /// for what it has given up. Its answers leave for that, although a later attempt that differs then has to fail.
     pub(crate) async fn release_unclaimed_locks(&mut self, has_waited_long: bool) -> Flow<()> {
         let locks = &self.identity()?.locks;
-        if locks.is_empty()
-            || self.work.has_pending_setval()
-            || self.work.tape.draws.owes_a_setting()
-        {
+        if locks.is_empty() || self.work.tape.draws.owes_a_setting() {
             return Ok(());
         }
         let claims = self.claims()?.clone();
@@ -305,7 +302,7 @@ impl Executor<'_> {
         };
         if count > 1 {
             self.claims()?.insert_mut(claim.clone(), count - 1);
-        } else if self.claims()?.remove_mut(claim) && !self.work.has_pending_setval() {
+        } else if self.claims()?.remove_mut(claim) {
             // If its client has never heard of it, a later attempt can simply take it again.
             let own = &self.identity()?.locks.0;
             let release =

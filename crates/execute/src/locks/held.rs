@@ -41,6 +41,8 @@ pub struct LockChoices {
     taken: BTreeSet<(u32, u64)>,
     /// The digest of the rows that the answered statements have written, if it covers them all.
     pub(crate) writes: Option<u64>,
+    /// The same up to the last that has drawn, which counts whatever has followed.
+    pub(crate) writes_with_draws: Option<u64>,
 }
 
 impl LockChoices {

@@ -18,7 +18,7 @@ use conclave_plan::catalog::{
 use conclave_plan::stop::{Flow, Stop, fail};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
-use conclave_transaction::{Error, Lock, LockMode, Transaction, TreeId};
+use conclave_transaction::{Error, LockMode, Transaction, TreeId};
 
 use super::oversight::{Oversight, Terms, Title};
 use crate::Engine;
@@ -85,8 +85,6 @@ pub(crate) struct Locked {
 pub(crate) struct TableLocks {
     /// The statements that were rolled back, and whose tables were given up. They lock nothing any more.
     undone: BTreeSet<u32>,
-    /// The tables of whose present holds word has been left.
-    noted: BTreeSet<TreeId>,
 }
 
 impl Work {
@@ -206,14 +204,20 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Another's hold that keeps writers out of the table.
+    #[inline]
+    fn others_hold_on(&self, table: &Table) -> Option<Hold> {
+        let catalog = Some(self.catalog()).filter(|it| it.has_holds())?;
+        let mut holds = catalog.holds().copied().filter(|it| it.target.table() == Some(table.tree));
+        holds.find(|&hold| hold.stops_writers() && !self.is_mine(hold))
+    }
+
     /// Must precede any change of the table's rows or definition.
     pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
         self.in_use.admit_writer(table)?;
         self.work.expect_writes();
-        match self.catalog().hold_on(table.tree) {
-            Some(hold) if !self.is_mine(hold) && hold.stops_writers() => {
-                Box::pin(self.wait_out(hold)).await
-            }
+        match self.others_hold_on(table) {
+            Some(hold) => Box::pin(self.wait_out(hold)).await,
             _ if self.work.is_draft() => {
                 // A statement that changes rows has been admitted as a reader too.
                 self.note_use_in_draft(table, false);
@@ -239,6 +243,11 @@ impl Executor<'_> {
         }
         match self.catalog().hold_on(table.tree) {
             Some(hold) if self.bars(hold) => Err(Stop::Barred(Box::new(hold))),
+            Some(hold) if hold.stops_writers() && !self.is_mine(hold) => {
+                // Its holder may have `ACCESS EXCLUSIVE`.
+                self.note_table_lock(table, LockMode::AccessShare);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -261,7 +270,7 @@ impl Executor<'_> {
         runtime.probe("sql: waited for a held table");
         self.work.transaction.confirm().await?;
         let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        let mut wait = self.begin_waiting(hold.target.table());
+        let mut wait = self.begin_waiting();
         let mut catalog = engine.current_catalog().await?;
         while catalog.hold_on(hold.target) == Some(hold) {
             if !engine.database().is_member(hold.holder.member).await? {
@@ -296,27 +305,21 @@ impl Executor<'_> {
         Err(Stop::Declined)
     }
 
-    /// `LOCK`, in a mode that keeps writers out.
-    pub(crate) async fn lock_tables(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+    /// For a `LOCK` in a mode that keeps writers out.
+    pub(crate) async fn hold_locked_tables(
+        &mut self,
+        tables: &[Arc<Table>],
+        is_shared: bool,
+    ) -> Flow<()> {
         let statement = self.work.statement;
         if self.work.tape.table_locks.undone.contains(&statement) {
             return Ok(());
         }
         self.require_draft(tables)?;
-        for table in tables.iter().filter(|it| self.needs_locks(it)).collect::<Vec<_>>() {
-            self.lock_now(Lock::table(table.tree), LockMode::Exclusive, true).await?;
-        }
-        self.hold(tables).await?;
-        let noted = &self.work.tape.table_locks.noted;
-        let trees =
-            Vec::from_iter(tables.iter().map(|it| it.tree).filter(|it| !noted.contains(it)));
+        if is_shared { self.hold_beside_others(tables).await } else { self.hold(tables).await }?;
         let locked =
             |it: &Arc<Table>| Locked { statement, oid: it.oid, tree: it.tree, is_undone: false };
         self.work.effects.locked.extend(tables.iter().map(locked));
-        if !trees.is_empty() && !self.work.answers.is_replaying() {
-            self.note_locked(&trees).await?;
-            self.work.tape.table_locks.noted.extend(trees);
-        }
         Ok(())
     }
 
@@ -331,6 +334,35 @@ impl Executor<'_> {
             );
         }
         if trees.is_empty() { Ok(()) } else { self.hold_and_restart(&trees).await }
+    }
+
+    /// The same for one who waits for no other holder.
+    async fn hold_beside_others(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        let (engine, role) = (self.engine, self.work.restricted_role());
+        let mut targets = Vec::new();
+        for table in tables {
+            let shared = |token| HoldTarget::Shared(table.tree, token);
+            let own = self.hold_token().and_then(|token| self.catalog().hold_on(shared(token)));
+            if own.is_none() && self.others_hold_on(table).is_none() {
+                self.await_access(table).await?;
+                targets.extend((!self.is_held(table)).then_some(HoldTarget::Table(table.tree)));
+            } else if own.is_none() && !self.is_held(table) {
+                let holds = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role));
+                targets.push(shared(holds.holder.token));
+            }
+        }
+        if targets.is_empty() {
+            return Ok(());
+        }
+        self.work.transaction.confirm().await?;
+        // If another has come first to keep writers out, the next run sees that.
+        if let Some(obstacle) = self.try_hold(&targets, Exclusion::Writers).await?
+            && !obstacle.stops_writers()
+        {
+            return self.wait_out(obstacle).await;
+        }
+        self.work.tape.spending.forgive_other_steps();
+        Err(Stop::Conflict)
     }
 
     async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
@@ -433,7 +465,6 @@ impl Executor<'_> {
         let role = self.work.restricted_role();
         let holder = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).holder;
         self.identity()?.activity.note_hold(Some(holder.token));
-        self.work.tape.table_locks.noted.retain(|&tree| !targets.contains(&tree.into()));
         let is_mine = |hold: &Hold| hold.holder == holder;
         let obstacle = |catalog: &Catalog| {
             let backup = backup_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
@@ -503,7 +534,6 @@ impl Executor<'_> {
             let table = catalog.tables().find(|it| it.tree == tree);
             match table {
                 Some(table) => self.work.title_to(table),
-                None if self.work.tape.contests.may_hold(tree) => Title::Full,
                 None => Title::Lent,
             }
         };
@@ -560,10 +590,7 @@ impl Executor<'_> {
     /// it has kept nothing of what it read of those tables.
     pub(crate) fn release_late_holds(&mut self) {
         let base = self.work.draft().base.clone();
-        let mut of_tables = base
-            .holds()
-            .filter(|it| !it.target.table().is_some_and(|it| self.work.tape.contests.may_hold(it)));
-        if !of_tables.any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
+        if !base.holds().any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
             self.work.tape.holds = None;
             self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
         }

@@ -14,5 +14,6 @@ pub mod held;
 pub mod hold;
 pub mod oversight;
 mod rows;
+mod tables;
 mod taking;
 pub mod waiting;

@@ -186,7 +186,7 @@ impl Executor<'_> {
     ) -> Flow<Result<Taken, Refusal>> {
         let (engine, identity) = (self.engine, self.identity()?);
         let _shown = claims.last().map(|it| identity.activity.wait(Blockage::Lock(it.lock.kind)));
-        let mut wait = self.begin_waiting(None);
+        let mut wait = self.begin_waiting();
         if manner.only_tries {
             wait.deadline = None;
         }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::Instant;
-use conclave_transaction::TreeId;
 
 use crate::activity::{Cycle, find_cycle};
 use crate::executor::Executor;
@@ -22,7 +21,6 @@ pub(crate) struct Waiting {
     next_check: Instant,
     /// With when it was first seen.
     suspected: Option<(Cycle, Instant)>,
-    table: Option<TreeId>,
     /// It waits only for its turn, and those before it wait for this session.
     pub may_jump_queue: bool,
 }
@@ -39,14 +37,13 @@ impl Waiting {
 }
 
 impl Executor<'_> {
-    pub(crate) fn begin_waiting(&self, table: Option<TreeId>) -> Waiting {
+    pub(crate) fn begin_waiting(&self) -> Waiting {
         let started = self.engine.runtime().now();
         Waiting {
             started,
             deadline: self.lock_deadline(),
             next_check: started + CHECK_INTERVAL,
             suspected: None,
-            table,
             may_jump_queue: false,
         }
     }
@@ -98,9 +95,6 @@ impl Executor<'_> {
         let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else {
             return Ok(false);
         };
-        if self.break_hold_on_sequence(wait.table).await? {
-            return Ok(false);
-        }
         self.release_unlocked().await?;
         let now = engine.runtime().now();
         let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);

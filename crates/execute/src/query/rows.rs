@@ -269,7 +269,9 @@ async fn next_of_values(
     cursor: &mut Cursor,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    let Some(row) = rows.get(cursor.step()) else { return Ok(false) };
+    let index = cursor.step();
+    let Some(row) = rows.get(index) else { return Ok(false) };
+    executor.work.tape.supplies.rows_ahead = (rows.len() - index) as u64;
     for (slot, value) in slots.clone().zip(row) {
         frame.slots[slot] = executor.value(value, frame).await?;
     }
@@ -301,6 +303,10 @@ async fn next_of_series(
         Ordering::Equal => fail!(INVALID_PARAMETER_VALUE, "step size cannot equal zero"),
         direction if (*current).cmp(stop) == direction => return Ok(false),
         _ => {}
+    }
+    if let (Value::Int(current), Value::Int(stop), Value::Int(step)) = (&*current, &*stop, &*step) {
+        let steps = stop.abs_diff(*current) / step.unsigned_abs();
+        executor.work.tape.supplies.rows_ahead = steps.saturating_add(1);
     }
     frame.restore(series.slot.., &[current.clone(), step.clone()]);
     // A value that the type cannot hold is beyond the stop.

@@ -52,6 +52,8 @@ pub(super) async fn next(
             frame.slots[slot] = values.get(position).cloned().unwrap_or_default();
         }
     }
+    let length = arrays.iter().filter_map(Value::items).map(<[_]>::len).max().unwrap_or_default();
+    executor.work.tape.supplies.rows_ahead = (length - *given) as u64;
     *given += 1;
     frame.slots[unnest.ordinal] = Value::Int(*given as i64);
     Ok(true)

@@ -3,21 +3,21 @@
 use conclave_plan::protocol::ChangeStage;
 use conclave_plan::stop::{Flow, Stop};
 
+use super::order::Order;
 use super::tape::Positions;
 use crate::executor::stream::FinishedPortals;
 use crate::executor::{Executor, Origin};
 use crate::locks::advisory::Claims;
 use crate::locks::hold::Locked;
 use crate::sequence::Drawn;
-use crate::sequence::order::Order;
-use crate::sequence::place::{Pending, Places};
-use crate::sequence::renewal::Renewals;
 use crate::work::Work;
 
 #[derive(Default)]
 pub struct Effects {
     pub(crate) order: Order,
-    pub(crate) places: Places,
+    pub(crate) sightings: crate::sequence::Sightings,
+    /// How often it has slept, or asked for a lock by name.
+    pub(crate) waits: usize,
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
     pub finished_portals: FinishedPortals,
@@ -34,7 +34,6 @@ pub struct BeforeStep {
     statement: u32,
     positions: Positions,
     drawn: Drawn,
-    pending: Pending,
     locks: Option<Claims>,
     noted_locks: usize,
 }
@@ -45,6 +44,7 @@ impl Work {
         self.locks.settle(self.transaction.notes_mut());
         self.locks.choices.writes =
             self.effects.order.writes.filter(|_| !self.transaction.notes().has_deferred_rows());
+        self.locks.choices.writes_with_draws = self.effects.order.writes_with_draws;
     }
 
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
@@ -53,9 +53,13 @@ impl Work {
         if !self.answers.is_replaying() {
             self.locks.choices.forget_after(self.statement);
         }
-        match self.locks.choices.writes.zip(self.effects.order.writes) {
-            Some((then, now)) if then != now => Err(Stop::Diverged),
-            _ => Ok(()),
+        let (then, now) = (&self.locks.choices, &self.effects.order);
+        let digests =
+            [then.writes.zip(now.writes), then.writes_with_draws.zip(now.writes_with_draws)];
+        if digests.iter().flatten().all(|(then, now)| then == now) {
+            Ok(())
+        } else {
+            Err(Stop::Diverged)
         }
     }
 
@@ -64,7 +68,6 @@ impl Work {
             statement: self.statement + 1,
             positions: self.tape.draws.positions(),
             drawn: self.drawn.clone(),
-            pending: self.effects.places.pending.clone(),
             locks: self.effects.locks.clone(),
             noted_locks: self.transaction.notes().len(),
         }
@@ -72,9 +75,9 @@ impl Work {
 
     /// No later run will repeat the step, so this one goes on as if it had not begun.
     pub fn forget_step(&mut self, before: BeforeStep) {
-        self.tape.forget_since(&before.positions, before.statement, |_| true);
+        self.tape.forget_since(&before.positions, before.statement);
         (self.drawn, self.effects.locks) = (before.drawn, before.locks);
-        (self.effects.places.pending, self.effects.order.writes) = (before.pending, None);
+        self.effects.order.writes = None;
         self.tape.signals.forget_from(before.statement);
         self.transaction.notes_mut().truncate(before.noted_locks);
         self.catalog.forget_unsettled_absences();
@@ -84,7 +87,8 @@ impl Work {
 impl Executor<'_> {
     /// Must follow the last of the new steps. Fails unless the run has all that earlier ones have done
     /// for good, and believes in nothing else.
-    pub fn require_effects(&self) -> Flow<()> {
+    pub fn require_effects(&mut self) -> Flow<()> {
+        self.work.tape.supplies.end_pauses();
         if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
             return Err(Stop::Diverged);
         }
@@ -92,39 +96,13 @@ impl Executor<'_> {
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
-        self.has_places_or_guards() || !self.catalog().changes.is_empty()
-    }
-
-    fn has_places_or_guards(&self) -> bool {
-        let work = &*self.work;
-        !work.drawn.own.is_empty()
-            || work.has_pending_setval()
-            || work.has_guards()
-            || work.has_set_by_row()
-            || work.is_behind_its_setvals()
+        !self.work.drawn.own.is_empty() || !self.catalog().changes.is_empty()
     }
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
-        if self.has_places_or_guards() {
-            self.commit_places_and_guards().await?;
-        }
+        self.store_places()?;
         if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
-    }
-
-    async fn commit_places_and_guards(&mut self) -> Flow<()> {
-        if self.work.is_behind_its_setvals() {
-            return Err(Stop::Again);
-        }
-        self.follow_reserved_moves().await?;
-        self.work.adopt_moves();
-        if !self.work.is_draft() {
-            if !self.work.check_guards(None).await? {
-                return Err(Stop::Conflict);
-            }
-            Renewals::prepare(self).await?.apply(self.work).await?;
-        }
-        self.store_places().await
     }
 
     /// Has the changes of schema in the audit log before they can be committed.
@@ -133,11 +111,5 @@ impl Executor<'_> {
         let log = async { identity.audit(&self.work.catalog, ChangeStage::Committing, *client) };
         self.engine.runtime().aside(log).await;
         Ok(())
-    }
-
-    /// Carries out those that no rollback undoes.
-    pub async fn outlast_rollback(&mut self) -> Flow<()> {
-        self.work.transaction.confirm().await?;
-        self.store_places_apart().await
     }
 }

@@ -1,6 +1,7 @@
 //! What lets a transaction run again without its client being able to tell (invariant 13).
 
 pub mod effects;
+pub mod order;
 pub mod sights;
 pub mod signal;
 pub mod spending;

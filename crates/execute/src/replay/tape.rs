@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use conclave_plan::catalog::{SchemaVersion, Sequence, SequenceId};
+use conclave_plan::catalog::SequenceId;
 use conclave_plan::plan::LockRequest;
 use conclave_transaction::{FreshTree, Patch, TreeId};
 use serde::{Deserialize, Serialize};
@@ -20,9 +20,6 @@ use crate::locks::bars::VoidBars;
 use crate::locks::hold::{Holds, TableLocks};
 use crate::locks::oversight::Naps;
 use crate::sequence::Drawn;
-use crate::sequence::contest::Contests;
-use crate::sequence::place::Handovers;
-use crate::sequence::promise::Promises;
 use crate::spill::Spool;
 
 /// Of each source. Later draws are not repeated.
@@ -38,9 +35,6 @@ pub struct Tape {
     copies: Vec<CopyData>,
     pub loads: Vec<Load>,
     pub(crate) holds: Option<Holds>,
-    pub(crate) promises: Option<Box<Promises>>,
-    /// Until the next answers leave, the statements from this one on repeat no ordered value for their sake.
-    pub redraws_from: Option<u32>,
     /// The session's held cursors as the last answers have left them, if the transaction has touched them.
     pub cursors: Option<HeldCursors>,
     pub(crate) table_locks: TableLocks,
@@ -50,12 +44,7 @@ pub struct Tape {
     pub spending: Spending,
     pub signals: Signals,
     pub(crate) sights: Sights,
-    pub(crate) handovers: Handovers,
-    pub contests: Contests,
-    /// The sequences that it has set by their rows alone, and their trees.
-    pub(crate) set_by_row: Vec<(SequenceId, TreeId)>,
-    /// An earlier run has shown that answers leave before the commit, although the transaction arrived whole.
-    pub(crate) answers_early: bool,
+    pub(crate) supplies: crate::sequence::Supplies,
 }
 
 /// The statements whose errors the client has seen. In bulk they might blame another row, so they are
@@ -89,49 +78,23 @@ pub enum Source {
     Random,
     Clock,
     Sequence(TreeId),
-    /// Whether a sequence had a row, and its place.
+    /// A sequence's `last_value` and `is_called`.
     Place(TreeId),
-    /// The arguments of a `setval`, and whether it went back when it was first called.
+    /// The arguments of a `setval` that has been carried out.
     Setting(SequenceId),
     /// Whether an advisory lock was taken.
     Lock(LockRequest, [Option<i64>; 2]),
 }
 
-impl Source {
-    /// Whether a later value tells of a later moment.
-    pub(crate) fn is_ordered(self) -> bool {
-        matches!(self, Self::Clock | Self::Sequence(_) | Self::Place(_))
-    }
-
-    pub(crate) fn is_of(self, tree: TreeId) -> bool {
-        [Self::Sequence(tree), Self::Place(tree)].contains(&self)
-    }
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Draws {
     tracks: Vec<Track>,
-    /// Of the statements that have drawn ordered values, in order.
-    bases: Vec<Basis>,
-    /// The sequences that the transaction has set, and the trees by which their tracks are still known.
-    set: Vec<(SequenceId, TreeId)>,
-}
-
-/// How things stood when a statement drew its values.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Basis {
-    pub statement: u32,
-    pub version: SchemaVersion,
-    /// The digest of the transaction's rows at the statement's end.
-    pub writes: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Track {
     source: Source,
     series: Vec<Series>,
-    /// The values up to here have had an effect outside, so every later run must take them.
-    carried_out: Position,
     #[serde(skip)]
     position: Position,
 }
@@ -199,10 +162,8 @@ impl Tape {
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()
             && self.holds.is_none()
-            && self.set_by_row.is_empty()
             && self.signals.is_empty()
             && self.sights.memory_bytes() == 0
-            && self.draws.bases.len() <= 1024
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
 
@@ -217,7 +178,7 @@ impl Tape {
 
     pub fn memory_bytes(&self) -> usize {
         let draws = self.draws.tracks.iter().map(|track| size_of_val(&track.series[..]));
-        let rest = size_of_val(&self.draws.bases[..]) + self.signals.memory_bytes();
+        let rest = self.signals.memory_bytes();
         self.copied_bytes() + draws.sum::<usize>() + self.sights.memory_bytes() + rest
     }
 
@@ -238,25 +199,17 @@ impl Tape {
         }
     }
 
-    /// The same for each source that is meant.
-    pub(crate) fn forget_since(
-        &mut self,
-        start: &Positions,
-        statement: u32,
-        is_meant: impl Fn(Source) -> bool,
-    ) {
+    /// The same for all sources.
+    pub(crate) fn forget_since(&mut self, start: &Positions, statement: u32) {
         for index in 0..self.draws.tracks.len() {
             let source = self.draws.tracks[index].source;
             let found = start.0.binary_search_by_key(&index, |&(track, _)| track);
-            if is_meant(source) {
-                self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
-            }
+            self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
         }
     }
 
     pub fn forget_copies(&mut self) {
         self.copies.clear();
-        self.draws.bases.clear();
     }
 
     pub(crate) fn take_tree(&mut self, purpose: &str) -> Option<FreshTree> {
@@ -305,7 +258,6 @@ impl Track {
             self.series.truncate(at + usize::from(taken > 0));
             self.series.get_mut(at).into_iter().for_each(|last| last.count = taken);
             self.position = self.position.min(position);
-            self.carried_out = self.carried_out.min(position);
         }
         had_more
     }
@@ -340,60 +292,20 @@ impl Draws {
         self.tracks.iter().find(|track| track.source == source).map_or((0, 0), |it| it.position)
     }
 
+    /// Whether it has values of which a later one tells of a later moment.
+    pub fn has_ordered_values(&self) -> bool {
+        self.tracks.iter().any(|it| matches!(it.source, Source::Clock | Source::Sequence(_)))
+    }
+
     /// Whether an earlier run has taken values that this one has yet to come to.
     pub(crate) fn has_more(&self, source: Source) -> bool {
         self.tracks.iter().any(|it| it.source == source && it.has_values_after(it.position))
     }
 
-    /// The last of the values that this run has yet to take, if they follow each other without a gap.
-    pub(crate) fn end_of_rest(&self, source: Source, step: i64) -> Option<i64> {
-        let track = self.tracks.iter().find(|track| track.source == source)?;
-        let ((at, taken), last) = (track.position, track.series.last()?);
-        let left = match track.series.len() - at {
-            1 => last.count - taken,
-            2 if taken == track.series[at].count => last.count,
-            _ => return None,
-        };
-        (left == 1 || (left > 1 && last.step == step)).then(|| last.value(last.count - 1))
-    }
-
-    pub(crate) fn basis(&self, statement: u32) -> Option<Basis> {
-        self.bases.binary_search_by_key(&statement, |it| it.statement).ok().map(|at| self.bases[at])
-    }
-
-    pub(crate) fn set_basis(&mut self, basis: Basis) {
-        match self.bases.binary_search_by_key(&basis.statement, |it| it.statement) {
-            Ok(at) => self.bases[at] = basis,
-            Err(at) => self.bases.insert(at, basis),
-        }
-    }
-
-    /// Takes note that the sequence's `setval`s up to `position` have been carried out.
-    pub(crate) fn note_carried_out(&mut self, sequence: &Sequence, position: Position) {
-        if !self.set.iter().any(|(id, _)| *id == sequence.id) {
-            self.set.push((sequence.id, sequence.tree));
-        }
-        self.track(Source::Setting(sequence.id)).expect("it was called").carried_out = position;
-    }
-
-    /// Of the sequences for which a `setval` has been carried out.
-    pub(crate) fn set_count(&self) -> usize {
-        self.set.len()
-    }
-
     /// Whether an earlier run has carried out a `setval` that this one has yet to come to.
     pub(crate) fn owes_a_setting(&self) -> bool {
-        !self.set.is_empty() && self.tracks.iter().any(|it| it.position < it.carried_out)
-    }
-
-    /// The same for one sequence.
-    pub(crate) fn owes(&self, source: Source) -> bool {
-        self.tracks.iter().any(|it| it.source == source && it.position < it.carried_out)
-    }
-
-    /// The tree by which the sequence's tracks are known.
-    pub(crate) fn tree_of(&self, sequence: &Sequence) -> TreeId {
-        self.set.iter().find(|(id, _)| *id == sequence.id).map_or(sequence.tree, |(_, tree)| *tree)
+        let mut settings = self.tracks.iter().filter(|it| matches!(it.source, Source::Setting(_)));
+        settings.any(|it| it.has_values_after(it.position))
     }
 
     /// The value that an earlier run drew at this point.
@@ -430,12 +342,7 @@ impl Draws {
 
     pub fn record(&mut self, source: Source, value: i64) -> i64 {
         if self.track(source).is_none() {
-            self.tracks.push(Track {
-                source,
-                series: Vec::new(),
-                carried_out: (0, 0),
-                position: (0, 0),
-            });
+            self.tracks.push(Track { source, series: Vec::new(), position: (0, 0) });
         }
         if !self.is_full(source) {
             self.track(source).expect("it is there").push(value);

@@ -29,12 +29,14 @@ pub struct Hold {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum HoldTarget {
-    /// A table or a sequence, by the tree of its rows.
+    /// A table, by the tree of its rows.
     Table(TreeId),
     /// A name that its holder is about to give a meaning. Whoever misses it waits.
     Name(Absence),
     /// Until a backup has its snapshot, no draft may take a place in history before its commit.
     Backup,
+    /// A table that others hold too, with the holder's token.
+    Shared(TreeId, u64),
 }
 
 /// Each includes those before it.
@@ -62,7 +64,7 @@ impl From<TreeId> for HoldTarget {
 
 impl HoldTarget {
     pub fn table(self) -> Option<TreeId> {
-        if let Self::Table(tree) = self { Some(tree) } else { None }
+        if let Self::Table(tree) | Self::Shared(tree, _) = self { Some(tree) } else { None }
     }
 }
 

@@ -447,10 +447,6 @@ impl Catalog {
         self.whole().sequences.values()
     }
 
-    pub fn sequence_count(&self) -> usize {
-        self.whole().sequences.size()
-    }
-
     /// The objects that have this name among their [`Object::used_names`].
     pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
         self.note_dependents(name);

@@ -454,7 +454,7 @@ pub struct Sequence {
     pub oid: Oid,
     pub id: SequenceId,
     pub name: String,
-    /// Holds one row, the last value handed to any instance or the next (`Place::decode`); or none, and then `first` is next.
+    /// Holds its ceiling (`conclave_sequences`). While it is empty, `first` is next.
     pub tree: TreeId,
     pub base: Type,
     pub start: i64,

@@ -110,7 +110,7 @@ impl Contents {
         for (key, new) in changes {
             match &key {
                 ObjectKey::Hold(target) => match *target {
-                    HoldTarget::Table(tree) => _ = held.insert(tree),
+                    HoldTarget::Table(tree) | HoldTarget::Shared(tree, _) => _ = held.insert(tree),
                     HoldTarget::Name(_) => has_newcomers |= new.is_some(),
                     HoldTarget::Backup => {}
                 },

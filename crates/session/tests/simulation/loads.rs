@@ -129,11 +129,11 @@ fn a_table_is_emptied_loaded_changed_and_keyed_in_one_transaction() {
         a.run("CREATE TABLE t (id int, name text); INSERT INTO t VALUES (1, 'old')").await;
         a.run("BEGIN; TRUNCATE t").await;
         copy(&mut a, "t", 0..1000).await.unwrap();
-        b.run("INSERT INTO t VALUES (2, 'old'); CREATE TABLE unrelated ()").await;
+        b.run("CREATE TABLE unrelated ()").await;
         a.run("CREATE INDEX ON t (name); DELETE FROM t WHERE name = 'name 7'").await;
         a.run("ALTER TABLE t ADD PRIMARY KEY (id); INSERT INTO t SELECT id + 1000, name FROM t")
             .await;
-        assert_eq!(b.run("SELECT name FROM t").await, "old old");
+        assert_eq!(b.run("SELECT name FROM t").await, "old");
         a.run("COMMIT").await;
         assert_eq!(b.run("SELECT count(*), max(id) FROM t").await, "1998|1999");
         assert_eq!(b.run("SELECT id FROM t WHERE name IN ('name 7', 'name 8')").await, "8 1008");

@@ -6,7 +6,6 @@
 mod activity;
 mod check;
 mod connection;
-mod contests;
 mod identities;
 mod interruptions;
 mod large_work;
@@ -22,6 +21,7 @@ mod privileges;
 mod remote_sessions;
 mod replays;
 mod reports;
+mod reservations;
 mod rights;
 mod row_locks;
 mod schema;
@@ -32,7 +32,7 @@ mod shown_values;
 mod signals;
 mod spools;
 mod stored_types;
-mod surplus;
+mod table_locks;
 mod transactions;
 mod waits;
 
@@ -85,4 +85,12 @@ async fn pair(world: &World) -> (Cluster<Engine>, Connection, Connection) {
 
 async fn assert_sound(cluster: &Cluster<Engine>, node: u16) {
     assert_eq!(cluster.next_life(node).await.layers.check().await, Ok(Vec::new()));
+}
+
+/// Requires that `waiter` has no answer for two seconds, and gets one once `release` has been run.
+async fn waits_for<T>(world: &World, waiter: impl Future<Output = T>, release: impl Future) -> T {
+    let mut waiter = std::pin::pin!(waiter);
+    let early = world.runtime().timeout(std::time::Duration::from_secs(2), &mut waiter).await;
+    assert!(early.is_err(), "it has not waited");
+    futures::future::join(waiter, release).await.0
 }

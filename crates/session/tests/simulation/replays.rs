@@ -76,13 +76,15 @@ fn a_load_follows_a_view() {
 }
 
 #[test]
-fn a_load_follows_a_sequence_that_is_restarted() {
-    after_race(
-        &[LOAD],
-        "ALTER SEQUENCE big_id_seq RESTART 5001",
-        "SELECT min(id) FROM big",
-        "5001",
-    );
+fn the_restart_of_a_sequence_follows_a_load_that_has_drawn_from_it() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run(&format!("BEGIN; {LOAD}")).await;
+        let restart = b.run("ALTER SEQUENCE big_id_seq RESTART 5001");
+        crate::waits_for(&world, restart, a.run("COMMIT")).await;
+        assert_eq!(a.run("SELECT min(id), nextval('big_id_seq') FROM big").await, "1|5001");
+    });
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use conclave_simulator::simulate;
 
-use crate::pair;
+use crate::{pair, waits_for};
 
 #[test]
-fn values_that_a_pending_setval_skips_go_to_nobody_else() {
+fn values_that_a_setval_skips_go_to_nobody_else() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         const RESERVE: &str = "BEGIN; CREATE TEMP TABLE scratch () ON COMMIT DROP;
@@ -29,7 +29,7 @@ fn a_whole_transaction_reserves_no_values_that_another_has_drawn() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE SEQUENCE s").await;
-        let reserve = a.query("SELECT setval('s', nextval('s') + 99); SELECT pg_sleep(2)");
+        let reserve = a.query("SELECT setval('s', nextval('s') + 99 + length(pg_sleep(2)::text))");
         let draw = async {
             world.sleep(std::time::Duration::from_secs(1)).await;
             b.run("SELECT nextval('s')").await
@@ -64,13 +64,7 @@ fn a_restart_further_on_does_not_go_back_behind_the_draws_of_others() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE SEQUENCE s").await;
         a.run("BEGIN; ALTER SEQUENCE s RESTART WITH 5").await;
-        b.run("SELECT nextval('s') FROM generate_series(1, 6)").await;
-        assert_eq!(a.refusal("COMMIT").await, "40001");
-
-        a.run("BEGIN; ALTER SEQUENCE s RESTART WITH 5").await;
-        b.run("SELECT nextval('s')").await;
-        a.run("COMMIT").await;
-        assert_eq!(b.run("SELECT nextval('s')").await, "5");
+        assert_eq!(waits_for(&world, b.run("SELECT nextval('s')"), a.run("COMMIT")).await, "5");
 
         a.run("BEGIN; SAVEPOINT p; ALTER SEQUENCE s RESTART WITH 100; ROLLBACK TO p").await;
         assert_eq!(b.run("SELECT nextval('s')").await, "6");
@@ -122,7 +116,7 @@ fn a_statement_that_times_out_keeps_the_values_and_locks_that_it_has_shown() {
 }
 
 #[test]
-fn a_setval_follows_one_that_is_still_pending() {
+fn a_setval_follows_one_that_was_rolled_back() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         a.run("CREATE SEQUENCE r; CREATE SEQUENCE s").await;
@@ -134,7 +128,7 @@ fn a_setval_follows_one_that_is_still_pending() {
 }
 
 #[test]
-fn a_range_that_is_taken_ahead_is_not_the_draw_of_another() {
+fn a_block_that_is_taken_ahead_is_not_the_draw_of_another() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, _) = pair(&world).await;
         for count in (40..130).step_by(5) {

@@ -6,7 +6,7 @@ use conclave_simulator::{World, simulate};
 use futures::future::{join, join_all};
 
 use crate::connection::Connection;
-use crate::{assert_sound, connect, pair, start};
+use crate::{assert_sound, connect, pair, start, waits_for};
 
 /// Each entry has the balance of the latest before it, plus one.
 async fn ledger(a: &mut Connection, order: &str) {
@@ -39,15 +39,14 @@ fn a_second_run_draws_after_the_rows_that_it_has_read() {
             join(a.run(&slow), after_a_second(&world, &mut b, PAY)).await;
             assert_eq!(a.run("SELECT * FROM latest").await, "2");
 
-            a.run(&format!("BEGIN; {PAY}")).await;
-            b.run(PAY).await;
-            a.run("COMMIT").await;
+            // Without the account's lock, nothing makes the other wait.
+            let (_, enter) = PAY.split_once(';').unwrap();
+            for returning in [String::new(), format!("RETURNING {order}")] {
+                a.run(&format!("BEGIN; {enter} {returning}")).await;
+                b.run(PAY).await;
+                assert_eq!(a.refusal("COMMIT").await, "40001");
+            }
             assert_eq!(a.run("SELECT * FROM latest").await, "4");
-
-            a.run(&format!("BEGIN; {PAY} RETURNING {order}")).await;
-            b.run(PAY).await;
-            assert_eq!(a.refusal("COMMIT").await, "40001");
-            assert_eq!(a.run("SELECT * FROM latest").await, "5");
         });
     }
 }
@@ -58,7 +57,7 @@ fn a_value_that_was_shown_survives_a_conflict_that_came_after_it() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         ledger(&mut a, "id").await;
         let id = a.run("BEGIN; INSERT INTO entries (balance) VALUES (-1) RETURNING id").await;
-        a.run("UPDATE accounts SET entries = entries + 1, id = id WHERE clock_timestamp() > '2000-01-01'").await;
+        a.run("SELECT FROM accounts WHERE clock_timestamp() > '2000-01-01'").await;
         b.run(PAY).await;
         a.run("COMMIT").await;
         assert_eq!(a.run("SELECT id FROM entries WHERE balance = -1").await, id);
@@ -85,16 +84,11 @@ fn a_lone_client_finds_no_gaps() {
 fn no_row_comes_in_below_the_last_id_of_a_locked_table() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
-        const LOOK: &str = "BEGIN; LOCK events; SELECT last_value FROM events_id_seq; ROLLBACK";
+        const LOOK: &str =
+            "BEGIN; LOCK events; SELECT last_value, id FROM events_id_seq, events; ROLLBACK";
         a.run("CREATE TABLE events (id bigserial PRIMARY KEY)").await;
         a.run("BEGIN; INSERT INTO events DEFAULT VALUES").await;
-        let last = b.run(LOOK).await;
-        a.run("COMMIT").await;
-        assert_eq!(a.run(&format!("SELECT id > {last} FROM events")).await, "t");
-
-        a.run("BEGIN; INSERT INTO events DEFAULT VALUES RETURNING id").await;
-        b.run(LOOK).await;
-        assert_eq!(a.refusal("COMMIT").await, "40001");
+        assert_eq!(waits_for(&world, b.run(LOOK), a.run("COMMIT")).await, "1|1");
     });
 }
 
@@ -194,8 +188,7 @@ fn a_sequence_that_is_altered_goes_on_after_the_draws_of_others() {
         a.run("CREATE SEQUENCE s AS int; CREATE TABLE drawn (n bigint UNIQUE); CREATE TABLE t ()")
             .await;
         a.run("BEGIN; LOCK t; ALTER SEQUENCE s AS bigint INCREMENT 2; SELECT nextval('s')").await;
-        b.run(DRAW).await;
-        a.run(&format!("{DRAW}; COMMIT")).await;
+        waits_for(&world, b.run(DRAW), a.run(&format!("{DRAW}; COMMIT"))).await;
         b.run(DRAW).await;
         assert_sound(&cluster, 2).await;
     });
@@ -221,8 +214,7 @@ fn a_sequence_hands_over_its_latest_place() {
                  DO $$ BEGIN PERFORM setval('entries_id_seq', {place}); END $$"
             ))
             .await;
-            b.run(INSERT).await;
-            a.run("DROP SEQUENCE old; COMMIT").await;
+            waits_for(&world, b.run(INSERT), a.run("DROP SEQUENCE old; COMMIT")).await;
             for _ in 0..4 {
                 a.run(INSERT).await;
             }
@@ -253,10 +245,9 @@ fn a_value_that_was_shown_survives_a_writer_who_draws_none() {
         simulate(0..2, move |world| async move {
             let (_cluster, mut a, mut b) = pair(&world).await;
             ledger(&mut a, "id").await;
-            a.run(&format!("BEGIN; UPDATE accounts SET entries = entries + 1; SELECT {draw}"))
-                .await;
+            a.run(&format!("BEGIN; SELECT {draw} FROM accounts")).await;
             b.run("UPDATE accounts SET entries = entries + 1").await;
-            a.run("COMMIT").await;
+            a.run("UPDATE accounts SET entries = entries + 1; COMMIT").await;
         });
     }
 }
@@ -316,25 +307,21 @@ fn a_read_only_transaction_sees_the_last_draw_of_a_busy_sequence() {
     });
 }
 
-/// Each look that takes a run back makes the next runs short.
 #[test]
-fn a_role_that_may_not_draw_sees_the_last_draw_but_takes_few_runs_back() {
+fn a_role_that_may_not_draw_sees_the_last_draw() {
     simulate(0..1, |world| async move {
         let (cluster, mut a, _) = pair(&world).await;
         a.run(&format!("{BUSY}; CREATE ROLE guest LOGIN; GRANT SELECT ON s, t TO guest")).await;
         let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
-        let began = world.elapsed();
         for _ in 0..11 {
             a.run(&draws(50)).await;
             assert_eq!(guest.run(LEAD).await, "0", "it is ahead");
         }
-        assert!(world.elapsed() - began >= Duration::from_secs(1));
     });
 }
 
-/// The first instance has taken the last run ahead of need, and the other has most of the one before it.
 #[test]
-fn last_value_goes_back_over_the_runs_of_several_instances() {
+fn last_value_is_the_last_draw_of_instances_that_take_turns() {
     simulate(0..2, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(BUSY).await;
@@ -348,7 +335,6 @@ fn last_value_goes_back_over_the_runs_of_several_instances() {
     });
 }
 
-/// The row has come round to the end of a run that the first instance still has.
 #[test]
 fn last_value_is_the_last_draw_of_a_sequence_that_cycles() {
     simulate(0..1, |world| async move {
@@ -359,7 +345,7 @@ fn last_value_is_the_last_draw_of_a_sequence_that_cycles() {
         a.run(&draws(4)).await;
         assert_eq!(b.run(LAST).await, "4", "it is ahead");
         a.run(&draws(2)).await;
-        b.run(&draws(393)).await;
+        b.run(&draws(394)).await;
         for next in 1..=8 {
             world.sleep(Duration::from_millis(100)).await;
             assert_eq!(b.run("SELECT nextval('s')").await, next.to_string());
@@ -394,9 +380,9 @@ fn last_value_is_a_value_that_was_drawn_while_others_draw() {
     });
 }
 
-/// Runs are taken back while blocks are reserved, the sequence is altered, and instances pause and die.
+/// Values are given back while blocks are reserved, the sequence is altered, and instances pause and die.
 #[test]
-fn no_value_is_given_twice_whoever_fails_while_runs_are_taken_back() {
+fn no_value_is_given_twice_whoever_fails_while_values_are_given_back() {
     simulate(0..4, |world| async move {
         let cluster = crate::start(&world, 3).await;
         let mut a = connect(&cluster, 1).await;
@@ -456,17 +442,69 @@ fn no_value_is_given_twice_whoever_fails_while_runs_are_taken_back() {
     });
 }
 
-/// Only its memory knew how far it had come. After a crash PostgreSQL too is ahead.
 #[test]
-#[should_panic(expected = "it is ahead")]
-fn known_issue_the_last_draw_of_an_instance_is_seen_after_it_has_died() {
-    simulate(0..1, |world| async move {
-        let cluster = crate::start(&world, 3).await;
-        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+fn the_last_draw_of_an_instance_is_seen_after_it_has_died() {
+    // Only the memory of a master that is still busy knows how far it has come, as in PostgreSQL.
+    for (is_master, is_busy) in [(false, true), (true, false), (true, true)] {
+        simulate(0..2, move |world| async move {
+            world.configure(|settings| settings.buggify = false);
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            a.run(BUSY).await;
+            if is_master { &mut a } else { &mut b }.run(&draws(1)).await;
+            a.run(&draws(50)).await;
+            world.sleep(Duration::from_secs((!is_busy).into())).await;
+            cluster.node(1).kill();
+            world.sleep(Duration::from_secs(8)).await;
+            let (lead, most) = (b.run(LEAD).await, if is_master && is_busy { 32 } else { 0 });
+            assert!((0..=most).contains(&lead.parse().unwrap()), "it is ahead by {lead}");
+        });
+    }
+}
+
+#[test]
+fn serial_keys_rise_whichever_instance_draws_them() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 3).await;
+        let mut clients = join_all([1, 2, 3].map(|node| connect(&cluster, node))).await;
+        clients[0].run(BUSY).await;
+        let mut due = 1..;
+        for _ in 0..40 {
+            let client = &mut clients[world.random_in(0..3) as usize];
+            for _ in 0..*world.choose(&[1, 2, 60]) {
+                let text = format!("{} RETURNING id", draws(*world.choose(&[1, 1, 1, 30])));
+                for id in client.query(&text).await.unwrap() {
+                    assert_eq!(id.parse().ok(), due.next());
+                }
+            }
+        }
+    })
+    .assert_reached(&["sequences: followed the traffic"]);
+}
+
+#[test]
+fn a_statement_gives_back_the_values_that_it_has_not_needed() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        b.run("CREATE TABLE t (id serial, n int)").await;
+        b.run("INSERT INTO t (n) VALUES (0)").await;
+        a.supply((1..=5000).map(|it| it.to_string()), true);
+        a.run("COPY t (n) FROM STDIN").await;
+        a.run("INSERT INTO t (n) SELECT n FROM generate_series(1, 99) n WHERE n < 10").await;
+        assert_eq!(b.run("INSERT INTO t (n) VALUES (0) RETURNING id").await, "5011");
+    })
+    .assert_reached(&["sql: gave back the rest of a block of values"]);
+}
+
+/// The loop has a block in hand when it learns of the other's row.
+#[test]
+fn a_statement_draws_anew_after_it_has_read() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(BUSY).await;
-        a.run(&draws(50)).await;
-        cluster.node(1).kill();
-        world.sleep(Duration::from_secs(8)).await;
-        assert_eq!(b.run(LEAD).await, "0", "it is ahead");
+        let text =
+            "DO $$ BEGIN FOR i IN 1..41 LOOP PERFORM nextval('s'); END LOOP; PERFORM pg_sleep(2);
+            ASSERT (SELECT max(id) FROM t) < nextval('s'); END $$";
+        join(a.run(text), after_a_second(&world, &mut b, &draws(1))).await;
     });
 }

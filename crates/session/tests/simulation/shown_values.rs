@@ -7,10 +7,10 @@ use conclave_simulator::simulate;
 use futures::future::join;
 
 use crate::connection::Connection;
-use crate::{assert_sound, connect, pair, start};
+use crate::{assert_sound, connect, pair, start, waits_for};
 
 const DRAW: &str = "SELECT nextval('s') FROM generate_series(1, 5)";
-/// After each of these a `setval` is not carried out at once.
+/// Each of these makes a transaction costly to run again.
 const LARGE: [&str; 3] =
     ["CREATE TABLE new ()", "LOCK t", "INSERT INTO t SELECT generate_series(1, 3000)"];
 const SETUP: &str = "CREATE SEQUENCE s; CREATE TABLE t (n int)";
@@ -156,10 +156,10 @@ fn a_transaction_that_cannot_run_again_reserves_what_it_shows() {
         a.run(&format!("{SETUP}; CREATE SEQUENCE r; SELECT setval('r', 9)")).await;
         a.run("BEGIN; CREATE TABLE new (); SAVEPOINT p; SET LOCAL statement_timeout = 500").await;
         assert_eq!(a.refusal(SLOW).await, "57014");
-        assert_eq!(a.refusal("ROLLBACK TO p; SELECT setval('r', 1), nextval('r')").await, "0A000");
+        assert_eq!(a.run("ROLLBACK TO p; SELECT setval('r', 1), nextval('r')").await, "1|2");
         let shown = a.run(&format!("ROLLBACK TO p; SELECT setval('s', 2); {DRAW}; {DRAW}")).await;
         assert_distinct(&[&shown, &b.run(DRAW).await, &a.run(DRAW).await]);
-        assert_eq!(a.run("SELECT nextval('r')").await, "2");
+        assert_eq!(a.run("SELECT nextval('r')").await, "3");
     });
 }
 
@@ -211,7 +211,7 @@ fn an_open_transaction_shows_no_serial_of_a_table_that_has_been_locked() {
         let (_cluster, mut a, mut b) = pair(&world).await;
         const INSERT: &str = "INSERT INTO t (n) VALUES (0) RETURNING id";
         a.run("CREATE TABLE t (id serial, n int); SET lock_timeout = 500").await;
-        a.run(&format!("BEGIN; {INSERT}")).await;
+        a.run("BEGIN; TABLE t").await;
         b.run("BEGIN; LOCK t").await;
         assert_eq!(a.refusal(INSERT).await, "55P03");
     });
@@ -659,9 +659,8 @@ fn no_value_is_given_twice_after_such_a_setval_whoever_dies_during_it() {
     });
 }
 
-/// In PostgreSQL the reload would have waited for the insert. Here that comes after it, and so after its `setval`.
 #[test]
-fn an_insert_that_comes_after_a_reload_keeps_no_value_from_before() {
+fn a_reload_waits_for_an_insert_whose_values_it_will_give_again() {
     const FILL: &str = "INSERT INTO u SELECT FROM generate_series(1, 100)";
     let reloads = [("TRUNCATE u", 20), ("LOCK u; DELETE FROM u", 20), ("TRUNCATE u", 900)];
     for ((empty, count), rows) in reloads.into_iter().flat_map(|it| [(it, 1), (it, 3000)]) {
@@ -669,12 +668,12 @@ fn an_insert_that_comes_after_a_reload_keeps_no_value_from_before() {
             let (cluster, mut a, mut b) = pair(&world).await;
             b.run(&format!("CREATE TABLE u (id serial); {FILL}")).await;
             b.run(&format!("BEGIN; INSERT INTO u SELECT FROM generate_series(1, {rows})")).await;
-            a.run(&format!("BEGIN; {empty}; INSERT INTO u SELECT generate_series(1, {count})"))
-                .await;
+            let reload =
+                format!("BEGIN; {empty}; INSERT INTO u SELECT generate_series(1, {count})");
+            waits_for(&world, a.run(&reload), b.run("COMMIT")).await;
             outgrow_replay(&mut a).await;
             a.run("SELECT setval('u_id_seq', max(id)) FROM u").await;
             a.run("COMMIT").await;
-            b.run("COMMIT").await;
             b.run(FILL).await;
             let twice = a.run("SELECT count(*) - count(DISTINCT id) FROM u").await;
             assert_eq!(twice, "0", "given twice: {empty}, {count}, {rows}");
@@ -684,7 +683,7 @@ fn an_insert_that_comes_after_a_reload_keeps_no_value_from_before() {
 }
 
 #[test]
-fn a_transaction_that_has_set_a_row_commits_beside_draws_and_repeats_none() {
+fn a_transaction_that_cannot_run_again_commits_beside_draws_and_repeats_none() {
     for large in ["SELECT", LARGE[0], LARGE[1], LARGE[2], "LOCK t; ALTER SEQUENCE s CACHE 3"] {
         simulate(0..2, move |world| async move {
             let (cluster, mut a, mut b) = pair(&world).await;
@@ -705,9 +704,7 @@ fn a_transaction_that_has_set_a_row_commits_beside_draws_and_repeats_none() {
                 a.query("COMMIT").await
             };
             let (given, outcome) = join(draw, commit).await;
-            // Only a draft's commit can try again.
-            let may_lose = ["SELECT", LARGE[0]].contains(&large);
-            assert_eq!(outcome.err().filter(|it| !may_lose || it != "40001"), None, "{large}");
+            assert_eq!(outcome.err(), None, "{large}");
             assert_distinct(&[&given, &a.run(DRAW).await]);
             assert_sound(&cluster, 2).await;
         });
@@ -736,18 +733,6 @@ fn a_lone_migration_may_use_a_sequence_again_after_it_has_set_another() {
 }
 
 #[test]
-fn a_sequence_that_has_handed_its_place_over_is_not_reset_over_the_draws_of_others() {
-    simulate(0..1, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(&format!("{SETUP}; {DRAW}")).await;
-        a.run("BEGIN; CREATE SEQUENCE heir; SELECT setval('heir', last_value) FROM s").await;
-        b.run(DRAW).await;
-        assert_eq!(a.refusal("SELECT setval('s', 1000)").await, "40001");
-    });
-}
-
-/// Each takes the look and the `setval` for a handover, but it has been shown nothing, so it can run again.
-#[test]
 fn a_whole_migration_may_look_at_a_busy_sequence_and_set_another() {
     let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
     for (large, look) in LARGE.into_iter().flat_map(|it| looks.map(|look| (it, look))) {
@@ -771,17 +756,25 @@ fn a_whole_migration_may_look_at_a_busy_sequence_and_set_another() {
 }
 
 #[test]
-fn an_open_migration_that_locks_nothing_is_refused_only_if_its_sequences_have_come_to_overlap() {
-    let looks = ["SELECT last_value FROM s", "SELECT nextval('s')"];
-    let places = [(2, true), (1000, true), (8, false)];
-    for (look, (place, commits)) in looks.into_iter().flat_map(|it| places.map(|at| (it, at))) {
+fn a_sequence_stands_still_from_its_handover_on_if_postgresql_would_keep_its_drawers_out() {
+    let looks = ["(SELECT last_value FROM s)", "nextval('s')"];
+    let locks = [
+        "ALTER TABLE u ADD m int",
+        "ALTER SEQUENCE s OWNED BY NONE",
+        "LOCK u",
+        "LOCK u IN SHARE MODE",
+    ];
+    for (look, lock) in looks.into_iter().flat_map(|it| locks.map(|lock| (it, lock))) {
         simulate(0..1, move |world| async move {
+            const INSERT: &str = "INSERT INTO u SELECT FROM generate_series(1, 5)";
             let (_cluster, mut a, mut b) = pair(&world).await;
-            a.run(&format!("{SETUP}; CREATE SEQUENCE r; {DRAW}")).await;
-            a.run(&format!("BEGIN; CREATE SEQUENCE heir; {look}; SELECT setval('r', 1)")).await;
-            a.run(&format!("SELECT setval('heir', {place})")).await;
-            b.run(DRAW).await;
-            assert_eq!(a.query("COMMIT").await.is_ok(), commits, "{look}, {place}");
+            b.run(&format!("{SETUP}; CREATE TABLE u (id int UNIQUE DEFAULT nextval('s'))")).await;
+            b.run(INSERT).await;
+            a.run(&format!("BEGIN; {lock}; CREATE SEQUENCE heir; SELECT setval('heir', {look})"))
+                .await;
+            let switch = a.run("ALTER TABLE u ALTER id SET DEFAULT nextval('heir'); COMMIT");
+            waits_for(&world, b.run(INSERT), switch).await;
+            b.run(INSERT).await;
         });
     }
 }

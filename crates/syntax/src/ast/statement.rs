@@ -121,7 +121,12 @@ pub enum Statement {
         names: Vec<String>,
         is_deferred: bool,
     },
-    Lock(Vec<String>, LockMode),
+    Lock {
+        tables: Vec<String>,
+        mode: LockMode,
+        /// There is no `NOWAIT`.
+        waits: bool,
+    },
     CreateView {
         name: String,
         or_replace: bool,
@@ -171,13 +176,17 @@ pub enum WhichRole {
     Named(String),
 }
 
-/// Whom `LOCK` keeps waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The modes of `LOCK`, in PostgreSQL's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockMode {
-    Open,
-    /// Those who ask for this mode too.
-    Turns,
-    NoWriters,
+    AccessShare,
+    RowShare,
+    RowExclusive,
+    ShareUpdateExclusive,
+    Share,
+    ShareRowExclusive,
+    Exclusive,
+    AccessExclusive,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -155,20 +155,17 @@ impl Parser<'_> {
         self.eat("table");
         let tables = self.list(|parser| parser.without_descendants(Self::object_name))?;
         let modes = [
-            ("in access share mode", LockMode::Open),
-            ("in row share mode", LockMode::Open),
-            ("in row exclusive mode", LockMode::Open),
-            ("in share update exclusive mode", LockMode::Turns),
-            ("in share mode", LockMode::NoWriters),
-            ("in share row exclusive mode", LockMode::NoWriters),
-            ("in exclusive mode", LockMode::NoWriters),
-            ("in access exclusive mode", LockMode::NoWriters),
+            ("in access share mode", LockMode::AccessShare),
+            ("in row share mode", LockMode::RowShare),
+            ("in row exclusive mode", LockMode::RowExclusive),
+            ("in share update exclusive mode", LockMode::ShareUpdateExclusive),
+            ("in share mode", LockMode::Share),
+            ("in share row exclusive mode", LockMode::ShareRowExclusive),
+            ("in exclusive mode", LockMode::Exclusive),
+            ("in access exclusive mode", LockMode::AccessExclusive),
         ];
-        let mode = self.eat_one_of(&modes).unwrap_or(LockMode::NoWriters);
-        if self.eat("nowait") && mode != LockMode::Open {
-            return Err(self.unsupported("NOWAIT in this mode of LOCK"));
-        }
-        Ok(Statement::Lock(tables, mode))
+        let mode = self.eat_one_of(&modes).unwrap_or(LockMode::AccessExclusive);
+        Ok(Statement::Lock { tables, mode, waits: !self.eat("nowait") })
     }
 
     fn call(&mut self) -> Result<Statement> {

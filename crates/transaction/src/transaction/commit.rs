@@ -152,15 +152,6 @@ impl Transaction {
         self.turn = None;
     }
 
-    /// Must precede a wait for another transaction that may write `tree`. That one is younger, so it would sit out
-    /// this one's turn, and so would every instance that needs one of its leaves.
-    pub fn make_way_in(&mut self, tree: TreeId) {
-        if let Some(turn) = self.turn.take_if(|turn| turn.covers(tree)) {
-            self.claim.release();
-            self.turn = Some(self.database.0.turns.narrow(turn, tree));
-        }
-    }
-
     /// Offers the proposal to the committer, and waits out each obstacle that it meets.
     async fn propose(&mut self, goal: Goal) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");

@@ -496,6 +496,12 @@ impl Transaction {
         self.will_write = true;
     }
 
+    /// Grows with each read of the present state. Reads of a snapshot do not count.
+    pub fn read_volume(&self) -> usize {
+        let reads = &self.attempt.proposal.reads;
+        reads.len() + reads.scanned_bytes()
+    }
+
     /// How much it has read beyond what its writes need, all of which its commit will have to check.
     pub fn scanned_leaves(&self) -> usize {
         const READS_PER_WRITE: usize = 4;

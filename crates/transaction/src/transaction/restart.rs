@@ -136,7 +136,11 @@ impl Transaction {
                 outcome => outcome?,
             }
             if self.reads_lost >= READS_LOST_BEFORE_TURN {
-                self.turn = Some(self.database.0.turns.take(self.age, leaves().collect(), limit));
+                self.turn = Some(self.database.0.turns.take(
+                    self.age,
+                    leaves().map(|(_, page)| page).collect(),
+                    limit,
+                ));
             }
         }
         Ok(())

@@ -334,9 +334,9 @@ fn a_count_that_rests_on_a_hold_is_checked_once_that_has_been_given_up() {
         let (mut payer, mut locker) = (ledger(&cluster).await, connect(&cluster, 1).await);
         let schema = "CREATE TABLE summary (n int); GRANT ALL ON summary, accounts TO guest;
             CREATE PROCEDURE freeze_accounts() LANGUAGE plpgsql SECURITY DEFINER
-                AS 'BEGIN LOCK accounts; END'";
+                AS 'BEGIN LOCK accounts IN EXCLUSIVE MODE; END'";
         payer.run(schema).await;
-        locker.run("BEGIN; LOCK wide").await;
+        locker.run("BEGIN; LOCK wide IN EXCLUSIVE MODE").await;
         let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
         let summarize = "DO $$ BEGIN
             PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'ExclusiveLock';

@@ -1,4 +1,4 @@
-//! A transaction that keeps losing a block of a sequence to others' draws has them wait.
+//! A transaction that has lost a block of a sequence to others' draws has them wait.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -16,7 +16,9 @@ const SETUP: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextva
     CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0)";
 const RESERVE: &str = "SELECT setval('s', nextval('s') + 99)";
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
-const HELD: &str = "sql: a starving transaction held a sequence";
+const PAUSED: &str = "sequences: paused for a reservation";
+const SLOWLY: &str = "DO $$ DECLARE first bigint := nextval('s');
+    BEGIN PERFORM pg_sleep(1); PERFORM setval('s', first + 9); END $$";
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -102,9 +104,9 @@ fn slow_and_large_transactions_reserve_their_blocks_in_the_end() {
     }
 }
 
-/// In PostgreSQL no draw waits, so there is no cycle. Only the run under the hold asks for the lock.
+/// In PostgreSQL no draw waits, so there is no cycle. Only the run in the pause asks for the lock.
 #[test]
-fn a_draw_under_a_lock_that_the_holder_needs_is_no_deadlock() {
+fn a_draw_under_a_lock_that_the_reserver_needs_is_no_deadlock() {
     for lock in ["SELECT pg_advisory_xact_lock(1) FROM", "DELETE FROM"] {
         simulate(0..2, move |world| async move {
             let (cluster, mut a, mut b) = pair(&world).await;
@@ -116,7 +118,7 @@ fn a_draw_under_a_lock_that_the_holder_needs_is_no_deadlock() {
             );
             let work = async {
                 let hinder = async {
-                    world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                    world.until(10 * SECOND, || world.probe_count(PAUSED) > 0).await;
                     world.sleep(SECOND / 2).await;
                     b.run("INSERT INTO account VALUES (2, 0)").await;
                     given.take(&mut b, &["BEGIN", &lock, INSERT, "COMMIT"], 1).await;
@@ -128,9 +130,9 @@ fn a_draw_under_a_lock_that_the_holder_needs_is_no_deadlock() {
     }
 }
 
-/// Its run under the hold does not come to the `setval`, and its client then falls silent.
+/// Its run in the pause does not come to the `setval`, and its client then falls silent.
 #[test]
-fn a_sequence_is_not_held_while_its_transaction_is_idle() {
+fn a_sequence_is_not_paused_while_its_transaction_is_idle() {
     simulate(0..1, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
         a.run(SETUP).await;
@@ -138,7 +140,7 @@ fn a_sequence_is_not_held_while_its_transaction_is_idle() {
             IF (SELECT n FROM account) = 0 THEN PERFORM setval('s', first + 9); END IF; END $$";
         let work = async {
             let dissuade = async {
-                world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                world.until(10 * SECOND, || world.probe_count(PAUSED) > 0).await;
                 b.run("UPDATE account SET n = 1").await;
             };
             join(a.run(text), dissuade).await;
@@ -152,54 +154,38 @@ fn a_sequence_is_not_held_while_its_transaction_is_idle() {
 }
 
 #[test]
-fn draws_go_on_when_the_holder_dies() {
+fn draws_go_on_when_the_reserver_dies() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 3).await;
         let mut a = connect(&cluster, 3).await;
         a.run(SETUP).await;
-        let text = format!("{RESERVE}; SELECT pg_sleep(1)");
         let work = async {
             let kill = async {
-                world.until(10 * SECOND, || world.probe_count(HELD) > 0).await;
+                world.until(10 * SECOND, || world.probe_count(PAUSED) > 0).await;
                 world.sleep(SECOND / 2).await;
                 cluster.node(3).kill();
             };
             tokio::select! {
                 biased;
                 () = kill => {}
-                _ = a.run(&text) => panic!("it has held nothing"),
+                _ = a.run(SLOWLY) => panic!("it has paused nothing"),
             }
         };
         Given::default().beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
     });
 }
 
-/// Returns how the reservation of a role with these rights on `t` has ended, and the longest wait of an insert.
-async fn reserve_as_role(world: World, rights: &str) -> (Option<String>, Duration) {
-    let (cluster, mut a, _) = pair(&world).await;
-    let grants = format!("GRANT ALL ON s TO guest; GRANT {rights} ON t TO guest");
-    a.run(&format!("{SETUP}; CREATE ROLE guest LOGIN; {grants}")).await;
-    let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
-    let (given, mut error) = (Given::default(), None);
-    let text = format!("SET statement_timeout = 6000; {RESERVE}; SELECT pg_sleep(1)");
-    let work = async { error = guest.query(&text).await.err() };
-    let longest = given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 4), work).await;
-    (error, longest)
-}
-
 #[test]
-fn a_role_holds_a_sequence_only_if_it_could_lock_the_tables_that_draw_from_it() {
-    simulate(0..1, |world| async { assert_eq!(reserve_as_role(world, "UPDATE").await.0, None) });
-    simulate(0..1, |world| async {
-        assert!(reserve_as_role(world, "INSERT").await.1 < SECOND / 4)
-    });
-}
-
-#[test]
-#[should_panic(expected = "it starves")]
-fn known_issue_any_role_can_reserve_a_block_beside_steady_draws() {
-    simulate(0..1, |world| async {
-        assert_eq!(reserve_as_role(world, "INSERT").await.0, None, "it starves");
+fn any_role_can_reserve_a_block_beside_steady_draws() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        a.run(&format!("{SETUP}; CREATE ROLE guest LOGIN; GRANT ALL ON s TO guest")).await;
+        let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
+        let text = format!("SET statement_timeout = 6000; {RESERVE}; SELECT pg_sleep(1)");
+        let (given, steps) = (Given::default(), [&*text]);
+        let work = given.take(&mut guest, &steps, 100);
+        let longest = given.beside_draws((&world, &cluster), (&[INSERT], SECOND / 200), work).await;
+        assert!(longest < SECOND / 4, "{longest:?}");
     });
 }
 
@@ -216,10 +202,10 @@ fn large_work_holds_no_sequence_of_a_table_that_it_only_reads() {
     });
 }
 
-/// Each reads so much that it soon takes a turn, which has the leaves of the sequence and of the catalog.
+/// Each reads so much that it soon takes a turn, which has the catalog's leaf.
 #[test]
 fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
-    let coverage = simulate(0..2, |world| async move {
+    simulate(0..2, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let (cluster, mut a, _) = pair(&world).await;
         a.run(SETUP).await;
@@ -247,5 +233,4 @@ fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
         };
         join(work, join_all([1, 2].map(pay))).await;
     });
-    coverage.assert_reached(&["transaction: narrowed a turn that was in its own way"]);
 }

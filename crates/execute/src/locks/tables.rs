@@ -1,0 +1,56 @@
+//! Locks on whole tables, which `LOCK` and changes of schema take.
+//!
+//! A writer that arrives whole only notes its lock on a table. It could draw a key or read the clock before another's
+//! `LOCK` has ended, and commit after that. So `LOCK` goes on to *hold* the table, if it keeps writers out. That
+//! changes the schema's version: such writers run again, and new ones wait before they begin.
+
+use std::sync::Arc;
+
+use conclave_plan::catalog::Table;
+use conclave_plan::stop::{Flow, fail};
+use conclave_transaction::{Lock, LockMode};
+
+use crate::executor::Executor;
+
+impl Executor<'_> {
+    /// Waits for all who have an opposing lock, and keeps them out until the transaction ends.
+    pub(crate) async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
+        if self.needs_locks(table) {
+            Box::pin(self.lock_now(Lock::table(table.tree), mode, true)).await?;
+        }
+        Ok(())
+    }
+
+    /// `LOCK`.
+    pub(crate) async fn lock_tables(
+        &mut self,
+        tables: &[Arc<Table>],
+        mode: LockMode,
+        waits: bool,
+    ) -> Flow<()> {
+        for table in tables {
+            match waits {
+                true => self.lock_table(table, mode).await?,
+                false => self.lock_table_or_fail(table, mode).await?,
+            }
+        }
+        if mode >= LockMode::Share {
+            self.hold_locked_tables(tables, mode == LockMode::Share).await?;
+        }
+        Ok(())
+    }
+
+    async fn lock_table_or_fail(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
+        if !self.needs_locks(table) {
+            return Ok(());
+        }
+        let (lock, statement) = (Lock::table(table.tree), self.work.statement);
+        let was_free = !self.work.answers.is_replaying()
+            || self.work.locks.choices.was_taken(statement, &lock);
+        if !was_free || self.lock_now(lock.clone(), mode, false).await?.is_none() {
+            fail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{}\"", table.name);
+        }
+        self.work.locks.choices.note_taken(statement, &lock);
+        Ok(())
+    }
+}

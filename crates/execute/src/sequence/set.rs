@@ -1,0 +1,302 @@
+//! Looking at where a sequence stands, and putting it somewhere else.
+//!
+//! Nothing undoes a `setval`. So the run first makes sure of its locks and its reads, and every later run
+//! must come to the same call, which it then skips. If its client has not been told, it may come to another
+//! place instead, as long as that gives no value again which was drawn in between.
+//!
+//! A `setval` that goes on from a value which the run has seen may be *reserving* the values that it skips,
+//! as in `setval(s, nextval(s) + 99)`. The master refuses it if others have drawn those. The transaction then
+//! runs again, and this time the draws of others pause between the two calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_runtime::Instant;
+use conclave_sequences::Place;
+use conclave_syntax::ast::Privilege;
+use conclave_value::Value;
+
+use super::{definition_of, stop_for};
+use crate::executor::Executor;
+use crate::replay::tape::{Draws, Position, Source};
+use crate::work::Work;
+use conclave_plan::catalog::{Sequence, SequenceId};
+use conclave_plan::stop::{Flow, Stop, fail, not_serializable};
+
+/// A pause may last this long, and twice what the lost run took between its two calls.
+const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
+
+/// The last that one run has seen of each shared sequence, unless that was a value for a row.
+#[derive(Default)]
+pub(crate) struct Sightings(Vec<Sighting>);
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    id: SequenceId,
+    place: Place,
+    /// Where it is on the tape.
+    track: (Source, Position),
+    statement: u32,
+    at: Instant,
+}
+
+impl Sighting {
+    fn is_draw(&self) -> bool {
+        matches!(self.track.0, Source::Sequence(_))
+    }
+
+    /// The first value that a move to `place` takes to be unused, if it is not meant to go back.
+    fn first_unused(&self, sequence: &Sequence, place: Place, statement: u32) -> Option<i128> {
+        let definition = definition_of(sequence);
+        let (seen_next, new_next) = (self.place.next(&definition), place.next(&definition));
+        if self.is_draw()
+            && (self.statement == statement || place.has_given(&definition, seen_next))
+        {
+            return Some(seen_next);
+        }
+        (!self.place.has_given(&definition, new_next)).then_some(new_next)
+    }
+}
+
+impl Sightings {
+    pub fn note_row(&mut self, row: &[Value]) {
+        let is_in_row =
+            |it: &Sighting| row.iter().any(|value| value.as_int() == Some(it.place.last));
+        self.0.retain(|it| !(it.is_draw() && is_in_row(it)));
+    }
+
+    pub fn note_bulk(&mut self) {
+        self.0.retain(|it| !it.is_draw());
+    }
+
+    pub(super) fn forget(&mut self, id: SequenceId) {
+        self.0.retain(|it| it.id != id);
+    }
+}
+
+fn repeat_place(draws: &mut Draws, source: Source) -> Option<Place> {
+    Some(Place { last: draws.repeat(source)?, is_called: draws.repeat(source)? != 0 })
+}
+
+impl Work {
+    /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
+    pub fn note_draw_under_lock(&mut self) {
+        let draws = self.effects.sightings.0.iter().filter(|it| it.is_draw());
+        self.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
+    }
+}
+
+impl Executor<'_> {
+    fn track_of(&self, source: Source) -> (Source, Position) {
+        (source, self.work.tape.draws.position(source))
+    }
+
+    fn note_sighting(&mut self, id: SequenceId, place: Place, track: (Source, Position)) {
+        let (statement, at) = (self.work.statement, self.engine.runtime().now());
+        self.work.effects.sightings.forget(id);
+        self.work.effects.sightings.0.push(Sighting { id, place, track, statement, at });
+    }
+
+    pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+        self.lock_what_was_altered(sequence).await?;
+        let track = self.track_of(Source::Sequence(sequence.tree));
+        let value = self.draw_shared(sequence).await?;
+        self.note_sighting(sequence.id, Place::after(value), track);
+        Ok(value)
+    }
+
+    /// What `last_value` and `is_called` show. A replay sees what its client was shown.
+    pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        self.work.note_sequence_in_draft(sequence.tree);
+        if let Some(&(_, place)) = self.work.drawn.own.get(&sequence.tree) {
+            return Ok(place);
+        }
+        self.lock_what_was_altered(sequence).await?;
+        self.before_draw().await?;
+        let track @ (source, _) = self.track_of(Source::Place(sequence.tree));
+        let repeated =
+            self.must_repeat(sequence).then(|| repeat_place(&mut self.work.tape.draws, source));
+        let place = match repeated.flatten() {
+            Some(place) => place,
+            None => self.look_anew(sequence).await?,
+        };
+        self.note_sighting(sequence.id, place, track);
+        Ok(place)
+    }
+
+    pub(super) async fn look_anew(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        let place = Box::pin(self.look_at_latest(sequence)).await?;
+        for part in [place.last, place.is_called.into()] {
+            self.work.tape.record_anew(Source::Place(sequence.tree), self.work.statement, part);
+        }
+        Ok(place)
+    }
+
+    /// A report does not fail because a sequence has been altered since its snapshot. But a place must not be
+    /// taken for that of rows which have been emptied out with it.
+    async fn look_at_latest(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        let look = self.look_at(sequence).await;
+        if !matches!(look, Err(Stop::Conflict)) || !self.work.configuration.is_read_only {
+            return look;
+        }
+        let current = self.engine.current_catalog().await?;
+        let [then, now] = [self.catalog(), &current].map(|catalog| {
+            sequence.owner.as_ref().and_then(|(table, _)| Some(catalog.table(table).ok()?.tree))
+        });
+        match current.sequence_by_id(sequence.id) {
+            Some(latest) if then == now => self.look_at(latest).await,
+            _ => Err(Stop::Conflict),
+        }
+    }
+
+    /// Asks the master.
+    async fn look_at(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
+        self.end_block(sequence).await?;
+        let (supplies, definition) = (&mut self.work.tape.supplies, definition_of(sequence));
+        let look =
+            self.engine.sequences().look(&definition, supplies.pause_of(sequence.tree)).await;
+        let (place, version) = look.map_err(|error| stop_for(sequence, error))?;
+        supplies.note_look(sequence, version);
+        self.work.transaction.rely_on_membership();
+        Ok(place)
+    }
+
+    pub(crate) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
+        let sequence = self.sequence(name, &[Privilege::Update])?;
+        self.refuse_if_read_only("setval()")?;
+        let Sequence { name, minimum, maximum, id, tree, .. } = &*sequence;
+        let admits = |it: &Arc<Sequence>| (it.minimum..=it.maximum).contains(&value);
+        if !admits(&sequence) {
+            fail!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
+            );
+        }
+        self.work.note_sequence_in_draft(*tree);
+        let place = Place { last: value, is_called };
+        // A place beyond the limits that others know goes with the `ALTER SEQUENCE` which has widened them.
+        let is_private = self.work.drawn.own.contains_key(tree)
+            || (self.catalog().is_private
+                && !self.engine.latest_catalog().sequence_by_id(*id).is_some_and(admits));
+        if is_private {
+            self.set_privately(&sequence, place).await?;
+        } else {
+            self.set_shared(&sequence, place).await?;
+        }
+        if is_called {
+            self.work.drawn.note(*id, value);
+        }
+        Ok(value)
+    }
+
+    async fn set_shared(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+        self.lock_what_was_altered(sequence).await?;
+        let (source, arguments) =
+            (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
+        let sighting =
+            self.work.effects.sightings.0.iter().find(|it| it.id == sequence.id).copied();
+        self.work.effects.sightings.forget(sequence.id);
+        if self.work.tape.draws.repeat_exactly(source, &arguments) {
+            self.engine.runtime().probe("sql: skipped a setval that an earlier run had made");
+            return Ok(());
+        }
+        let (track, superseded) = (self.track_of(source), self.superseded_setting(source)?);
+        // Only its origin knows of all the runs of a transaction.
+        self.identity()?;
+        self.end_block(sequence).await?;
+        self.confirm_before_setting(sequence, place).await?;
+        let definition = definition_of(sequence);
+        let unused = match (superseded, sighting) {
+            (Some(_), Some(seen)) if seen.is_draw() => return Err(Stop::Diverged),
+            (Some(old), _) if old.has_given(&definition, place.next(&definition)) => {
+                Some(old.next(&definition))
+            }
+            (Some(_), _) => Some(place.next(&definition)),
+            (None, Some(seen)) => seen.first_unused(sequence, place, self.work.statement),
+            (None, None) => self.first_unused_by_session(sequence, place)?,
+        };
+        let pause = self.work.tape.supplies.pause_of(sequence.tree);
+        let now = self.engine.runtime().now();
+        let is_set = self.engine.sequences().set(&definition, place, unused, pause).await;
+        match is_set.map_err(|error| stop_for(sequence, error))? {
+            false if superseded.is_some() => return Err(Stop::Diverged),
+            false => return Err(self.lose_reservation(sequence, sighting, now)),
+            true => {}
+        }
+        let tape = &mut self.work.tape;
+        tape.supplies.set_pause(sequence, None);
+        tape.forget_from(track, self.work.statement);
+        arguments.into_iter().for_each(|value| _ = tape.draws.record(source, value));
+        // An earlier run's values, and the loads made of them, are from before the call.
+        let drawn = Source::Sequence(sequence.tree);
+        tape.forget_from((drawn, tape.draws.position(drawn)), self.work.statement);
+        if superseded.is_none() {
+            tape.spending.note_progress();
+        }
+        Ok(())
+    }
+
+    /// For a call that no earlier run has made just so: the place that such a run gave instead. A migration that
+    /// sets a sequence by the rows of a busy table would never commit, if it could not mend that.
+    fn superseded_setting(&mut self, source: Source) -> Flow<Option<Place>> {
+        let draws = &mut self.work.tape.draws;
+        if draws.is_full(source) {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "too many calls of setval() in one transaction");
+        }
+        let old = repeat_place(draws, source);
+        let is_out_of_turn =
+            if old.is_some() { draws.has_more(source) } else { draws.owes_a_setting() };
+        if is_out_of_turn || self.work.answers.is_replaying() {
+            Err(Stop::Diverged)
+        } else {
+            Ok(old)
+        }
+    }
+
+    /// Whether it is called at all may rest on reads, and on rows that the client takes to be locked.
+    async fn confirm_before_setting(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+        self.note_use_of(sequence);
+        self.make_locks_real().await?;
+        self.require_current(sequence).await?;
+        // A place that is worked out from an old snapshot would go back over all that others have drawn since.
+        let definition = definition_of(sequence);
+        if self.work.draft.as_ref().is_some_and(|it| !it.holds_first)
+            && self.look_at(sequence).await?.has_given(&definition, place.next(&definition))
+        {
+            self.work.transaction.require_current_reads().await?;
+        }
+        self.work.transaction.rely_on_reads();
+        Ok(self.work.transaction.confirm_midway().await?)
+    }
+
+    /// For a session that reserves values in two transactions, under an advisory lock.
+    fn first_unused_by_session(&self, sequence: &Sequence, place: Place) -> Flow<Option<i128>> {
+        let (session, definition) = (self.identity()?, definition_of(sequence));
+        let is_last = |last: &i64| {
+            !session.locks.is_empty()
+                && session.drawn.locked.get(&sequence.id) == Some(last)
+                && self.work.drawn.value_of(sequence.id).is_none()
+        };
+        let seen = session.drawn.value_of(sequence.id).filter(is_last).map(Place::after);
+        let goes_on = |seen: &Place| !seen.has_given(&definition, place.next(&definition));
+        Ok(seen.filter(goes_on).map(|seen| seen.next(&definition)))
+    }
+
+    fn lose_reservation(
+        &mut self,
+        sequence: &Arc<Sequence>,
+        sighting: Option<Sighting>,
+        called_at: Instant,
+    ) -> Stop {
+        self.engine.runtime().probe("sql: others drew what a setval was to reserve");
+        let Some(sighting) = sighting else {
+            let detail = "The sequence has given later values than the session's last. Draw again.";
+            return Stop::Lost(not_serializable(detail));
+        };
+        let length = PAUSE_ALLOWANCE + 2 * (called_at - sighting.at);
+        let pause = self.engine.sequences().pause(&definition_of(sequence), length);
+        self.work.tape.supplies.set_pause(sequence, Some(pause));
+        self.work.tape.forget_from(sighting.track, sighting.statement);
+        Stop::Conflict
+    }
+}

@@ -1,0 +1,147 @@
+//! `LOCK`, and the changes of schema that lock a table.
+
+use conclave_simulator::simulate;
+use futures::future::join;
+
+use crate::connection::Connection;
+use crate::{connect, pair, start, waits_for};
+
+const SETUP: &str = "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (1)";
+const INSERT: &str = "INSERT INTO t (n) VALUES (10) RETURNING id";
+
+/// Each with the modes that conflict with it.
+const MODES: [(&str, &str); 8] = [
+    ("ACCESS SHARE", ".......X"),
+    ("ROW SHARE", "......XX"),
+    ("ROW EXCLUSIVE", "....XXXX"),
+    ("SHARE UPDATE EXCLUSIVE", "...XXXXX"),
+    ("SHARE", "..XX.XXX"),
+    ("SHARE ROW EXCLUSIVE", "..XXXXXX"),
+    ("EXCLUSIVE", ".XXXXXXX"),
+    ("ACCESS EXCLUSIVE", "XXXXXXXX"),
+];
+
+async fn verdict(client: &mut Connection, text: &str) -> char {
+    let outcome = client.query(&format!("BEGIN; {text}")).await;
+    client.run("ROLLBACK").await;
+    outcome.err().inspect(|state| assert_eq!(state, "55P03", "{text}")).map_or('.', |_| 'X')
+}
+
+#[test]
+fn each_mode_keeps_out_what_it_does_in_postgresql() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        b.run(&format!("{SETUP}; SET lock_timeout = 2000")).await;
+        for (mode, conflicts) in MODES {
+            a.run(&format!("BEGIN; LOCK t IN {mode} MODE")).await;
+            let mut found = String::new();
+            for (other, _) in MODES {
+                found.push(verdict(&mut b, &format!("LOCK t IN {other} MODE NOWAIT")).await);
+            }
+            assert_eq!(found, conflicts, "{mode}");
+            for end in ["", "; COMMIT"] {
+                found.clear();
+                for text in ["TABLE t", "SELECT FROM t FOR UPDATE", INSERT] {
+                    found.push(verdict(&mut b, &format!("{text}{end}")).await);
+                }
+                assert_eq!(found, conflicts[..3], "{mode}{end}");
+            }
+            a.run("COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_lock_waits_for_an_open_writer_and_sees_its_rows() {
+    for mode in ["SHARE", "EXCLUSIVE"] {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {INSERT}")).await;
+            let close = format!("BEGIN; LOCK t IN {mode} MODE; SELECT sum(n) FROM t");
+            let sum = waits_for(&world, b.run(&close), a.run(&format!("{INSERT}; COMMIT"))).await;
+            assert_eq!(sum, "21");
+        });
+    }
+}
+
+#[test]
+fn truncate_and_drop_wait_for_open_writers_and_lockers() {
+    let uses = [INSERT, "SELECT FROM t FOR SHARE", "LOCK t IN ACCESS SHARE MODE"];
+    for (open, change) in uses.into_iter().flat_map(|it| [(it, "TRUNCATE t"), (it, "DROP TABLE t")])
+    {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run(&format!("BEGIN; {open}")).await;
+            waits_for(&world, b.run(change), a.run("TABLE t; COMMIT")).await;
+            assert_eq!(a.query("TABLE t").await.unwrap_or_default(), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn an_insert_waits_for_an_open_truncate_and_outlives_it() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; TRUNCATE t RESTART IDENTITY").await;
+        waits_for(&world, b.run(INSERT), a.run("COMMIT")).await;
+        assert_eq!(a.run("TABLE t").await, "1|10");
+    });
+}
+
+#[test]
+fn no_insert_draws_its_key_until_the_last_sharer_has_left() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, mut b) = pair(&world).await;
+        let mut c = connect(&cluster, 1).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; LOCK t IN SHARE MODE").await;
+        b.run("BEGIN; LOCK t IN SHARE MODE").await;
+        a.run("COMMIT").await;
+        let last = async { assert_eq!(b.run(&format!("{INSERT}; COMMIT")).await, "2") };
+        assert_eq!(waits_for(&world, c.run(INSERT), last).await, "3");
+    });
+}
+
+#[test]
+fn two_sharers_who_both_write_are_in_a_deadlock() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; LOCK t IN SHARE MODE").await;
+        b.run("BEGIN; LOCK t IN SHARE MODE").await;
+        let (one, other) = join(a.query(INSERT), b.query(INSERT)).await;
+        assert_eq!(one.err().xor(other.err()).as_deref(), Some("40P01"));
+    });
+}
+
+#[test]
+fn a_lock_ends_with_its_savepoint_or_its_instance() {
+    for mode in ["SHARE", "ACCESS EXCLUSIVE"] {
+        simulate(0..2, move |world| async move {
+            let cluster = start(&world, 3).await;
+            let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+            a.run(SETUP).await;
+            let lock = format!("LOCK t IN {mode} MODE");
+            a.run(&format!("BEGIN; SAVEPOINT p; {lock}")).await;
+            waits_for(&world, b.run(INSERT), a.run("ROLLBACK TO p")).await;
+            a.run(&lock).await;
+            waits_for(&world, b.run(INSERT), async { cluster.node(1).kill() }).await;
+        });
+    }
+}
+
+#[test]
+fn a_refusal_of_nowait_is_repeated_in_a_replay() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run(&format!("BEGIN; {INSERT}")).await;
+        assert_eq!(b.refusal("BEGIN; SAVEPOINT p; LOCK t NOWAIT").await, "55P03");
+        a.run("CREATE TABLE other (); COMMIT").await;
+        b.run("ROLLBACK TO p; LOCK t NOWAIT; COMMIT").await;
+    })
+    .assert_reached(&["sql: replayed an interactive transaction"]);
+}
