@@ -39,3 +39,5 @@ Hedge logs, notes, receipts, the lone copy and set-aside blocks all went. Durabl
 
 - The directory first counted a seat only if one of its two blocks was whole. The simulation that draws from the budget stopped within the budget in its first 60 seeds: a liar had dropped some sectors of both. Any sound sector denies a later version.
 - "Restarts are free" does not hold for one disk that restarts between a writer's last block and the sealing. Its seat has changed, so it counts as a fault that shows. A restart of everything is free.
+- The model starts every disk with a filler. But one that was away in a ring's first lap has zeros there. On three seats, kills and restarts alone then left a log that only the operator
+  could seal, in one seed of some 400. Filling whole rings when they are made would write 20 GiB for each. Instead each seat keeps its *reach*, which denies every block that it was never ready for. That is one more write for each megabyte of a first lap.

@@ -29,7 +29,9 @@ The saving keeps redo that was cut readable for longer instead.
 
 ## What failed
 
-All were in the search. The simulator found the first three, and reading the code the last.
+The durable position was first the end of a frame, which may lie inside a record. A backup that followed the log then skipped that record, and its simulation said so.
+
+The rest were in the search. The simulator found the first three, and reading the code the last.
 
 - It took a later lap of the same log for "overwritten", though the position was in that lap.
 - It passed over a stretch because a disk that had just returned showed an earlier lap there. A stale copy may now only raise the lower bound.

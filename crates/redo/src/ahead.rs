@@ -5,6 +5,9 @@
 //! is known of a seat when a life begins or the seat comes online, so for one lap its places are looked at
 //! ahead of the log, and filled if need be.
 //!
+//! A disk that was away has missed those fillers, through no fault of its own. So each seat also keeps its *reach*:
+//! how far it has been seen to. That denies every block from there on.
+//!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
 //! for the file system to journal the allocation. Fillers take that wait off the commits.
 
@@ -40,7 +43,7 @@ pub(crate) struct Ahead {
 }
 
 impl Ahead {
-    /// For a log whose next block is `first`, in a ring of `blocks`.
+    /// For a log that is durable up to block `first`, in a ring of `blocks`.
     pub(crate) fn new(first: u64, blocks: u64, lead: u64, is_awaited: bool) -> Self {
         let (lead, lap_end) = (lead.min(blocks / 4).max(4), first + blocks);
         Self { first, lead, lap_end, filled: first, is_under_way: false, is_awaited }
@@ -58,9 +61,14 @@ impl Ahead {
         self.is_under_way.then_some(blocks)
     }
 
+    /// How far the seat may be sent blocks, once the stretch before block `end` has been filled.
+    pub(crate) fn reach(&self, end: u64) -> u64 {
+        if end == self.lap_end { u64::MAX } else { end }
+    }
+
     /// Notes that the stretch before block `end` has been filled.
     pub(crate) fn finish(&mut self, end: u64, next: u64) {
-        self.filled = if end == self.lap_end { u64::MAX } else { end };
+        self.filled = self.reach(end);
         self.is_under_way = false;
         self.is_awaited |= self.filled > next + self.lead.min(FIRST_LEAD) / 2;
     }
@@ -72,11 +80,12 @@ impl Ahead {
 }
 
 /// Fills those places of `member`'s blocks with these `numbers` that cannot deny them. What was cut there is
-/// left alone, since it may still be read. Returns false if the seat has changed.
+/// left alone, since it may still be read. Then it records the seat's `reach`. Returns false if the seat has changed.
 pub(crate) async fn fill(
     ring: &Ring,
     (member, seat): (Member, VoteSeat),
     numbers: Range<u64>,
+    reach: u64,
 ) -> Result<bool, Error> {
     let copy = match numbers.end <= ring.blocks {
         true => None,
@@ -93,7 +102,8 @@ pub(crate) async fn fill(
     if !fillers.is_empty() {
         ring.runtime.probe("redo: fillers are written ahead of the log");
     }
-    ring.write_each(seat, &fillers, Priority::Redo).await
+    Ok(ring.write_each(seat, &fillers, Priority::Redo).await?
+        && ring.write_reach(seat, member.incarnation, reach).await?)
 }
 
 #[cfg(test)]

@@ -6,10 +6,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use conclave_types::BLOCK_SIZE;
 
+use crate::Lsn;
 use crate::frame::Frame;
 
 pub(crate) struct Backlog {
-    frames: VecDeque<(Frame, Bytes)>,
+    /// Each with its blocks, and the end of the last record that ends in it.
+    frames: VecDeque<(Frame, Bytes, Option<Lsn>)>,
     /// So many of them are durable.
     durable_frames: usize,
     /// The blocks before this one are durable.
@@ -23,10 +25,10 @@ impl Backlog {
         Self { frames: VecDeque::new(), durable_frames: 0, durable: first, end: first }
     }
 
-    pub(crate) fn push(&mut self, frame: Frame, blocks: Bytes) {
+    pub(crate) fn push(&mut self, frame: Frame, blocks: Bytes, last_end: Option<Lsn>) {
         assert_eq!(frame.start.block, self.end, "redo invariant 2: blocks are made once, in order");
         self.end = frame.end().block;
-        self.frames.push_back((frame, blocks));
+        self.frames.push_back((frame, blocks, last_end));
     }
 
     /// How many frames are not yet durable.
@@ -35,10 +37,14 @@ impl Backlog {
     }
 
     /// Counts the oldest of those as durable, if it `is_durable`.
-    pub(crate) fn advance(&mut self, is_durable: impl FnOnce(&Frame) -> bool) -> Option<Frame> {
-        let frame = self.frames.get(self.durable_frames).map(|it| it.0).filter(is_durable)?;
+    pub(crate) fn advance(
+        &mut self,
+        is_durable: impl FnOnce(&Frame) -> bool,
+    ) -> Option<(Frame, Option<Lsn>)> {
+        let &(frame, _, last_end) =
+            self.frames.get(self.durable_frames).filter(|it| is_durable(&it.0))?;
         (self.durable_frames, self.durable) = (self.durable_frames + 1, frame.end().block);
-        Some(frame)
+        Some((frame, last_end))
     }
 
     /// Forgets the durable frames that lie before block `settled`.
@@ -50,9 +56,9 @@ impl Backlog {
     }
 
     pub(crate) fn blocks(&self, numbers: Range<u64>) -> Bytes {
-        let first = self.frames.partition_point(|(frame, _)| frame.end().block <= numbers.start);
-        let frames = self.frames.range(first..).take_while(|(it, _)| it.start.block < numbers.end);
-        let mut pieces = Vec::from_iter(frames.map(|(frame, blocks)| {
+        let first = self.frames.partition_point(|(frame, ..)| frame.end().block <= numbers.start);
+        let frames = self.frames.range(first..).take_while(|(it, ..)| it.start.block < numbers.end);
+        let mut pieces = Vec::from_iter(frames.map(|(frame, blocks, _)| {
             let offset =
                 |number: u64| number.saturating_sub(frame.start.block) as usize * BLOCK_SIZE;
             blocks.slice(offset(numbers.start)..offset(numbers.end).min(blocks.len()))

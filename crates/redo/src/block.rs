@@ -29,6 +29,8 @@ pub(crate) enum Kind {
     Log = b'L',
     /// Shows that the log has yet to reach its place.
     Filler = b'F',
+    /// Its order is a life and a block. No answer of this seat has counted for that block, or any later one.
+    Reach = b'R',
 }
 
 /// Which block a sector is a part of. Only one content is ever written with each label.
@@ -41,6 +43,10 @@ pub(crate) struct Label {
 
 impl Label {
     pub(crate) const FILLER: Self = Self { kind: Kind::Filler, order: [0, 0] };
+
+    pub(crate) fn of_reach(life: Incarnation, number: u64) -> Self {
+        Self { kind: Kind::Reach, order: [life.0, number] }
+    }
 
     /// A log block's number counts on across laps and lives.
     pub(crate) fn of_log(member: Member, number: u64) -> Self {
@@ -150,7 +156,7 @@ pub(crate) fn body(block: &[u8]) -> impl Iterator<Item = &[u8]> {
 fn claim_of(sector: &[u8]) -> Option<(NodeId, Label)> {
     let mut fields = sector.get(CHECKSUM_BYTES..LABEL_END)?;
     let (kind, version, node) = (fields.get_u8(), fields.get_u8(), NodeId(fields.get_u16_le()));
-    let kinds = [Kind::Directory, Kind::CutMark, Kind::Log, Kind::Filler];
+    let kinds = [Kind::Directory, Kind::CutMark, Kind::Log, Kind::Filler, Kind::Reach];
     let kind = kinds.into_iter().find(|it| *it as u8 == kind && version == VERSION)?;
     Some((node, Label { kind, order: [fields.get_u64_le(), fields.get_u64_le()] }))
 }

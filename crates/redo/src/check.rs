@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
 use crate::mend::{Errand, PIECE_BLOCKS};
-use crate::{Error, Redo, registrar};
+use crate::{Error, LogSpan, Redo, registrar};
 
 /// Counts blocks of one ring.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ impl Redo {
     }
 
     /// Waits until every online seat has all that is needed of every ring, so that one more may become blank.
-    /// A sealed log may have no owner to refill it, so it is waited for until it is retired.
+    /// A sealed log is refilled by its node's next life. Without one, it is waited for until it is retired.
     pub async fn wait_until_whole(&self) -> Result<(), Error> {
         let membership = &self.0.membership;
         loop {
@@ -65,8 +65,10 @@ impl Redo {
             let ask = |&member: &Member| self.ask_owner(member, Request::AwaitRefill);
             try_join_all(view.members.iter().map(ask)).await?;
             // This renews the directories too.
-            let is_retired = self.sealed_logs().await?.iter().all(|log| log.bytes() == 0);
-            if is_retired && membership.view().epoch == view.epoch {
+            let is_safe =
+                |log: &LogSpan| log.bytes() == 0 || view.member_on(log.member.node).is_some();
+            let are_safe = self.sealed_logs().await?.iter().all(is_safe);
+            if are_safe && membership.view().epoch == view.epoch {
                 return Ok(());
             }
             self.0.runtime.sleep(self.0.log.settings.retirement_poll).await;

@@ -60,6 +60,8 @@ pub(crate) struct Stretch {
     pub(crate) bytes: Bytes,
     /// Where the first record to start in them does, or else their length.
     pub(crate) first_record: usize,
+    /// Where the last record to end in them does.
+    pub(crate) last_end: Option<Lsn>,
 }
 
 /// How many blocks a frame takes if it packs to so many `bytes`.
@@ -208,7 +210,7 @@ mod tests {
 
     fn pack(bytes: &[u8]) -> (Frame, Bytes) {
         let (bytes, first_record) = (Bytes::copy_from_slice(bytes), bytes.len().min(2));
-        let stretch = Stretch { start: Lsn(0x1234), bytes, first_record };
+        let stretch = Stretch { start: Lsn(0x1234), bytes, first_record, last_end: None };
         Packer::new(FORMAT, MEMBER).pack(&stretch, 50, Seating { epoch: Epoch(7), seats: 5 }, 45)
     }
 

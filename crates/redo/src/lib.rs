@@ -27,7 +27,8 @@
 //!    sector names its life and its block. So a block that passes its checks is right, on whichever
 //!    copy it is found, and nothing left by an earlier lap or an earlier life can pass.
 //! 3. **A sealed log holds every record that was reported durable, and a prefix of the others.** A copy *has* a
-//!    block, *denies* it by a sound sector from before, or *cannot tell*. The log ends only before a block that
+//!    block, *denies* it by a sound sector from before or by its reach (`ahead`), or *cannot tell*.
+//!    The log ends only before a block that
 //!    so many deny that it cannot have had a quorum. Otherwise sealing waits for the disks that are away, or
 //!    fails. Each block names the view of its writer, which adds an empty one when the seats change.
 //! 4. **Everyone learns the same end.** Only the control node seals, and only a member that has been
@@ -147,7 +148,7 @@ impl From<conclave_storage::Error> for Error {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The size of a node's ring, fixed at its first start. At least 80 KiB.
+    /// The size of a node's ring, fixed at its first start. At least 88 KiB.
     pub capacity_bytes: u64,
     /// The most that may be reserved or appended and not yet durable.
     pub buffer_bytes: u64,

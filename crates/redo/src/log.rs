@@ -267,11 +267,11 @@ impl Log {
         due.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
-    /// Notes that the next `frame` is durable, and says so.
-    pub(crate) fn note_durable(&self, frame: &Frame) {
+    /// Notes that the next `frame` is durable, and says so of the records up to its `last_end`.
+    pub(crate) fn note_durable(&self, frame: &Frame, last_end: Option<Lsn>) {
         // A cut may follow the acknowledgement at once, and must find the frame.
         let (before, after) = self.change_space(|space| space.note_durable(frame));
-        self.acknowledge(frame.end().lsn);
+        self.acknowledge(last_end.unwrap_or_default());
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
         if before / step != after / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
             self.pressure.notify_waiters();

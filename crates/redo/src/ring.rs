@@ -1,7 +1,7 @@
 //! One node's ring: a file with a copy on each vote disk, which is read and written seat by seat.
 //!
 //! ```text
-//! ring: directory directory cut-mark cut-mark (log-block | filler)*
+//! ring: directory directory cut-mark cut-mark reach (log-block | filler)*
 //! ```
 //!
 //! A log block lies at its number modulo the size of the ring.
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use conclave_cluster::VoteSeat;
 use conclave_runtime::Runtime;
 use conclave_storage::{DiskGroup, File, Options, Priority};
-use conclave_types::{BLOCK_SIZE, DiskId, Epoch, NodeId};
+use conclave_types::{BLOCK_SIZE, DiskId, Epoch, Incarnation, NodeId};
 use futures::future::try_join_all;
 
 use crate::Error;
@@ -25,9 +25,12 @@ use crate::register::CutMark;
 const NAME_PREFIX: &str = "db/redo-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
-/// The directory and the cut mark, twice each.
-const LEADING_BLOCKS: u64 = 4;
-const FEWEST_BLOCKS: u64 = 16;
+/// The directory and the cut mark, twice each, and the reach.
+const LEADING_BLOCKS: u64 = 5;
+const FEWEST_BLOCKS: u64 = 17;
+
+/// Each seat has its own; see `ahead`.
+pub(crate) const REACH: Places = Places::Leading(4..5);
 
 /// A disk that fails soon leaves its seat. One that cannot be spared is tried again so often.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -86,6 +89,7 @@ impl Ring {
             biased;
             unfinished.write_register(&mut directory),
             unfinished.write_register(&mut cut_mark),
+            unfinished.on_all_seats(|seat| unfinished.write_reach(seat, Incarnation(0), 0)),
         )?;
         group.raise_stamp().await?;
         group.extend(&name, file.size() + BLOCK_BYTES).await?;
@@ -203,6 +207,17 @@ impl Ring {
                 return Ok(false);
             }
         }
+    }
+
+    /// Lets one seat be sent the blocks of `life` before number `end`.
+    pub(crate) async fn write_reach(
+        &self,
+        seat: VoteSeat,
+        life: Incarnation,
+        end: u64,
+    ) -> Result<bool, Error> {
+        let block = self.format.encode(Label::of_reach(life, end), &[]);
+        self.write(seat, REACH, block.into(), Priority::Redo).await
     }
 
     /// Writes log blocks, which come in order of number, to one copy. Neighbours go together.

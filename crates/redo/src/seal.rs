@@ -18,7 +18,7 @@ use crate::directory::Sealed;
 use crate::frame::{Boundary, Frame};
 use crate::quorum::{Quorum, SeatSet, seat_set};
 use crate::register::{Cut, CutMark};
-use crate::ring::{Places, Ring, block_at};
+use crate::ring::{Places, REACH, Ring, block_at};
 
 /// How many blocks each round of the search looks at. Three rounds cover 16 GiB.
 const PROBES: u64 = 32;
@@ -147,7 +147,8 @@ impl Search<'_> {
                 .ring
                 .damage(format!("block {next} was durable, and is now on no copy")));
         }
-        let deny = beyond.blocks.first().map_or(0, |hole| hole.deny);
+        let deny = beyond.blocks.first().map_or(0, |hole| hole.deny)
+            | self.short_of(next, &beyond.quorum).await?;
         if beyond.quorum.may_have_been_durable(deny, seating) || end.lsn < self.cut.position {
             self.ring.runtime.probe("redo: too few deny the block after a log's end");
             let flaw = format!("block {next} may have been acknowledged, and no vote disk has it");
@@ -163,6 +164,16 @@ impl Search<'_> {
         }
         kept.retain(|poll| poll.number < end.block);
         Ok((end, kept))
+    }
+
+    /// The seats of `quorum` whose reach denies block `number`.
+    async fn short_of(&self, number: u64, quorum: &Quorum) -> Result<SeatSet, Error> {
+        let (now, copies) = self.ring.read_all(REACH, Priority::Redo).await?;
+        let label = Label::of_reach(self.member.incarnation, number);
+        let denies = |copy: &Bytes| {
+            now.seats == quorum.seats && self.ring.format.has_sector_up_to(copy, label)
+        };
+        Ok(seat_set(copies.iter().map(|copy| copy.as_ref().is_some_and(denies))))
     }
 
     /// Gives each online seat those of the blocks that it lacks.

@@ -46,11 +46,15 @@ impl Tail {
         let length = self.bytes.len().min(blocks * PAYLOAD_BYTES);
         let (start, first_record) = (self.start, self.first_record.min(length));
         let mut next_record = if length == self.bytes.len() { length } else { self.first_record };
+        let mut last_end = None;
         while next_record < length {
+            last_end = Some(next_record);
             let prefix = self.bytes[next_record..].first_chunk().expect("records are whole");
             next_record += LENGTH_BYTES + u32::from_le_bytes(*prefix) as usize;
         }
         (self.start, self.first_record) = (Lsn(start.0 + length as u64), next_record - length);
-        Stretch { start, bytes: self.bytes.split_to(length).freeze(), first_record }
+        let last_end = if next_record == length { Some(length) } else { last_end };
+        let last_end = last_end.map(|offset| Lsn(start.0 + offset as u64));
+        Stretch { start, bytes: self.bytes.split_to(length).freeze(), first_record, last_end }
     }
 }

@@ -89,8 +89,13 @@ enum Next {
 struct Job {
     seat: VoteSeat,
     numbers: Range<u64>,
-    /// `None` for fillers.
-    blocks: Option<Bytes>,
+    contents: Contents,
+}
+
+#[derive(Clone)]
+enum Contents {
+    Blocks(Bytes),
+    Fillers { reach: u64 },
 }
 
 impl Writer {
@@ -141,7 +146,7 @@ impl Writer {
         queues.retain(|queue| quorum.seats.contains(&queue.seat));
         for seat in quorum.online_seats() {
             if queues.iter().all(|queue| queue.seat != seat) {
-                let ahead = Ahead::new(backlog.end, log.ring.blocks, lead, are_fillers_awaited);
+                let ahead = Ahead::new(backlog.durable, log.ring.blocks, lead, are_fillers_awaited);
                 queues.push(Queue::new(seat, backlog.durable, ahead));
             }
         }
@@ -171,9 +176,9 @@ impl Writer {
                 "redo invariant 5: {frame:?} is not free"
             );
             if self.log.runtime.planted(Bug::AcknowledgeBeforeDurable) {
-                self.log.acknowledge(frame.end().lsn);
+                self.log.acknowledge(stretch.last_end.unwrap_or_default());
             }
-            self.backlog.push(frame, blocks);
+            self.backlog.push(frame, blocks, stretch.last_end);
         }
     }
 
@@ -229,27 +234,28 @@ impl Writer {
             if self.busy.iter().any(|other| other.disk == seat.disk && *other != seat) {
                 continue;
             }
-            let mut begin = |numbers, blocks| {
+            let mut begin = |numbers, contents| {
                 self.busy.push(seat);
-                begin(Job { seat, numbers, blocks });
+                begin(Job { seat, numbers, contents });
             };
             while let Some(numbers) = queue.begin(end, blocks_max, writes_max) {
-                begin(numbers.clone(), Some(self.backlog.blocks(numbers)));
+                begin(numbers.clone(), Contents::Blocks(self.backlog.blocks(numbers)));
             }
             if let Some(numbers) = queue.ahead.begin(end, free_end) {
-                begin(numbers, None);
+                let reach = queue.ahead.reach(numbers.end);
+                begin(numbers, Contents::Fillers { reach });
             }
         }
     }
 
-    fn end_job(&mut self, (Job { seat, numbers, blocks }, is_done): (Job, bool)) {
+    fn end_job(&mut self, (Job { seat, numbers, contents }, is_done): (Job, bool)) {
         let index = self.busy.iter().position(|it| *it == seat).expect("it was begun");
         self.busy.swap_remove(index);
         // A job fails only if its seat has changed, and then its queue is about to go.
         let Some(queue) = self.queues.iter_mut().find(|it| it.seat == seat && is_done) else {
             return;
         };
-        if blocks.is_some() {
+        if let Contents::Blocks(_) = contents {
             queue.finish(numbers.end);
             self.acknowledge();
         } else {
@@ -267,8 +273,8 @@ impl Writer {
                 quorum.those(|seat| queues.iter().filter(has).any(|it| it.seat == *seat)),
             )
         };
-        while let Some(frame) = backlog.advance(is_durable) {
-            log.note_durable(&frame);
+        while let Some((frame, last_end)) = backlog.advance(is_durable) {
+            log.note_durable(&frame, last_end);
         }
         let settled = queues.iter().map(|queue| queue.answered).fold(backlog.durable, u64::min);
         if std::mem::replace(&mut self.settled, settled) != settled {
@@ -301,9 +307,13 @@ impl Drop for Writer {
 /// Returns the job, and whether it was done.
 async fn perform(log: &Log, job: Job) -> Result<(Job, bool), Error> {
     let (ring, numbers) = (&log.ring, job.numbers.clone());
-    let is_done = match job.blocks.clone() {
-        Some(blocks) => ring.write(job.seat, Places::Log(numbers), blocks, Priority::Redo).await?,
-        None => Box::pin(ahead::fill(ring, (log.me, job.seat), numbers)).await?,
+    let is_done = match job.contents.clone() {
+        Contents::Blocks(blocks) => {
+            ring.write(job.seat, Places::Log(numbers), blocks, Priority::Redo).await?
+        }
+        Contents::Fillers { reach } => {
+            Box::pin(ahead::fill(ring, (log.me, job.seat), numbers, reach)).await?
+        }
     };
     Ok((job, is_done))
 }

@@ -435,7 +435,9 @@ fn commits_go_on_when_whoever_held_them_for_a_backup_stops() {
 async fn overwrite_page(cluster: &SimulatedCluster, page: u64, block: Bytes) -> Bytes {
     let group = cluster.stack(1).unwrap().group.clone();
     let witness = group.open_file(WITNESS_FILE).await.unwrap();
-    witness.write(0, vec![0; witness.size() as usize].into(), Priority::Read).await.unwrap();
+    let blank = conclave_storage::Edition::default();
+    let sheets = Vec::from_iter((0..witness.size() / BLOCK_SIZE as u64).map(|it| (it, &blank)));
+    witness.write_editions(&sheets, Priority::Read).await.unwrap();
     let file = group.open_file(DATA_FILE).await.unwrap();
     let offset = page * BLOCK_SIZE as u64;
     let before = file.read(offset, BLOCK_SIZE, Priority::Read).await.unwrap();
@@ -542,7 +544,8 @@ fn once_the_redo_has_wrapped_only_the_pages_start_over() {
             _ = take_into(&cluster, &files, &progress) => panic!("it was to be interrupted"),
         }
         let mut connection = drains::connect(&cluster, 1).await.unwrap();
-        for round in 0..40 {
+        // However well they pack, each takes a block of the ring's 128.
+        for round in 0..140 {
             let update = format!("UPDATE counts SET filler = repeat('{}', 200)", round % 10);
             assert_eq!(drains::ask(&mut connection, &update).await.error, None);
         }

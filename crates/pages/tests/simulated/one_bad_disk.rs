@@ -160,7 +160,7 @@ async fn scenario_of_outages(world: World) {
     // Three vote disks outlast faults in only one failure group, so there the logs are spared.
     let hit: fn(&[u8]) -> bool = match (is_hit, shape.vote_disks) {
         (false, _) => is_page,
-        (true, 3) => |block| block[4..8] != block[516..520] || !b"DCLF".contains(&block[4]),
+        (true, 3) => |block| block[4..8] != block[516..520] || !b"DCRLF".contains(&block[4]),
         (true, _) => |_| true,
     };
     damage.strike_some(&world, &drive, Snapshot::default(), hit);

@@ -12,7 +12,7 @@ use conclave_simulator::{Budget, DiskFault, Lane, Outcome, World, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
 use parking_lot::Mutex;
 
-use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, Records, Scene, ZEROS};
+use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, REACH, Records, Scene, ZEROS};
 use crate::{SECOND, commit};
 
 struct Play {
@@ -141,7 +141,7 @@ impl Play {
     async fn rot(&self, last: u64) {
         let (Some(seat), scene) = (self.victim(Shows).await, &self.scene) else { return };
         let (drive, disk) = (scene.cluster.drive(seat.disk.0), seat.disk.0);
-        let blocks = DIRECTORY.chain(CUT_MARK).chain([last - 1, last, scene.after(last)]);
+        let blocks = DIRECTORY.chain(CUT_MARK).chain([REACH, last - 1, last, scene.after(last)]);
         for block in blocks.filter(|_| self.world.chance(0.7)) {
             match self.world.random_in(0..4) {
                 0 => scene.poke(disk, block, &ZEROS),

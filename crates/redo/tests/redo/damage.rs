@@ -5,7 +5,7 @@ use conclave_runtime::Watched;
 use conclave_simulator::{DeviceFailure, DeviceSpeed, Outcome, Probe, World, simulate};
 use conclave_types::{BLOCK_SIZE, NodeId};
 
-use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, Scene, ZEROS};
+use crate::scene::{CUT_MARK, DIRECTORY, GARBAGE, REACH, Scene, ZEROS};
 use crate::{SECOND, commit, read_all, restart};
 
 const RECORDS: usize = 40;
@@ -82,14 +82,20 @@ fn a_block_lost_on_every_copy_is_an_error_and_not_a_shorter_log() {
 #[test]
 fn nor_does_it_pass_for_a_cut_after_the_log_has_lapped_its_ring() {
     simulate(0..4, |world| async move {
-        let mut scene = Scene::with(&world, 3, u16::MAX, 48 * BLOCK_SIZE as u64).await;
-        fill(&mut scene).await;
-        scene.cut().await;
-        let blocks = fill(&mut scene).await;
+        let scene = Scene::with(&world, 3, u16::MAX, 2 << 20).await;
+        let (redo, mut last_cut) = (scene.writer().await, 0);
+        for _ in 0..2 {
+            redo.cut(redo.end()).await.unwrap();
+            last_cut = scene.last_block();
+            while redo.try_reserve(9).is_some() {
+                commit(&redo, b"a payment").await.unwrap();
+            }
+        }
         scene.kill_writer().await;
-        scene.disks().into_iter().for_each(|disk| spoil(&scene, disk, blocks[0]));
-        let found = scene.recover().await;
-        assert!(matches!(found, Some(Err(Error::Corrupt { .. }))), "{found:?}");
+        let first = scene.after(last_cut);
+        scene.disks().into_iter().for_each(|disk| spoil(&scene, disk, first));
+        let error = scene.recover().await.and_then(Result::err);
+        assert!(matches!(error, Some(Error::Corrupt { .. })), "{error:?}");
     });
 }
 
@@ -198,7 +204,7 @@ fn a_directory_that_has_turned_to_zeros_is_an_error_and_not_an_empty_ring() {
         let scene = Scene::set(&world, 3).await;
         scene.cluster.nodes().iter().for_each(|node| node.kill());
         // With more, nothing of the ring's start is left.
-        for block in 0..[DIRECTORY.end, CUT_MARK.end + 1][world.seed() as usize % 2] {
+        for block in 0..[DIRECTORY.end, REACH + 2][world.seed() as usize % 2] {
             scene.disks().into_iter().for_each(|disk| scene.poke(disk, block, &ZEROS));
         }
         scene.cluster.node(1).restart();

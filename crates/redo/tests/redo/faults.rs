@@ -55,6 +55,8 @@ async fn append(life: Life, ledger: Ledger) -> Result<(), Error> {
         redo.durable(position).await?;
         note(&ledger, me, |history| {
             history.acknowledged = history.acknowledged.max(redo.durable_position());
+            let is_an_end = |&(end, _): &(Lsn, usize)| end == history.acknowledged;
+            assert!(history.appended.iter().rev().any(is_an_end), "half a record is durable");
             history.published = Some(redo.span());
         });
         // Bursts, so that faults often strike writes in flight without the run being long.

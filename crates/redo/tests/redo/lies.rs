@@ -113,6 +113,23 @@ fn disks_that_were_away_for_a_commit_cannot_outvote_it() {
     });
 }
 
+/// Disk 3 has missed the fillers at the log's end, and no seat is as it was.
+#[test]
+fn disks_that_only_come_and_go_never_need_the_operator() {
+    simulate(0..4, |world| async move {
+        let mut scene = Scene::with(&world, 3, u16::MAX, 256 << 10).await;
+        scene.stop(&[3]).await;
+        while scene.peek(3, scene.last_block() + 1)[..] != ZEROS {
+            scene.commit(b"a payment").await;
+        }
+        scene.kill_writer().await;
+        scene.bring_back(&[3]).await;
+        scene.stop(&[2]).await;
+        scene.bring_back(&[2]).await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
 /// Without the empty block, all five would have to be tried as absent.
 #[test]
 fn an_idle_log_outlasts_two_faults_after_every_disk_has_been_restarted() {

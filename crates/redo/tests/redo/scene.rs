@@ -18,6 +18,7 @@ pub type Records = Vec<(Lsn, Vec<u8>)>;
 /// Blocks of the ring's file.
 pub const DIRECTORY: Range<u64> = 0..2;
 pub const CUT_MARK: Range<u64> = 2..4;
+pub const REACH: u64 = 4;
 
 pub const ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 pub const GARBAGE: [u8; BLOCK_SIZE] = [0xa5; BLOCK_SIZE];
@@ -92,7 +93,7 @@ impl Scene {
 
     /// Where the log goes on after `block`.
     pub fn after(&self, block: u64) -> u64 {
-        ((block + 1) % self.blocks).max(CUT_MARK.end)
+        ((block + 1) % self.blocks).max(REACH + 1)
     }
 
     /// Those that have a copy of the ring.

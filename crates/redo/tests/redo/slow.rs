@@ -3,8 +3,14 @@
 use conclave_simulator::{DeviceSpeed, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
-use crate::scene::Scene;
+use crate::scene::{REACH, Scene};
 use crate::{SECOND, commit, read_all};
+
+fn assert_disk_1_has_caught_up(scene: &Scene) {
+    for block in (0..=scene.last_block()).filter(|&block| block != REACH) {
+        assert!(scene.peek(1, block) == scene.peek(2, block), "it lacks block {block}");
+    }
+}
 
 #[test]
 fn a_host_with_two_seats_that_stutters_holds_up_no_commit_and_no_reader() {
@@ -29,7 +35,7 @@ fn a_host_with_two_seats_that_stutters_holds_up_no_commit_and_no_reader() {
             );
             host.iter().for_each(|disk| disk.resume());
             world.sleep(SECOND * 7 / 10).await;
-            assert!(scene.image(1) == scene.image(2), "it has not caught up");
+            assert_disk_1_has_caught_up(&scene);
         }
         assert_eq!(scene.seats().await, seats);
     });
@@ -55,8 +61,7 @@ fn a_disk_that_falls_too_far_behind_goes_offline_and_is_refilled_when_it_returns
         world.heal_and_demand(60 * SECOND, scene.cluster.whole()).await;
         redo.wait_until_whole().await.unwrap();
         world.sleep(SECOND).await;
-        let used = scene.last_block() as usize;
-        assert!(scene.image(1)[..=used] == scene.image(2)[..=used]);
+        assert_disk_1_has_caught_up(&scene);
     });
     coverage.assert_reached(&["redo: a vote disk lags too far"]);
 }

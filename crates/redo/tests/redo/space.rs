@@ -81,7 +81,7 @@ fn a_new_life_gets_a_full_ring_back_when_the_old_log_is_retired() {
         let [sealed] = survivor.sealed_logs().await.unwrap()[..] else {
             panic!("one life has ended")
         };
-        assert_eq!(read_all(&survivor, sealed, BLOCK_SIZE).await.unwrap().len(), 59);
+        assert_eq!(read_all(&survivor, sealed, BLOCK_SIZE).await.unwrap().len(), 58);
         survivor.retire(sealed.member).await.unwrap();
         survivor.retire(sealed.member).await.unwrap();
         assert!(world.within(SECOND, commit(&new, b"new")).await.unwrap() > sealed.end);
