@@ -75,12 +75,7 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
 fn list(files: &[Arc<FileMap>]) -> Result<()> {
     let row = |file: &Arc<FileMap>| {
         let kind = format!("{:?}", file.options.kind).to_lowercase();
-        [
-            file.name.clone(),
-            format!("{:#}", ByteSize(file.size)),
-            file.options.copies.to_string(),
-            kind,
-        ]
+        [file.name.clone(), format!("{:#}", ByteSize(file.size)), file.copies().to_string(), kind]
     };
     print(table(["NAME", "SIZE", "COPIES", "KIND"], files.iter().map(row)))
 }

@@ -53,10 +53,9 @@
 //! 9. **No page is served, exported or rebuilt at a version below its mark.** A mark precedes its write, and
 //!    only rises, so whatever a disk holds of a page leads to its mark. Until the write has ended the page is dirty and
 //!    its redo is kept. So the write that a mark names is current, unless the page has an owner or is a suspect.
-//!    Nor is it below the version that a disk's server remembers, which becomes its mark once that is found to be lower.
-//! 10. **Marks are given up only when no copy of their sheet is away,** unless the operator has given that up.
-//!     A new edition would replace the sound one as it returns, so the writes of those pages wait. A sheet is
-//!     written before its pages exist, so zeros in its place are damage like any other.
+//! 10. **A mark is never worked out from its page's copies.** One that two failure groups do not have sound is *in doubt*,
+//!     and its page is not served until it is written from a cache, or an operator trusts what is left. A new edition
+//!     would make that doubt last, so while a vote disk is away that may settle it, the writes of those pages wait.
 //! 11. **Of two commits that latch one page, at least one to change it, the later has the greater [`Position`],**
 //!     whichever logs they are in, and whoever has died between them. (`clock`)
 //!

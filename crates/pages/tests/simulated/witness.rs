@@ -268,6 +268,24 @@ fn new_pages_are_blank_whichever_vote_disk_is_then_missing() {
     });
 }
 
+#[test]
+#[should_panic(expected = "a torn page is lost")]
+fn known_issue_a_page_that_tears_on_its_only_copy_is_recovered() {
+    simulate(0..1, |world| async move {
+        let (rig, mirrors) = prepare(&world).await;
+        let [away, torn] = roles(&rig, &mirrors);
+        change(&rig, 3, PAGE).await.unwrap();
+        [rig.cluster.nodes(), rig.cluster.disks()].concat().iter().for_each(Process::cut_power);
+        torn.drive.poke(
+            torn.offset,
+            &resealed(torn.block(), |it| (it[16], it[4000]) = (3, !it[4000]))[..512],
+        );
+        away.drive.wipe();
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        assert_eq!(change(&rig, 1, PAGE).await, Ok(()), "a torn page is lost");
+    });
+}
+
 /// One copy is torn already. Whenever the next cut comes, a sound one must be at rest.
 #[test]
 fn power_cuts_that_tear_a_page_never_tear_both_its_copies() {

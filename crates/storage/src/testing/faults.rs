@@ -23,6 +23,12 @@ enum Fault {
     RolledBack,
 }
 
+impl Fault {
+    fn is_of_a_whole_disk(self) -> bool {
+        matches!(self, Self::Away | Self::Blank | Self::RolledBack)
+    }
+}
+
 struct Target {
     id: DiskId,
     group: u16,
@@ -46,6 +52,10 @@ pub struct DiskFaults {
     targets: Vec<Target>,
     /// In fewer than five failure groups any two faulty ones can stop a recovery, so a lie also counts as showing.
     do_lies_show: bool,
+    /// No disk is struck whose mirror has had a fault.
+    pub spares_mirrors: bool,
+    /// No disk is taken away or replaced.
+    pub strikes_only_blocks: bool,
     account: Arc<Mutex<Account>>,
 }
 
@@ -86,6 +96,8 @@ impl DiskFaults {
             world: world.clone(),
             targets: view.disks.keys().map(target).collect(),
             do_lies_show,
+            spares_mirrors: false,
+            strikes_only_blocks: false,
             account,
         }
     }
@@ -129,12 +141,22 @@ impl DiskFaults {
             };
             let (target, mut account) = (world.choose(&self.targets), self.account.lock());
             let mut budget = account.budget.clone();
-            let is_allowed = budget.try_spend(kind, target.group)
-                && (!self.do_lies_show || budget.try_spend(DiskFault::Shows, target.group));
+            let mut mirrors = account.pairs.iter().filter(|it| it.contains(&target.id)).flatten();
+            if self.spares_mirrors
+                && mirrors.any(|it| *it != target.id && account.faulty.contains(it))
+            {
+                return None;
+            }
+            let fault = *world.choose(faults);
+            // A disk that is seen to have gone back is also behind.
+            let shows = self.do_lies_show || fault == RolledBack;
+            let is_allowed = !(self.strikes_only_blocks && fault.is_of_a_whole_disk())
+                && budget.try_spend(kind, target.group)
+                && (!shows || budget.try_spend(DiskFault::Shows, target.group));
             is_allowed.then(|| {
                 account.budget = budget;
                 account.faulty.insert(target.id);
-                (target, *world.choose(faults))
+                (target, fault)
             })
         };
         let Some((Target { id, server, drive, images, .. }, fault)) = (0..50).find_map(draw) else {
@@ -142,7 +164,7 @@ impl DiskFaults {
         };
         tracing::info!(disk = %id, ?fault, "a disk is struck");
         let image = world.choose(images).clone();
-        if matches!(fault, Away | Blank | RolledBack) {
+        if fault.is_of_a_whole_disk() {
             server.kill();
             if fault != Away {
                 self.account.lock().replaced.insert(*id);
@@ -159,6 +181,10 @@ impl DiskFaults {
                 _ if !at_risk(&block) || !world.chance(share) => {}
                 FlippedBits => drive.corrupt(offset),
                 BadSectors => drive.spoil_sector(offset),
+                // That would be a blank block, which shows.
+                DroppedWrites
+                    if !self.do_lies_show
+                        && old.peek(offset, BLOCK_SIZE) == [0; BLOCK_SIZE][..] => {}
                 DroppedWrites => drive.poke(offset, &old.peek(offset, BLOCK_SIZE)),
                 // For the checksums of plain files zeros are earlier contents, and so a lie.
                 Zeros if block[4..8] != *b"sum2" => drive.poke(offset, &[0; BLOCK_SIZE]),

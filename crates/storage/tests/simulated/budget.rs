@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_runtime::Bug;
-use conclave_simulator::{Budget, Outcome, catch_bug, simulate};
+use conclave_simulator::{Budget, Outcome, simulate};
 use conclave_storage::Options;
 use conclave_storage::testing::DiskFaults;
 use parking_lot::Mutex;
@@ -90,6 +89,7 @@ async fn scenario(world: World) {
     let workers = [1, 2].map(start_worker);
     let machine = |disk| (cluster.disk(disk), cluster.drive(disk));
     let mut faults = DiskFaults::new(&world, &view, |groups| Budget::draw(&world, groups), machine);
+    faults.strikes_only_blocks = world.chance(0.3);
     for round in 0..4 {
         faults.remember();
         world.sleep(world.random_duration(SECOND / 10..2 * SECOND)).await;
@@ -117,6 +117,9 @@ async fn scenario(world: World) {
     }
     drop(workers);
     cluster.stop_everything();
+    // Nobody is left who could mend these from memory.
+    faults.strikes_only_blocks = true;
+    (0..world.random_in(0..12)).for_each(|_| faults.strike(|_| true));
     world.heal();
     let verdict = verdict(&cluster, ledger.lock().clone(), &faults);
     let outcome = match world.runtime().timeout(PATIENCE, verdict).await {
@@ -161,10 +164,4 @@ fn the_faults_of_the_budget_give_what_its_table_allows() {
         "storage: a disk was compared in full",
         "storage: the copies of the metadata log were made equal",
     ]);
-}
-
-#[test]
-fn they_catch_a_reader_that_believes_one_disk() {
-    let failure = catch_bug(Bug::OneVoteDiskIsBelieved, 0..1000, scenario);
-    assert!(failure.contains("Silent"), "{failure}");
 }

@@ -388,3 +388,19 @@ fn the_catalog_has_no_ceiling_wherever_the_control_node_dies_as_it_grows() {
         assert_sound(&cluster).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "it waits for ever")]
+fn known_issue_the_last_current_vote_disk_can_refill_the_others() {
+    simulate(0..1, |world| async move {
+        let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
+        let old = cluster.drive(1).snapshot();
+        cluster.disk(2).kill();
+        cluster.group(1).await.create("file", 0, Options::database()).await.unwrap();
+        cluster.stop_everything();
+        cluster.drive(1).restore(old);
+        world.heal();
+        world.runtime().timeout(PATIENCE, cluster.whole()).await.expect("it waits for ever");
+        assert_eq!(file_count(&cluster).await, 1);
+    });
+}
