@@ -112,7 +112,7 @@ async fn log_in(runtime: &Runtime) -> Result<Stream, String> {
 
 async fn log_in_as(runtime: &Runtime, user: &str) -> Result<Stream, String> {
     let mut stream = runtime.connect(ADDRESS).await.unwrap();
-    let startup = format!("\0\x03\0\0user\0{user}\0\0");
+    let startup = format!("\0\x03\0\0user\0{user}\0database\0conclave\0\0");
     ask(&mut stream, &message(b"", startup.as_bytes()), b'R').await?;
     let challenge =
         ask(&mut stream, &message(b"p", b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x"), b'R').await?;

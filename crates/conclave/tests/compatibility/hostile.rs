@@ -114,7 +114,7 @@ fn salt(cluster: &Testbed, instance: u16, user: &str) -> String {
         stream.read_exact(&mut body).unwrap();
         String::from_utf8(body).unwrap()
     };
-    ask(&untagged(format!("\0\x03\0\0user\0{user}\0\0").as_bytes()));
+    ask(&untagged(format!("\0\x03\0\0user\0{user}\0database\0conclave\0\0").as_bytes()));
     let first = untagged(b"SCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x");
     ask(&[b"p", &first[..]].concat()).split_once(",s=").unwrap().1.to_owned()
 }
