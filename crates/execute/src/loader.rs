@@ -171,3 +171,13 @@ impl Premise for SchemaPremise {
         self.later.as_ref().is_none_or(|later| later.can_stand_in_for(&self.used, trees))
     }
 }
+
+impl Engine {
+    /// For a committed `version` that another instance has told of. Nobody waits for its catalog.
+    #[inline]
+    pub fn hear_of_schema(&self, version: SchemaVersion) {
+        if version > self.catalogs().latest.load().version {
+            self.catalogs().join_load(self);
+        }
+    }
+}

@@ -203,6 +203,8 @@ bugs! {
     SchemaChangesAreIgnored,
     /// One that has outlived a change may go on to use what was changed.
     PremiseIsJudgedOnce,
+    /// A hub runs statements whose origin has planned them for other definitions.
+    HubTrustsOldPlans,
 
     // Large work.
     /// A draft commits although what it read has changed.

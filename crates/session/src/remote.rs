@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use conclave_execute::Engine;
 use conclave_execute::executor::{Origin, timed_out};
+use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
@@ -17,7 +18,7 @@ use conclave_transaction::AccessSet;
 use conclave_types::{HashMap, Member};
 use parking_lot::Mutex;
 
-use crate::script::{Ended, SCHEMAS_MAX, Script, Site};
+use crate::script::{Ended, Script, Site};
 use crate::step::Step;
 
 /// Larger transactions stay at their origin, which pays for their memory.
@@ -31,11 +32,20 @@ pub(super) struct RemoteSession {
     /// How many of the steps the hub has.
     pub steps_there: usize,
     pub is_over: bool,
+    /// The latest that the hub knew when it last answered.
+    version: SchemaVersion,
 }
 
 impl RemoteSession {
     pub fn new(engine: &Engine, hub: Member, number: u64) -> Self {
-        Self { engine: engine.clone(), hub, number, steps_there: 0, is_over: false }
+        Self {
+            engine: engine.clone(),
+            hub,
+            number,
+            steps_there: 0,
+            is_over: false,
+            version: SchemaVersion::default(),
+        }
     }
 }
 
@@ -91,10 +101,11 @@ impl Script {
     }
 
     /// Takes note that the hub has run all the steps, and keeps the transaction.
-    pub(super) fn note_away(&mut self, engine: &Engine) {
+    pub(super) fn note_away(&mut self, engine: &Engine, version: SchemaVersion) {
         let was_remote = self.site.is_remote();
         let mut remote = self.site.take_remote().expect("only a remote session is kept");
         remote.steps_there = self.steps.iter().filter(|step| !step.is_framing()).count();
+        remote.version = version;
         self.site = Site::Remote(remote);
         if !was_remote {
             engine.runtime().probe("sql: an interactive transaction moved to the hub");
@@ -116,6 +127,13 @@ impl Script {
             && self.new_steps().last().is_some_and(Step::ends_transaction)
         {
             return Ok(None);
+        }
+        // Such steps are answered here, and must not go by an older schema than the hub's answers did.
+        if is_away
+            && self.new_steps().iter().all(Step::is_framing)
+            && self.site.remote().is_some_and(|it| it.version > self.work.catalog.version)
+        {
+            self.work.adopt_newer_catalog(engine).await?;
         }
         let work = &self.work;
         let may_travel = work.step_bytes <= STEP_BYTES_MAX
@@ -139,7 +157,7 @@ impl Script {
             let Some(hub) = there.or(routed).or_else(on_a_whim) else {
                 return Ok(None);
             };
-            if let Some(ended) = self.travel(engine, origin, hub, access_set).await? {
+            if let Some(ended) = self.travel(engine, origin, Some(hub), access_set).await? {
                 return Ok(Some(ended));
             }
         }
@@ -148,28 +166,6 @@ impl Script {
         if is_away {
             engine.runtime().probe("sql: a transaction came back from the hub");
             self.start_over(engine);
-        }
-        Ok(None)
-    }
-
-    async fn travel(
-        &mut self,
-        engine: &Engine,
-        origin: &mut Origin<'_>,
-        hub: Member,
-        access_set: &mut AccessSet,
-    ) -> Flow<Option<Ended>> {
-        let mut is_predicted = self.site.is_remote();
-        for _ in 0..SCHEMAS_MAX {
-            if !std::mem::take(&mut is_predicted) && !self.predict(engine, 0, access_set) {
-                break;
-            }
-            if let Some(ended) = self.forward(engine, origin, hub, access_set).await? {
-                return Ok(Some(ended));
-            }
-            if !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
-                break;
-            }
         }
         Ok(None)
     }

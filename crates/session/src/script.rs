@@ -29,10 +29,6 @@ use crate::forward::{ForwardedRequest, send_batch};
 use crate::remote::RemoteSession;
 use crate::step::{Step, Surroundings};
 
-/// A hub declines work that was planned for an older schema. It is planned and sent again, so many
-/// times at most: run here, all such work at once would pull the hot pages away from the hub.
-pub(super) const SCHEMAS_MAX: usize = 8;
-
 /// A role's turns for quicker runs compete with others' as any load does.
 const SLOW_RUN: Duration = Duration::from_millis(50);
 
@@ -210,20 +206,11 @@ impl Script {
             .last()
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
-        if will_commit && (self.first == 0 || self.work.transaction.has_writes()) {
-            for _ in 0..SCHEMAS_MAX {
-                let is_forwardable = self.predict(engine, 0, access_set);
-                let hub = if is_forwardable { self.route(engine, access_set).await? } else { None };
-                let Some(hub) = hub else { break };
-                if let Some(ended) = self.forward(engine, &mut origin, hub, access_set).await? {
-                    return Ok(ended);
-                }
-                if self.first > 0 || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
-                    break;
-                }
-                engine.runtime().probe("sql: forwarded again after a change of schema");
-                access_set.clear();
-            }
+        if will_commit
+            && (self.first == 0 || self.work.transaction.has_writes())
+            && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
+        {
+            return Ok(ended);
         }
         if self.phase == Phase::InDoubt {
             // The hub has said, or its log has shown, that nothing happened there.
@@ -243,13 +230,6 @@ impl Script {
             }
         }
         self.patience = Patience::of(&configuration);
-    }
-
-    async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
-        if self.first > 0 {
-            return Ok(engine.router().route(access_set));
-        }
-        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
     }
 
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
@@ -528,7 +508,7 @@ impl Script {
         }
         if let Site::Forwarded(forwarded) = &self.site {
             self.work.read_catalog(engine).await?;
-            forwarded.require_version(&self.work.catalog)?;
+            forwarded.require_same_plans(engine, &self.work.catalog, &self.steps[start..])?;
         }
         Ok(())
     }

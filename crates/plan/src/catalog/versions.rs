@@ -12,7 +12,10 @@ use conclave_transaction::TreeId;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Catalog, Contents, Exclusion, HashMap, HoldTarget, Object, ObjectKey, SchemaVersion};
+use super::{
+    Basis, Catalog, Contents, Exclusion, HashMap, HoldTarget, Object, ObjectKey, Schema,
+    SchemaVersion, is_temporary, schema_name,
+};
 
 /// Dropped names keep their versions. Beyond so many in all, everything is taken to have changed, once.
 const VERSIONS_MAX: usize = 1 << 16;
@@ -29,6 +32,9 @@ impl Topic {
     pub const LISTING: Self = Self(1);
     /// Which drafts must hear of a name that is missed.
     pub const ABSENCES: Self = Self(2);
+
+    /// Routines, roles and shared schemas. Another instance may have planned by one that came and went unseen here.
+    const SURROUNDINGS: Self = Self(3);
 
     fn of(subject: impl Hash) -> Self {
         Self(FxBuildHasher.hash_one(subject))
@@ -89,6 +95,15 @@ impl Versions {
     }
 }
 
+fn is_of_surroundings(key: &ObjectKey) -> bool {
+    match key {
+        ObjectKey::Relation(key) => {
+            *key == Schema::key(schema_name(key)) && !is_temporary(schema_name(key))
+        }
+        key => matches!(key, ObjectKey::Routine(_) | ObjectKey::Role(_)),
+    }
+}
+
 fn trees_of(object: &Object) -> Vec<TreeId> {
     match object {
         Object::Table(table) => table.trees().collect(),
@@ -120,6 +135,9 @@ impl Contents {
                 ObjectKey::Relation(name) => self.versions.raise(Topic::name(name)),
                 ObjectKey::Role(name) => self.versions.raise(Topic::role(name)),
                 _ => {}
+            }
+            if is_of_surroundings(&key) {
+                self.versions.raise(Topic::SURROUNDINGS);
             }
             if !key.is_transient() {
                 self.versions.raise(Topic::LISTING);
@@ -174,6 +192,11 @@ impl Catalog {
         }
     }
 
+    /// For a transaction that rests on lookups which were made in another catalog.
+    pub fn note_any_change(&self) {
+        self.note_topic(|| Topic::EVERYTHING);
+    }
+
     pub(super) fn note_topics(&self, topics: impl Iterator<Item = Topic> + Clone) {
         self.topics.iter().for_each(|noted| noted.lock().add(topics.clone()));
         self.witness.iter().for_each(|basis| basis.lock().topics.add(topics.clone()));
@@ -191,6 +214,14 @@ impl Catalog {
             listed.get(&topic).unwrap_or(floor)
         };
         *own <= version
+    }
+
+    /// Whether what has this `basis` here came out the same in the catalog of another instance, which has that `version`.
+    pub fn agrees_with(&self, version: SchemaVersion, basis: &Basis) -> bool {
+        let mut topics = basis.topics.iter().chain([Topic::SURROUNDINGS]);
+        !self.is_private
+            && version <= self.version
+            && topics.all(|topic| self.is_unchanged_since(version, topic))
     }
 
     /// Whether this catalog would have served a transaction just as the `earlier` one has, which notes its topics.

@@ -42,7 +42,7 @@ use serde::Serialize;
 
 pub use self::advisory::{LockRequest, LockVerb};
 pub use self::row_lock::RowLock;
-use crate::catalog::{Basis, Catalog, Need, Object, Path, RoutineId, Table};
+use crate::catalog::{Basis, Catalog, Need, Object, Path, RoutineId, SchemaVersion, Table};
 use crate::memory::{GRAIN, Payer, Reservation};
 use crate::protocol::Field;
 use crate::routine::Source;
@@ -362,5 +362,10 @@ impl Plan {
         matches!(self.body, Body::Query(_) | Body::CopyOut(..))
             && self.preludes.is_empty()
             && self.uses.routines.is_empty()
+    }
+
+    /// Whether this plan of `catalog` is the one that an earlier `version` gave.
+    pub fn is_unchanged_since(&self, version: SchemaVersion, catalog: &Catalog) -> bool {
+        catalog.agrees_with(version, &self.basis)
     }
 }

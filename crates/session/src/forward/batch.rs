@@ -18,6 +18,24 @@ pub(crate) async fn send_batch(
     identity: &Identity,
     commits: bool,
 ) -> Flow<bool> {
+    let mut renewals = 0..Transaction::RENEWALS_MAX;
+    loop {
+        let Some(stands) = ask_for_verdict(engine, work, identity, commits).await? else {
+            return Ok(false);
+        };
+        if stands || renewals.next().is_none() || !work.transaction.renew_premise().await? {
+            return if stands { Ok(true) } else { Err(Error::Conflict.into()) };
+        }
+    }
+}
+
+/// Whether the hub has found the batch's reads right, unless it has not looked.
+async fn ask_for_verdict(
+    engine: &Engine,
+    work: &mut Work,
+    identity: &Identity,
+    commits: bool,
+) -> Flow<Option<bool>> {
     let (router, pid, locker) = (engine.router(), work.locks.session().pid, work.locks.locker());
     let locks = |transaction: &Transaction| {
         let pending = transaction.notes().pending();
@@ -28,7 +46,7 @@ pub(crate) async fn send_batch(
         ProposedLocks { pid, locker: locker.map(|it| it.number()), notes }
     };
     let Some(proposed) = router.proposal_of(&mut work.transaction, locks, commits).await? else {
-        return Ok(false);
+        return Ok(None);
     };
     loop {
         let propose = pin!(router.propose(&mut work.transaction, &proposed));
@@ -37,14 +55,10 @@ pub(crate) async fn send_batch(
                 engine.runtime().probe("sql: a batch is still queued on the hub");
                 go_on_queueing(identity, engine)?;
             }
-            Ok(Verdict::Declined) => return Ok(false),
+            Ok(Verdict::Declined) => return Ok(None),
             Ok(verdict) => {
                 engine.runtime().probe("sql: the hub judged a batch");
-                return if verdict == Verdict::Stands {
-                    Ok(true)
-                } else {
-                    Err(Error::Conflict.into())
-                };
+                return Ok(Some(verdict == Verdict::Stands));
             }
             Err(Error::Unknown) if !commits => return Err(Error::Unavailable.into()),
             Err(error) => return Err(error.into()),

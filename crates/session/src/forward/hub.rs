@@ -15,7 +15,7 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Flow, Stop};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Forwarded, RequestId};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{AccessSet, Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlState;
@@ -38,11 +38,40 @@ const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 pub(crate) struct ForwardedRequest {
     id: RequestId,
     version: SchemaVersion,
+    describes_others: bool,
 }
 
 impl ForwardedRequest {
-    pub fn require_version(&self, catalog: &Catalog) -> Flow<()> {
-        if catalog.version == self.version { Ok(()) } else { Err(Stop::Declined) }
+    /// The origin has decoded the arguments of the `steps`, and described their results, by its own catalog.
+    #[inline]
+    pub fn require_same_plans(
+        &self,
+        engine: &Engine,
+        catalog: &Catalog,
+        steps: &[Step],
+    ) -> Flow<()> {
+        if self.describes_others {
+            catalog.note_any_change();
+        }
+        if catalog.version == self.version {
+            return Ok(());
+        } else if catalog.version < self.version {
+            // It has stayed open here since before the origin's version.
+            return Err(Stop::Conflict);
+        }
+        let is_same = |step: &Step| match step {
+            Step::Run(run) if run.prepared.statement.planned().is_some() => {
+                let plan = Interrupts::Nothing.run(|| run.prepared.statement.plan(catalog));
+                matches!(plan, Ok(Ok(plan)) if plan.is_unchanged_since(self.version, catalog))
+            }
+            _ => true,
+        };
+        let agrees = !self.describes_others && steps.iter().all(is_same);
+        if !agrees && !engine.runtime().planted(Bug::HubTrustsOldPlans) {
+            return Err(Stop::Declined);
+        }
+        engine.runtime().probe("sql: a hub took work that was planned by an older catalog");
+        Ok(())
     }
 
     pub async fn commit(&self, engine: &Engine, work: &mut Work) -> Flow<()> {
@@ -56,9 +85,14 @@ impl ForwardedRequest {
 }
 
 fn answered(work: &Work) -> Vec<u8> {
+    let version = work.catalog.version;
     let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
     codec::encode_into(
-        &Reply::Answered { answers: work.answers.held(), drawn: Cow::Borrowed(&work.drawn) },
+        &Reply::Answered {
+            version,
+            answers: work.answers.held(),
+            drawn: Cow::Borrowed(&work.drawn),
+        },
         &mut reply,
     );
     reply
@@ -185,6 +219,8 @@ impl Script {
 
     /// The reply for a remote session whose new steps have all been answered.
     async fn pause(&mut self, engine: &Engine) -> Vec<u8> {
+        // The transaction may have outlived changes up to this one.
+        let version = engine.latest_catalog().version;
         let Some(grants) = self.work.locks.hand_over().await else { return self.put_off(engine) };
         if !grants.is_empty() {
             engine.runtime().probe("sql: a hub handed locks to their origin");
@@ -193,6 +229,7 @@ impl Script {
         let Work { answers, drawn, tape, locks, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
         let reply = codec::encode(&Reply::Paused {
+            version,
             answers: answers.held(),
             drawn,
             draws,
@@ -255,7 +292,11 @@ fn receive(
     (locks.principal, locks.choices) = (name.map(|it| it.1), request.choices.into_owned());
     locks.are_told = request.stay.is_some_and(|stay| stay.has_locks);
     script.work.transaction.take_findings(request.findings);
-    script.site = Site::Forwarded(ForwardedRequest { id, version: request.version });
+    script.site = Site::Forwarded(ForwardedRequest {
+        id,
+        version: request.version,
+        describes_others: request.describes_others,
+    });
     Some(script)
 }
 

@@ -51,6 +51,8 @@ pub(super) struct Request<'a> {
     /// The hub gives up after so many milliseconds, while its word can still reach the client.
     pub time_left: u16,
     pub version: SchemaVersion,
+    /// The origin also prepares or describes statements by that version which it does not send.
+    pub describes_others: bool,
     pub now: i64,
     /// Absent for UTC.
     pub zone: Option<TimeZone>,
@@ -87,12 +89,14 @@ pub(super) enum Reference<'a> {
 pub(super) enum Reply<'a> {
     /// It committed, unless the answers end in an error.
     Answered {
+        version: SchemaVersion,
         #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
         answers: &'a [u8],
         drawn: Cow<'a, Drawn>,
     },
     /// It stays open.
     Paused {
+        version: SchemaVersion,
         #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
         answers: &'a [u8],
         drawn: Cow<'a, Drawn>,

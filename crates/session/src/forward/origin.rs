@@ -21,6 +21,9 @@ use crate::remote::{Deadlines, RemoteSession};
 use crate::script::{Ended, Ending, Phase, Script, Site};
 use crate::step::Step;
 
+/// A hub declines work whose objects have changed since it was planned. It is planned and sent again, so many
+/// times at most: run here, all such work at once would pull the hot pages away from the hub.
+const SCHEMAS_MAX: usize = 8;
 /// Larger work gains little from a hub, and would keep it from the small.
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// How many hubs may die under one transaction before its origin runs it.
@@ -59,9 +62,46 @@ fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
 }
 
 impl Script {
+    /// Has a hub run the new steps: the `chosen` one, or else the one that has their rows. Returns nothing if they
+    /// must run here.
+    pub(crate) async fn travel(
+        &mut self,
+        engine: &Engine,
+        origin: &mut Origin<'_>,
+        chosen: Option<Member>,
+        access_set: &mut AccessSet,
+    ) -> Flow<Option<Ended>> {
+        let mut is_predicted = self.site.is_remote();
+        for _ in 0..SCHEMAS_MAX {
+            if !std::mem::take(&mut is_predicted) && !self.predict(engine, 0, access_set) {
+                break;
+            }
+            let hub =
+                if chosen.is_some() { chosen } else { self.route(engine, access_set).await? };
+            let Some(hub) = hub else { break };
+            if let Some(ended) = self.forward(engine, origin, hub, access_set).await? {
+                return Ok(Some(ended));
+            }
+            let only_commits = chosen.is_none() && self.first > 0;
+            if only_commits || !Box::pin(self.work.adopt_newer_catalog(engine)).await? {
+                break;
+            }
+            engine.runtime().probe("sql: forwarded again after a change of schema");
+            access_set.clear();
+        }
+        Ok(None)
+    }
+
+    async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
+        if self.first > 0 {
+            return Ok(engine.router().route(access_set));
+        }
+        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
+    }
+
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
     /// been predicted to be forwardable, like those before them.
-    pub(crate) async fn forward(
+    async fn forward(
         &mut self,
         engine: &Engine,
         origin: &mut Origin<'_>,
@@ -101,18 +141,20 @@ impl Script {
                 reply => reply?,
             };
             match codec::decode(&reply).map_err(|_| Error::Unknown)? {
-                Reply::Answered { answers, drawn } => {
+                Reply::Answered { version, answers, drawn } => {
+                    engine.hear_of_schema(version);
                     self.note_ended_on_hub(engine);
                     self.work.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
-                Reply::Paused { answers, drawn, draws, choices, grants, is_awaited } => {
+                Reply::Paused { version, answers, drawn, draws, choices, grants, is_awaited } => {
+                    engine.hear_of_schema(version);
                     if !self.accept(engine, grants, is_awaited) {
                         continue;
                     }
                     (self.work.drawn, self.work.tape.draws, self.work.locks.choices) =
                         (drawn.into_owned(), draws.into_owned(), choices.into_owned());
-                    self.note_away(engine);
+                    self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
                 }
                 Reply::Queued
@@ -263,6 +305,7 @@ impl Script {
             stay,
             time_left,
             version: work.catalog.version,
+            describes_others: self.describes_others(),
             findings: work.transaction.findings(),
             now: work.context.now,
             zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
@@ -310,5 +353,16 @@ impl Script {
         responses.for_each(|(_, bytes)| self.work.answers.put_encoded(bytes));
         self.block.is_explicit = self.is_explicit_after(usize::MAX);
         (if self.work.is_interactive { Ending::Stays } else { Ending::Committed }, None)
+    }
+
+    /// Whether a new step plans a statement other than the next one that runs.
+    fn describes_others(&self) -> bool {
+        let mut next = None;
+        self.new_steps().iter().rev().any(|step| {
+            if let Step::Run(run) = step {
+                next = Some(run.prepared.statement.fingerprint);
+            }
+            step.to_be_planned().is_some_and(|it| Some(it.statement.fingerprint) != next)
+        })
     }
 }

@@ -49,6 +49,8 @@ impl Transaction {
             return Ok(false);
         }
         self.attempt.proposal.reads.replace_by_last(earlier);
+        // If another member has just refuted it as a batch, this row is reason enough.
+        self.has_assumed_wrongly &= self.attempt.proposal.assumptions.is_empty();
         self.database.0.runtime.probe("transaction: a premise was renewed");
         Ok(true)
     }

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use conclave_runtime::Bug;
-use conclave_session::Engine;
+use conclave_session::{Engine, Request};
 use conclave_simulator::{World, catch_bug, simulate};
 use conclave_transaction::testing::Cluster;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, extended};
 use crate::{Settings, assert_sound, connect, small_settings};
 
 const RENEWED: &str = "transaction: a premise was renewed";
@@ -197,5 +197,97 @@ fn payments_stay_whole_while_their_own_and_other_tables_keep_changing() {
             a.run("SELECT 200 - sum(balance), (SELECT count(*) FROM payments) FROM accounts").await;
         assert_eq!(sums, format!("{0}|{0}", paid.get()));
         assert_sound(&cluster, 2).await;
+    });
+}
+
+const TAKEN: &str = "sql: a hub took work that was planned by an older catalog";
+
+/// A connection to the hub, and one to an instance that forwards work on `accounts` and has nothing else to do.
+async fn hub_and_origin(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, mut a, mut b) = start(world, small_settings()).await;
+    while world.probe_count("sql: forwarded a whole transaction") < 20 {
+        a.run(TOUCH).await;
+        b.run(TOUCH).await;
+        world.sleep(Duration::from_millis(2)).await;
+    }
+    let is_hub = cluster.next_life(1).await.layers.router().other_hub().is_none();
+    if is_hub { (cluster, a, b) } else { (cluster, b, a) }
+}
+
+const TOUCH: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 2";
+
+async fn the_origin_is_behind(world: World) {
+    let (_cluster, mut hub, mut origin) = hub_and_origin(&world).await;
+    hub.run("CREATE TEMPORARY TABLE scratch (x int); ALTER TABLE other ADD COLUMN more int").await;
+    let counts = || [TAKEN, "sql: a hub declined a transaction"].map(|it| world.probe_count(it));
+    let [taken, declined] = counts();
+    for _ in 0..2 {
+        origin.run(TOUCH).await;
+        world.sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(counts(), [taken + 1, declined], "the second finds its instance up to date");
+
+    let all = "UPDATE accounts SET balance = 7 WHERE id = 2 RETURNING *";
+    origin.run(all).await;
+    hub.run("ALTER TABLE accounts ADD COLUMN owner text DEFAULT 'us'").await;
+    let [taken, declined] = counts();
+    assert_eq!(origin.run(all).await, "2|7|us");
+    assert_eq!(counts(), [taken, declined + 1], "its origin has described two columns");
+
+    hub.run("ALTER TABLE other DROP COLUMN more").await;
+    let [parse, ..] = extended("SELECT more FROM other", &[], 0);
+    let requests = extended(TOUCH, &[], 0).into_iter().chain([parse, Request::Sync]);
+    assert!(origin.send(requests).await.is_err_and(|it| it.starts_with("42703")));
+}
+
+#[test]
+fn a_hub_declines_only_the_work_whose_objects_have_changed() {
+    simulate(0..6, the_origin_is_behind);
+    catch_bug(Bug::HubTrustsOldPlans, 0..2, the_origin_is_behind);
+}
+
+#[test]
+fn a_transaction_on_the_hub_prepares_nothing_by_a_schema_that_it_has_outlived() {
+    let coverage = simulate(0..6, |world| async move {
+        let (_cluster, mut hub, mut origin) = hub_and_origin(&world).await;
+        let touch = format!("{TOUCH} RETURNING id");
+        origin.run(&format!("BEGIN; {touch}")).await;
+        hub.run(
+            "ALTER TABLE other DROP COLUMN filler; UPDATE accounts SET balance = 50 WHERE id = 1",
+        )
+        .await;
+        assert_eq!(origin.run(BALANCE).await, "50");
+        let prepare = |text| extended(text, &[], 0).into_iter().take(1).chain([Request::Sync]);
+        if world.seed().is_multiple_of(2) {
+            origin.send(prepare("SELECT n FROM other")).await.unwrap();
+            origin.run(&touch).await;
+        }
+        assert!(
+            origin
+                .send(prepare("SELECT filler FROM other"))
+                .await
+                .is_err_and(|it| it.starts_with("42703"))
+        );
+    });
+    coverage.assert_reached(&[crate::remote_sessions::MOVED, RENEWED]);
+}
+
+#[test]
+fn a_batch_outlives_a_change_of_another_table() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut hub, mut origin) = hub_and_origin(&world).await;
+        let insert = "INSERT INTO other SELECT -n FROM generate_series(1, 100) n";
+        origin.run(&format!("BEGIN; SET LOCAL lock_timeout = '1min'; {insert}")).await;
+        hub.run("CREATE TABLE cards ()").await;
+        let counts = || {
+            ["sql: the hub judged a batch", "sql: replayed an interactive transaction"]
+                .map(|it| world.probe_count(it))
+        };
+        let [judged, replayed] = counts();
+        origin.run("COMMIT").await;
+        assert_eq!(counts(), [judged + 2, replayed]);
+        assert_eq!(hub.run("SELECT count(*) FROM other WHERE id < 0").await, "100");
+        assert_sound(&cluster, 1).await;
     });
 }
