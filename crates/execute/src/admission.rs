@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_value::SqlError;
 
@@ -43,7 +43,7 @@ impl Engine {
         }
         // Another login may come first. And full disks must not keep out whoever would make room.
         match Box::pin(self.store_name()).await {
-            Ok(()) | Err(Stop::Conflict) => self.current_catalog().await,
+            Ok(()) | Err(Stop::Retry(Retry::Conflict)) => self.current_catalog().await,
             Err(_) => Ok(catalog),
         }
     }

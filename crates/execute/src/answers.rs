@@ -6,7 +6,7 @@
 
 use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::{Client, Response};
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ impl Hasher {
 
 /// Identifies the beginning of a stream.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Seal {
+pub struct Digest {
     length: u64,
     hash: Hash,
 }
@@ -51,8 +51,8 @@ impl Transcript {
         self.hasher.add(bytes);
     }
 
-    fn seal(&self) -> Seal {
-        Seal { length: self.length, hash: self.hasher.clone().finish() }
+    fn digest(&self) -> Digest {
+        Digest { length: self.length, hash: self.hasher.clone().finish() }
     }
 }
 
@@ -60,7 +60,7 @@ impl Transcript {
 pub struct Answers {
     /// Encoded responses that have not left.
     held: Vec<u8>,
-    given: Option<Seal>,
+    given: Option<Digest>,
     /// Of what has left, or of as much of that as this run has produced again.
     transcript: Option<Box<Transcript>>,
     is_replaying: bool,
@@ -78,20 +78,20 @@ pub fn responses(mut bytes: &[u8]) -> impl Iterator<Item = (Response<'_>, &[u8])
 
 impl Answers {
     /// For a transaction that another instance began, and that gave these answers there.
-    pub fn owing(given: Option<Seal>) -> Self {
+    pub fn owing(given: Option<Digest>) -> Self {
         Self { given, is_replaying: given.is_some(), ..Self::default() }
     }
 
-    pub fn given(&self) -> Option<Seal> {
+    pub fn given(&self) -> Option<Digest> {
         self.given
     }
 
-    pub fn mark(&self) -> (Option<Seal>, usize) {
+    pub fn mark(&self) -> (Option<Digest>, usize) {
         (self.given(), self.held().len())
     }
 
     /// Takes back those since the mark, unless some have left. Returns whether it did.
-    pub fn take_back(&mut self, (given, held): (Option<Seal>, usize)) -> bool {
+    pub fn take_back(&mut self, (given, held): (Option<Digest>, usize)) -> bool {
         let is_whole = self.given() == given;
         if is_whole {
             self.truncate(held);
@@ -141,8 +141,8 @@ impl Answers {
         self.held.clear();
         match self.given {
             Some(given) if transcript.length < given.length => {}
-            Some(given) if transcript.seal() == given => self.is_replaying = false,
-            _ => return Err(Stop::Diverged),
+            Some(given) if transcript.digest() == given => self.is_replaying = false,
+            _ => return Err(Stop::Retry(Retry::Diverged)),
         }
         Ok(())
     }
@@ -154,7 +154,7 @@ impl Answers {
 
     /// Fails unless this run has produced all that the client has seen.
     pub fn require_caught_up(&self) -> Flow<()> {
-        if self.is_replaying { Err(Stop::Diverged) } else { Ok(()) }
+        if self.is_replaying { Err(Stop::Retry(Retry::Diverged)) } else { Ok(()) }
     }
 
     /// Lets the held answers leave, once the transaction has been confirmed or has committed.
@@ -183,7 +183,7 @@ impl Answers {
         self.held.clear();
         self.held.shrink_to(1 << 20);
         if goes_on {
-            self.given = self.transcript.as_ref().map(|transcript| transcript.seal());
+            self.given = self.transcript.as_ref().map(|transcript| transcript.digest());
         }
     }
 }

@@ -10,8 +10,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Table, encode_columns};
-use conclave_plan::stop::{Flow, Stop, fail};
+use conclave_plan::catalog::{Catalog, ForeignKey, Object, Oid, Path, Table, encode_columns};
+use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_transaction::{Cursor, Error, KEY_LENGTH_MAX, Transaction, TreeId};
 use conclave_value::{Context, Result, Value};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -152,7 +152,7 @@ pub async fn check(engine: &Engine) -> Flow<Vec<String>> {
         let (mut attempts, started) = (1..=ATTEMPTS_MAX, engine.runtime().now());
         problems.extend(loop {
             match check_table(engine, table.oid).await {
-                Err(Stop::Conflict) if attempts.next().is_some() => {}
+                Err(Stop::Retry(Retry::Conflict)) if attempts.next().is_some() => {}
                 other => break other?,
             }
         });
@@ -184,7 +184,8 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
         keys.clone().map(|key| References::of(&catalog, key)).collect::<Result<_>>()?;
 
     let rows = RowCheck::new(table, references);
-    let parts = visit_in_parts(engine, &mut transaction, table.tree, rows).await?;
+    let parts =
+        visit_in_parts(engine, &mut transaction, table.tree_of(Path::Primary), rows).await?;
     let mut problems = Vec::from_iter(parts.iter().find_map(|part| part.first_problem.clone()));
     let bad_rows: u64 = parts.iter().map(|part| part.bad_rows).sum();
     problems.extend((bad_rows > 1).then(|| format!("table {name} has {bad_rows} bad rows")));

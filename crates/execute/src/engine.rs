@@ -7,9 +7,10 @@ use conclave_locks::Locks;
 use conclave_plan::catalog::{Catalog, Oid, read_version};
 use conclave_plan::memory::{Budget, MemoryAlarm, Payer};
 use conclave_plan::plan::Samples;
-use conclave_plan::stop::{Flow, Stop, not_serving};
+use conclave_plan::stop::{Flow, Retry, Stop, not_serving};
 use conclave_routing::Router;
 use conclave_runtime::Runtime;
+use conclave_sequences::Sequences;
 use conclave_transaction::{Database, Prefixer, Transaction, TreeId};
 use conclave_value::SqlError;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,7 +23,6 @@ use crate::locks::bars::LastingBars;
 use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::oversight::Rests;
 use crate::statement::StatementCache;
-use conclave_sequences::Sequences;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -58,18 +58,9 @@ pub struct Settings {
     /// An open transaction whose statements take more than this fails at its next conflict, instead
     /// of being run again.
     pub replay_bytes: usize,
-    /// A draft holds its tables once a round of catching up has taken no longer than this.
-    pub last_round: Duration,
-    /// How long a writer waits for a table that is being loaded or indexed.
-    pub hold_wait_limit: Duration,
+    pub holds: HoldSettings,
     /// How long a cycle of waits must last to be a deadlock.
     pub deadlock_timeout: Duration,
-    /// How long a client may be silent while its transaction keeps writers out of a table.
-    pub holder_silence_limit: Duration,
-    /// How long others wait for a role that holds a table whose rows it may not change itself.
-    pub lent_hold_limit: Duration,
-    /// The same with the time for which the role is excused, because it cannot draw that out.
-    pub excused_hold_limit: Duration,
     /// How long a hub keeps another instance's idle transaction.
     pub remote_idle_limit: Duration,
     /// The same for one that waits for a lock, whose origin then heeds a cancellation and looks for a deadlock.
@@ -77,6 +68,20 @@ pub struct Settings {
     /// How long a short request may take. It must outlast the limits of the waits below, which can
     /// better tell whether there was an effect.
     pub request_limit: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct HoldSettings {
+    /// A draft holds its tables once a round of catching up has taken no longer than this.
+    pub last_round: Duration,
+    /// How long a writer waits for a table that is being loaded or indexed.
+    pub hold_wait_limit: Duration,
+    /// How long a client may be silent while its transaction keeps writers out of a table.
+    pub holder_silence_limit: Duration,
+    /// How long others wait for a role that holds a table whose rows it may not change itself.
+    pub lent_hold_limit: Duration,
+    /// The same with the time for which the role is excused, because it cannot draw that out.
+    pub excused_hold_limit: Duration,
 }
 
 impl Default for Settings {
@@ -97,12 +102,14 @@ impl Default for Settings {
             stream_chunk_bytes: 128 << 10,
             held_answer_bytes: 2 << 20,
             replay_bytes: 32 << 20,
-            last_round: Duration::from_millis(25),
-            hold_wait_limit: Duration::from_secs(3600),
+            holds: HoldSettings {
+                last_round: Duration::from_millis(25),
+                hold_wait_limit: Duration::from_secs(3600),
+                holder_silence_limit: Duration::from_secs(120),
+                lent_hold_limit: Duration::from_secs(2),
+                excused_hold_limit: Duration::from_secs(30),
+            },
             deadlock_timeout: Duration::from_millis(800),
-            holder_silence_limit: Duration::from_secs(120),
-            lent_hold_limit: Duration::from_secs(2),
-            excused_hold_limit: Duration::from_secs(30),
             remote_idle_limit: Duration::from_secs(600),
             lock_report_interval: Duration::from_millis(300),
             request_limit: Duration::from_secs(9),
@@ -261,11 +268,11 @@ impl Engine {
         tree: TreeId,
     ) -> conclave_transaction::Result<bool> {
         let catalog = self.read_catalog(transaction).await.map_err(|stop| match stop {
-            Stop::Conflict => conclave_transaction::Error::Conflict,
+            Stop::Retry(Retry::Conflict) => conclave_transaction::Error::Conflict,
             _ => conclave_transaction::Error::Unavailable,
         })?;
         let table = catalog.tables().find(|it| it.paths().any(|path| it.tree_of(path) == tree));
-        Ok(table.is_some_and(|table| catalog.hold_on(table.tree).is_none()))
+        Ok(table.is_some_and(|table| catalog.hold_on(table.storage_id()).is_none()))
     }
 
     /// How the keys of `tree` fall into groups, if it is a table's or an index's and they do.
@@ -409,7 +416,7 @@ impl Engine {
                 Ok(catalog)
             };
             match attempt.await {
-                Err(Stop::Conflict) => transaction.restart().await?,
+                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
                 other => return other,
             }
         }

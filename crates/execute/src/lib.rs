@@ -80,6 +80,7 @@ mod engine;
 pub mod executor;
 mod identity;
 pub mod large;
+pub mod lifetimes;
 mod loader;
 pub mod locks;
 pub mod query;

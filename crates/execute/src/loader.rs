@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use conclave_plan::catalog::{Catalog, SchemaVersion, VERSION_KEY, decode_version, read_version};
-use conclave_plan::stop::{Flow, Stop, not_serving};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serving};
 use conclave_runtime::{Bug, Instant, Watched};
 use conclave_transaction::{Premise, Transaction, TreeId};
 use conclave_value::Result;
@@ -66,7 +66,7 @@ impl Loader {
                 engine.runtime().probe("sql: loaded an older catalog for a snapshot");
                 return Ok(Arc::new(known.catch_up(transaction, version).await?));
             } else if latest.version > version {
-                return Err(Stop::Conflict);
+                return Err(Stop::Retry(Retry::Conflict));
             }
             let outcome = self.join_load(engine);
             // No page is kept from others during the wait.
@@ -104,7 +104,7 @@ impl Loader {
                 Ok(new)
             };
             match attempt.await {
-                Err(Stop::Conflict) => transaction.restart().await?,
+                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
                 loaded => break loaded?,
             }
         };
@@ -118,9 +118,9 @@ impl Loader {
 async fn await_load(engine: &Engine, outcome: Outcome) -> Flow<()> {
     tokio::select! {
         biased;
-        loaded = outcome.wait_for(Option::clone) => loaded.map_err(Stop::Lost),
+        loaded = outcome.wait_for(Option::clone) => loaded.map_err(|error| Stop::Abort(Abort::Lost(error))),
         // That ends the task which loads.
-        () = engine.database().evicted() => Err(Stop::Lost(not_serving())),
+        () = engine.database().evicted() => Err(Stop::Abort(Abort::Lost(not_serving()))),
     }
 }
 

@@ -28,7 +28,7 @@ pub(crate) async fn estimate(executor: &mut Executor<'_>, size: Size, of: &Value
         let seen_bytes: usize = seen().map(|(key, value)| key.len() + value.len()).sum();
         let row_bytes = (seen_bytes as f64 / seen().count().max(1) as f64).max(1.0);
         // Its own rows are in no sample, and must not pass for an empty table.
-        let own_rows = u8::from(executor.work.written.contains(&tree));
+        let own_rows = u8::from(executor.work.attempt.written.contains(&tree));
         let count = sample.row_count.ceil().max(own_rows.into());
         rows += count;
         pages += (count * row_bytes / PAGE_BYTES as f64).ceil() as i64;

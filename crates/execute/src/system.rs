@@ -25,7 +25,7 @@ impl SessionView for Executor<'_> {
     }
 
     fn configuration(&self) -> &Configuration {
-        &self.work.configuration
+        &self.work.attempt.configuration
     }
 
     fn context(&self) -> &Context {
@@ -45,7 +45,7 @@ impl SessionView for Executor<'_> {
     }
 
     fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
-        self.serial_sequence(table, column)
+        crate::sequence::serial_sequence(self, table, column)
     }
 
     fn user_name(&self) -> Flow<&str> {
@@ -120,7 +120,7 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let reports = survey(executor).await?;
     let (locks, catalog) = (all_locks(executor).await?, executor.engine.latest_catalog());
     Charge::default().resize_for_role(locks.len() * LOCK_ROW_BYTES, executor.engine)?;
-    let tables = BTreeMap::from_iter(catalog.tables().map(|it| (it.tree, it.oid)));
+    let tables = BTreeMap::from_iter(catalog.tables().map(|it| (it.storage_id(), it.oid)));
     for Listed { pid, lock, mode, is_granted } in &locks {
         let (pid, mode, granted) = (Pid::of(*pid).0, format!("{mode:?}Lock"), *is_granted);
         if lock.kind == LockKind::Advisory {
@@ -138,7 +138,7 @@ async fn locks(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let held = |token| {
         let holds = catalog.holds().filter(move |hold| hold.holder.token == token);
         holds
-            .filter_map(|hold| catalog.tables().find(|it| hold.target == it.tree.into()))
+            .filter_map(|hold| catalog.tables().find(|it| hold.target == it.storage_id().into()))
             .map(|it| it.oid)
     };
     for report in &*reports {

@@ -3,7 +3,7 @@
 use conclave_transaction::Error;
 use conclave_value::{SqlError, SqlState};
 
-use crate::catalog::Hold;
+use crate::catalog::Oid;
 use crate::protocol::Disconnected;
 
 pub type Flow<T> = Result<T, Stop>;
@@ -12,22 +12,27 @@ pub type Flow<T> = Result<T, Stop>;
 pub enum Stop {
     /// The statement's answer. Like any answer it may rest on reads that have gone stale.
     Error(SqlError),
+    /// This attempt is over, and has had no effect. Another may succeed.
+    Retry(Retry),
+    /// No handler sees it, and there will be no other attempt at the statement.
+    Abort(Abort),
+}
+
+/// Why an attempt has ended, which decides how the next is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
     /// The transaction must be run again from its start.
     Conflict,
     /// The same, but by its own doing, so that it does not count as a run that was lost.
     Again,
     /// Run again, it did not give the answers that its client has already seen.
     Diverged,
-    /// An error that a second run could not repeat. A savepoint survives it, but no handler sees it.
-    Interrupted(SqlError),
-    /// The transaction is lost, and no handler or savepoint can bring it back.
-    Lost(SqlError),
     /// It holds too many rows. It may still succeed if its inserts become bulk loads.
     TooLarge,
     /// It reads or changes so much that it must run again as a draft.
     Long,
-    /// It would read a table that this hold bars. It must wait, and then run again.
-    Barred(Box<Hold>),
+    /// It would read this table, which is held against readers. It must wait first.
+    Barred(Oid),
     /// That hold has ended without a commit, so a report may run again on the snapshot that it has.
     Unbarred,
     /// Forwarded work needs its session or its client, or runs long: the origin must run it.
@@ -36,6 +41,14 @@ pub enum Stop {
     Locked,
     /// Forwarded work has waited for a lock as long as its origin allowed. It keeps its place.
     Queued,
+}
+
+#[derive(Debug)]
+pub enum Abort {
+    /// An error that a second run could not repeat. A savepoint survives it, but no handler sees it.
+    Interrupted(SqlError),
+    /// The transaction is lost, and no handler or savepoint can bring it back.
+    Lost(SqlError),
     /// It was queued behind a transaction that a failure has blocked.
     Dismissed,
     Disconnected,
@@ -96,16 +109,18 @@ pub fn snapshot_too_old() -> SqlError {
 impl Stop {
     /// What to tell a client when nothing more can be tried.
     pub fn into_error(self) -> SqlError {
+        use Retry::*;
         match self {
-            Self::Error(error) | Self::Interrupted(error) | Self::Lost(error) => error,
-            Self::Conflict | Self::Again | Self::Barred(_) | Self::Unbarred | Self::Diverged => {
+            Self::Error(error) | Self::Abort(Abort::Interrupted(error) | Abort::Lost(error)) => {
+                error
+            }
+            Self::Retry(Conflict | Again | Barred(_) | Unbarred | Diverged) => {
                 not_serializable("Another transaction has changed what this one was shown.")
             }
-            Self::Long | Self::TooLarge => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
+            Self::Retry(Long | TooLarge) => error!(PROGRAM_LIMIT_EXCEEDED, "{}", Error::TooLarge)
                 .with_hint("Read or change fewer rows in each transaction that writes."),
-            Self::Declined | Self::Locked | Self::Queued | Self::Dismissed | Self::Disconnected => {
-                not_serving()
-            }
+            Self::Retry(Declined | Locked | Queued)
+            | Self::Abort(Abort::Dismissed | Abort::Disconnected) => not_serving(),
         }
     }
 }
@@ -118,29 +133,29 @@ impl From<SqlError> for Stop {
 
 impl From<Disconnected> for Stop {
     fn from(_: Disconnected) -> Self {
-        Self::Disconnected
+        Self::Abort(Abort::Disconnected)
     }
 }
 
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         match error {
-            Error::Conflict => Self::Conflict,
-            Error::Locked => Self::Locked,
-            Error::TooLarge => Self::TooLarge,
-            Error::Starved => Self::Lost(not_serializable("It met conflicts for too long.")),
-            Error::Unavailable => Self::Lost(not_serving()),
-            Error::Unknown => Self::Lost(
+            Error::Conflict => Self::Retry(Retry::Conflict),
+            Error::Locked => Self::Retry(Retry::Locked),
+            Error::TooLarge => Self::Retry(Retry::TooLarge),
+            Error::Starved => Self::Abort(Abort::Lost(not_serializable("It met conflicts for too long."))),
+            Error::Unavailable => Self::Abort(Abort::Lost(not_serving())),
+            Error::Unknown => Self::Abort(Abort::Lost(
                 error!(TRANSACTION_RESOLUTION_UNKNOWN, "{error}")
                     .with_hint("Look for its effects, or send it again with the same key."),
-            ),
-            Error::NoSpace => Self::Lost(error!(DISK_FULL, "{error}").with_hint(
+            )),
+            Error::NoSpace => Self::Abort(Abort::Lost(error!(DISK_FULL, "{error}").with_hint(
                 "Add disks, or make room with TRUNCATE, DROP TABLE, or DELETE of all rows or of a few at a time.",
-            )),
-            Error::Fatal => Self::Lost(error!(INTERNAL_ERROR, "{error}").with_hint(
+            ))),
+            Error::Fatal => Self::Abort(Abort::Lost(error!(INTERNAL_ERROR, "{error}").with_hint(
                 "Nothing was changed. Do not send it again: it would stop another instance.",
-            )),
-            Error::Corrupt(_) => Self::Lost(error!(DATA_CORRUPTED, "{error}")),
+            ))),
+            Error::Corrupt(_) => Self::Abort(Abort::Lost(error!(DATA_CORRUPTED, "{error}"))),
             Error::KeyTooLong(_) => Self::Error(error!(PROGRAM_LIMIT_EXCEEDED, "{error}")),
             Error::DuplicateKey(_) => Self::Error(error!(UNIQUE_VIOLATION, "{error}")),
         }

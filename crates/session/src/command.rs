@@ -5,20 +5,21 @@ use std::sync::Arc;
 use conclave_execute::change::Changer;
 use conclave_execute::define::Definer;
 use conclave_execute::executor::Executor;
+use conclave_execute::lifetimes::Attempt;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::{Mark, Work};
 use conclave_plan::configuration::{Configuration, Isolation};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, LockRequest, Moment, Plan};
 use conclave_plan::protocol::{Field, Formats, Outcome, Response, Severity};
-use conclave_plan::stop::{Flow, Stop, error, fail};
+use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{TransactionControl, TransactionModes};
 use conclave_value::{SqlError, Type, Value};
 
 use crate::respond::Responder;
 use crate::script::Ending;
-use crate::step::{Arguments, Run, Sent, Step, Surroundings, result_fields};
+use crate::step::{Arguments, Execute, Sent, Step, Surroundings, result_fields};
 
 const SAVEPOINTS_MAX: usize = 100_000;
 
@@ -73,11 +74,11 @@ impl Block {
     #[inline]
     pub fn has_duties(&self, work: &Work) -> bool {
         let has_tables =
-            || work.catalog.path.is_some() && !work.tables_ending_with_commit().is_empty();
+            || work.attempt.catalog.path.is_some() && !work.tables_ending_with_commit().is_empty();
         self.verdict.is_none()
-            && (!work.deferred.is_empty()
+            && (!work.attempt.deferred.is_empty()
                 || has_tables()
-                || work.portals.iter().any(|it| it.is_held))
+                || work.attempt.portals.iter().any(|it| it.is_held))
     }
 
     /// Does what was deferred until the commit. If that fails, it is a rollback.
@@ -90,7 +91,7 @@ impl Block {
         let tables = executor.work.tables_ending_with_commit();
         if outcome.is_ok() && !tables.is_empty() {
             // Cursors end first, and so keep no table from being dropped.
-            executor.work.portals.retain(|it| it.name.is_none());
+            executor.work.attempt.portals.retain(|it| it.name.is_none());
             outcome = Definer::new(executor).end_with_commit(tables).await;
         }
         if let Err(Stop::Error(_)) = outcome {
@@ -119,8 +120,8 @@ impl Block {
             executor.give_way_between_steps().await?;
         }
         match step {
-            Step::Run(run) => {
-                executor.work.statement += 1;
+            Step::Execute(run) => {
+                executor.work.attempt.statement += 1;
                 executor.runs_alone = !self.is_explicit && run.sent != Sent::InBlock;
                 match run.prepared.statement.planned() {
                     Some(ast::Statement::Vacuum(_)) if self.is_explicit => {
@@ -148,7 +149,7 @@ impl Block {
                 Box::pin(Responder::new(executor).resume_portal(*portal, *limit)).await
             }
             Step::Fail(error) => {
-                executor.work.statement += 1;
+                executor.work.attempt.statement += 1;
                 Err(error.clone().into())
             }
             _ if let Some(name) = step.described_cursor() => {
@@ -175,7 +176,7 @@ impl Block {
         }
     }
 
-    async fn command(&mut self, run: &Run, executor: &mut Executor<'_>) -> Flow<()> {
+    async fn command(&mut self, run: &Execute, executor: &mut Executor<'_>) -> Flow<()> {
         use ast::Statement::*;
         let statement = &run.prepared.statement;
         let verb = match &statement.tree {
@@ -198,11 +199,11 @@ impl Block {
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {
                 reset_all(executor, *tree != DiscardAll)?;
-                executor.work.drawn.forgets_earlier |= *tree == DiscardAll;
+                executor.work.attempt.drawn.forgets_earlier |= *tree == DiscardAll;
                 if *tree == DiscardAll {
                     executor.identity()?.readings.lock().forget();
                     Responder::new(executor).close_cursor(None)?;
-                    executor.advisory_lock(LockRequest::UNLOCK_ALL, &[]).await?;
+                    executor.locking().advisory_lock(LockRequest::UNLOCK_ALL, &[]).await?;
                     Definer::new(executor).discard_temporary().await?;
                 }
                 if *tree == DiscardAll { "DISCARD ALL" } else { "RESET" }
@@ -284,7 +285,7 @@ impl Block {
                 let position = self.savepoint(name)?;
                 self.savepoints.truncate(position + 1);
                 executor.work.roll_back_to(&self.savepoints[position].1);
-                executor.work.effects.rollbacks += 1;
+                executor.work.attempt.effects.rollbacks += 1;
                 self.is_failed = false;
                 "ROLLBACK"
             }
@@ -321,11 +322,13 @@ impl Block {
             );
         }
         executor.work.read_catalog(executor.engine).await?;
-        executor.work.is_mode_fixed = true;
+        executor.work.attempt.is_mode_fixed = true;
         let (mark, last) = (executor.work.mark(), self.savepoints.last());
         let bytes =
             last.map_or(0, |it| it.2) + name.len() + mark.memory_bytes(last.map(|it| &it.1));
-        self.charge.resize_for_role(bytes, executor.engine).map_err(Stop::Lost)?;
+        self.charge
+            .resize_for_role(bytes, executor.engine)
+            .map_err(|error| Stop::Abort(Abort::Lost(error)))?;
         self.savepoints.push((name.to_owned(), mark, bytes));
         Ok(())
     }
@@ -340,7 +343,7 @@ impl Block {
 
     /// Whether the statement shares its transaction with others, so that what it sets up has a use.
     fn is_block(&self, sent: Sent, work: &Work) -> bool {
-        self.is_explicit || sent == Sent::InBlock || work.statement > 1
+        self.is_explicit || sent == Sent::InBlock || work.attempt.statement > 1
     }
 
     fn warn_outside_block(&self, what: &str, sent: Sent, executor: &mut Executor) -> Flow<()> {
@@ -358,12 +361,12 @@ fn reset_all(executor: &mut Executor, keeps_role: bool) -> Flow<()> {
     let temporary_schema = executor.catalog().temporary_schema();
     let mut lasting = executor.identity()?.startup.with_temporary_schema(temporary_schema);
     let (mut current, work) = (lasting.clone(), &mut *executor.work);
-    current.is_read_only = work.configuration.is_read_only;
+    current.is_read_only = work.attempt.configuration.is_read_only;
     if keeps_role {
-        current.take_role_of(&work.configuration);
-        lasting.take_role_of(work.lasting.as_ref().unwrap_or(&work.configuration));
+        current.take_role_of(&work.attempt.configuration);
+        lasting.take_role_of(work.attempt.lasting.as_ref().unwrap_or(&work.attempt.configuration));
     }
-    let current = Arc::new(current).knowing_names_of(&work.configuration);
+    let current = Arc::new(current).knowing_names_of(&work.attempt.configuration);
     work.configure(current, Some(Arc::new(lasting)));
     Ok(())
 }
@@ -378,13 +381,14 @@ fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
         work.set_read_only(is_read_only);
     }
     // A report of several statements should never fail because the data has moved on.
-    work.wants_snapshot |= work.configuration.is_read_only && work.is_interactive;
+    work.strategy.wants_snapshot |=
+        work.attempt.configuration.is_read_only && work.request.is_interactive;
     Ok(())
 }
 
-fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
+fn show(name: Option<&str>, run: &Execute, executor: &mut Executor) -> Flow<()> {
     let (configuration, fields) = (
-        executor.work.configuration.clone(),
+        executor.work.attempt.configuration.clone(),
         fields_of(&run.prepared.statement).unwrap_or_default(),
     );
     let rows: Vec<Vec<&str>> = match name {
@@ -404,19 +408,19 @@ fn show(name: Option<&str>, run: &Run, executor: &mut Executor) -> Flow<()> {
     rows.into_iter().try_for_each(put)
 }
 
-async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
+async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()> {
     executor.work.read_catalog(executor.engine).await?;
     executor.begin_statement()?;
     executor.heed_revocations().await?;
     let (engine, interrupts) = (executor.engine, executor.interrupts());
-    let Work { catalog, context, .. } = &*executor.work;
+    let Work { context, attempt: Attempt { catalog, .. }, .. } = &*executor.work;
     run.bind(Surroundings { engine, catalog, context, interrupts })?;
     let (plan, arguments) = run.bound.as_ref().expect("it was just bound");
     let fixed = fix_literal_times(&run.prepared.statement, plan, executor)?;
     let (statement, plan) =
         fixed.as_ref().map_or((&run.prepared.statement, plan), |it| (&it.0, &it.1));
-    statement.pay_for(plan, executor.engine).map_err(Stop::Lost)?;
-    if !executor.work.portals.is_empty()
+    statement.pay_for(plan, executor.engine).map_err(|error| Stop::Abort(Abort::Lost(error)))?;
+    if !executor.work.attempt.portals.is_empty()
         && !plan.is_plain_query()
         && !matches!(plan.body, Body::Declare { .. })
     {
@@ -441,7 +445,7 @@ async fn run_planned(run: &mut Run, executor: &mut Executor<'_>) -> Flow<()> {
         None => {
             let outcome = Responder::new(executor).answer(plan, arguments, &run.formats).await?;
             let outcome = plan.fields.is_some().then_some(outcome);
-            let finished = &mut executor.work.effects.finished_portals;
+            let finished = &mut executor.work.attempt.effects.finished_portals;
             run.portal.into_iter().for_each(|portal| finished.add(portal, outcome));
             Ok(())
         }
@@ -454,7 +458,7 @@ fn fix_literal_times(
     plan: &Plan,
     executor: &Executor,
 ) -> Flow<Option<(Arc<Statement>, Arc<Plan>)>> {
-    if !plan.uses.has_moments() || !executor.may_reconfigure(&plan.uses) {
+    if !plan.uses.has_moments() || !executor.reach().may_reconfigure(&plan.uses) {
         return Ok(None);
     }
     let fixed = statement.read_at(Moment::of(&executor.work.context));

@@ -53,7 +53,7 @@ use conclave_plan::configuration::Configuration;
 pub use conclave_plan::memory::{Charge, MemoryAlarm, RESERVE_DIVISOR};
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 pub use conclave_plan::protocol::*;
-use conclave_plan::stop::{Stop, blames_a_failure, not_serving};
+use conclave_plan::stop::{Abort, Stop, blames_a_failure, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
@@ -436,16 +436,16 @@ impl Session {
         };
         script.work.transaction.time_with(Stopwatch::default());
         let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
-        let (has_copied, mut is_refusal) = (take(&mut script.work.has_copied), false);
+        let (has_copied, mut is_refusal) = (take(&mut script.work.request.has_copied), false);
         let mut is_released = true;
         let (mut ending, mut failed) = match result {
             Ok(ended) => {
-                let released = self.identity.locks.settle(&script.work.effects.locks);
+                let released = self.identity.locks.settle(&script.work.attempt.effects.locks);
                 let released = released.and(script.work.locks.take_releases());
                 is_released = self.await_release(engine, released).await;
                 ended
             }
-            Err(Stop::Disconnected) => return Err(Disconnected),
+            Err(Stop::Abort(Abort::Disconnected)) => return Err(Disconnected),
             Err(stop) => {
                 let error = script.work.redacted(stop.into_error());
                 is_refusal = blames_a_failure(&error);
@@ -458,7 +458,7 @@ impl Session {
                 (script.ending_when_lost(), Some(script.unanswered()))
             }
         };
-        if ending == Ending::Committed && !script.work.catalog.changes.is_empty() {
+        if ending == Ending::Committed && !script.work.attempt.catalog.changes.is_empty() {
             engine.runtime().probe("sql: committed a change of schema");
         }
         if ending == Ending::Stays && !is_released && failed.is_none() {
@@ -500,13 +500,13 @@ impl Session {
     ) -> bool {
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
-        if has_committed && work.catalog.is_private {
-            self.identity.audit(&work.catalog, ChangeStage::Committed, client);
+        if has_committed && work.attempt.catalog.is_private {
+            self.identity.audit(&work.attempt.catalog, ChangeStage::Committed, client);
         }
         if !self.identity.locks.is_empty() {
             work.note_draw_under_lock();
         }
-        self.identity.drawn.absorb(take(&mut work.drawn));
+        self.identity.drawn.absorb(take(&mut work.attempt.drawn));
         self.identity.keep_cursors(work, has_committed);
         // Its holds may linger, but nobody waits for this session then.
         self.identity.activity.note_hold(None);
@@ -516,13 +516,13 @@ impl Session {
         work.locks.release_all();
         let released = self.identity.locks.end_transaction().and(work.locks.take_releases());
         let is_released = self.await_release(engine, released).await;
-        match (ending, work.lasting.take()) {
+        match (ending, work.attempt.lasting.take()) {
             (Ending::Committed, Some(lasting)) => self.configuration = lasting,
             (Ending::Failed, _) => self.state = State::Failed,
             _ => {}
         }
-        if !Arc::ptr_eq(&self.configuration, &work.configuration) {
-            self.configuration = self.configuration.knowing_names_of(&work.configuration);
+        if !Arc::ptr_eq(&self.configuration, &work.attempt.configuration) {
+            self.configuration = self.configuration.knowing_names_of(&work.attempt.configuration);
         }
         is_released
     }
@@ -542,11 +542,11 @@ impl Session {
             let refusal = match (step, step.control()) {
                 (Step::Fail(error), _) if engine.is_some() => error.clone(),
                 (Step::Fail(_), _) => not_serving(),
-                (Step::Run(_), Some(RollbackTo(name))) if is_failed => {
+                (Step::Execute(_), Some(RollbackTo(name))) if is_failed => {
                     command::no_such_savepoint(name)
                 }
                 // A commit that finds its transaction lost must say so.
-                (Step::Run(_), Some(Commit | RollbackTo(_))) if !is_failed => not_serving(),
+                (Step::Execute(_), Some(Commit | RollbackTo(_))) if !is_failed => not_serving(),
                 _ if is_in_block && step.is_way_out() => {
                     step.answer_without_transaction(client);
                     continue;
@@ -591,7 +591,7 @@ impl Session {
 
     fn current_configuration(&self) -> &Arc<Configuration> {
         if let State::Open(_, script) = &self.state {
-            &script.work.configuration
+            &script.work.attempt.configuration
         } else {
             &self.configuration
         }
@@ -624,7 +624,7 @@ impl Session {
         match &self.state {
             State::Idle => None,
             State::Open(engine, script) if script.work.tape.has_holds() => {
-                own.into_iter().chain([engine.settings().holder_silence_limit]).min()
+                own.into_iter().chain([engine.settings().holds.holder_silence_limit]).min()
             }
             _ => own,
         }
@@ -639,7 +639,7 @@ impl Session {
     /// Whether parts of the messages since the transaction began may still be in memory.
     pub fn keeps_messages(&self) -> bool {
         matches!(&self.state, State::Open(_, script)
-            if script.work.is_replayable || self.names.has_named_portals())
+            if script.work.strategy.is_replayable || self.names.has_named_portals())
     }
 
     /// Whether an open transaction keeps an engine alive.

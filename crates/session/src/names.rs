@@ -13,7 +13,7 @@ use conclave_syntax::{Lifter, ast};
 use conclave_types::{HashMap, codec};
 use conclave_value::{Result, SqlError, Type, client_text};
 
-use crate::step::{Arguments, Prepared, Run, Sent, Step};
+use crate::step::{Arguments, Execute, Prepared, Sent, Step};
 
 const STATEMENTS_MAX: usize = 10_000;
 /// Of their texts together. Trees and plans take some dozens of times as much.
@@ -49,9 +49,9 @@ struct Portal {
 }
 
 impl Portal {
-    fn first_run(&mut self) -> Option<Run> {
-        let run = Run::simple(self.prepared.clone(), self.arguments.take()?);
-        Some(Run {
+    fn first_run(&mut self) -> Option<Execute> {
+        let run = Execute::simple(self.prepared.clone(), self.arguments.take()?);
+        Some(Execute {
             formats: self.formats.clone(),
             sent: Sent::AsPortal,
             portal: Some(self.id),
@@ -95,7 +95,8 @@ fn leading_begin(source: &str) -> Option<Step> {
     let pieces = source[..source.floor_char_boundary(HEAD_BYTES)].split(';');
     let parsed = pieces.filter_map(|piece| conclave_syntax::parse(piece).ok()?.pop());
     let prepared = parsed.map(|one| Prepared::new(Statement::of(one, Vec::new())));
-    let mut steps = prepared.map(|it| Step::Run(Run::simple(it, Arguments::Values(Vec::new()))));
+    let mut steps =
+        prepared.map(|it| Step::Execute(Execute::simple(it, Arguments::Values(Vec::new()))));
     steps.find(Step::begins_transaction)
 }
 
@@ -118,7 +119,8 @@ impl Names {
         for (_, portal) in self.portals.iter_mut().filter(|(name, _)| !name.is_empty()) {
             if portal.arguments.is_some() && portal.prepared.statement.is_unchanging_query() {
                 let limit = Some((portal.id, 0));
-                openings.extend(portal.first_run().map(|run| Step::Run(Run { limit, ..run })));
+                openings
+                    .extend(portal.first_run().map(|run| Step::Execute(Execute { limit, ..run })));
             }
         }
         let later = self.undo.iter_mut().rev().take_while(|(at, ..)| *at >= position);
@@ -318,7 +320,7 @@ impl Names {
             return Ok(Step::Resume { portal: portal.id, limit });
         };
         run.limit = (limit > 0).then_some((portal.id, limit));
-        self.name_statements(run, position).map(Step::Run)
+        self.name_statements(run, position).map(Step::Execute)
     }
 
     fn query(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
@@ -326,7 +328,7 @@ impl Names {
         self.statements(text, reader, steps)?;
         if let several @ [_, _, ..] = &mut steps[first..] {
             for step in several {
-                let Step::Run(run) = step else { unreachable!("a query only runs statements") };
+                let Step::Execute(run) = step else { unreachable!("a query only runs statements") };
                 run.sent = Sent::InBlock;
             }
         }
@@ -356,9 +358,9 @@ impl Names {
             if count.is_multiple_of(STATEMENTS_PER_LOOK) {
                 reader.interrupts.check().map_err(Stop::into_error)?;
             }
-            let run = Run::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
+            let run = Execute::simple(Prepared::new(statement), Arguments::Values(Vec::new()));
             let run = self.name_statements(run, steps.len())?;
-            steps.push(Step::Run(run));
+            steps.push(Step::Execute(run));
         }
         Ok(())
     }
@@ -389,22 +391,22 @@ impl Names {
                 text: text.clone(),
                 position,
             };
-            steps.push(Step::Run(Run::simple(prepared, arguments)));
+            steps.push(Step::Execute(Execute::simple(prepared, arguments)));
         }
         Ok(())
     }
 
     /// Does what `PREPARE`, `EXECUTE`, `DEALLOCATE` and `DISCARD` have to do with names.
-    fn name_statements(&mut self, run: Run, position: usize) -> Result<Run> {
+    fn name_statements(&mut self, run: Execute, position: usize) -> Result<Execute> {
         match &run.prepared.statement.tree {
             Some(ast::Statement::Prepare { name, parameters, statement }) => {
                 let types = parameters.iter().map(|declared| declared.base).collect();
                 let prepared = Prepared::named(Statement::of((**statement).clone(), types));
                 self.replace(name.as_bytes(), Some(prepared.clone()), position)?;
-                return Ok(Run { arguments: Arguments::Naming(prepared), ..run });
+                return Ok(Execute { arguments: Arguments::Naming(prepared), ..run });
             }
             Some(ast::Statement::Execute { name, arguments }) => {
-                return Ok(Run::simple(
+                return Ok(Execute::simple(
                     self.statement(name.as_bytes())?.clone(),
                     Arguments::Expressions(arguments.clone()),
                 ));

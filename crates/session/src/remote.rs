@@ -3,7 +3,7 @@
 //! A transaction that meets a hot row between two answers to its client moves to the hub, and its
 //! later statements follow it there. Its row then passes to the next without a page moving. The hub
 //! keeps it between statements as a *remote session*, but only to save work: the origin still has every step
-//! and the seal of every answer, so it can start the transaction again on any hub, or by itself.
+//! and the digest of every answer, so it can start the transaction again on any hub, or by itself.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use conclave_execute::Engine;
 use conclave_execute::executor::{Origin, timed_out};
 use conclave_plan::catalog::SchemaVersion;
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Abort, Flow, Stop, error};
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
 use conclave_transaction::AccessSet;
@@ -78,13 +78,13 @@ impl Deadlines {
 
     pub fn require_time_to_queue(self, runtime: &Runtime) -> Flow<()> {
         if self.statement.is_some_and(|at| runtime.now() >= at) {
-            return Err(Stop::Lost(timed_out()));
+            return Err(Stop::Abort(Abort::Lost(timed_out())));
         }
         if self.lock.is_some_and(|at| runtime.now() >= at) {
-            return Err(Stop::Lost(error!(
+            return Err(Stop::Abort(Abort::Lost(error!(
                 LOCK_NOT_AVAILABLE,
                 "canceling statement due to lock timeout"
-            )));
+            ))));
         }
         Ok(())
     }
@@ -93,7 +93,7 @@ impl Deadlines {
 impl Script {
     pub(super) fn deadlines(&self, runtime: &Runtime) -> Deadlines {
         let after = |span: Option<Duration>| span.map(|span| runtime.now() + span);
-        let configuration = &self.work.configuration;
+        let configuration = &self.work.attempt.configuration;
         Deadlines {
             statement: after(configuration.statement_timeout),
             lock: after(configuration.lock_timeout),
@@ -131,17 +131,19 @@ impl Script {
         // Such steps are answered here, and must not go by an older schema than the hub's answers did.
         if is_away
             && self.new_steps().iter().all(Step::is_framing)
-            && self.site.remote().is_some_and(|it| it.version > self.work.catalog.version)
+            && self.site.remote().is_some_and(|it| it.version > self.work.attempt.catalog.version)
         {
             self.work.adopt_newer_catalog(engine).await?;
         }
         let work = &self.work;
         let may_travel = work.step_bytes <= STEP_BYTES_MAX
-            && !work.configuration.is_read_only
+            && !work.attempt.configuration.is_read_only
             && !work.transaction.is_on_snapshot()
             && self.predict(engine, self.first, access_set);
         if may_travel {
-            if is_away && self.work.is_interactive && self.new_steps().iter().all(Step::is_framing)
+            if is_away
+                && self.work.request.is_interactive
+                && self.new_steps().iter().all(Step::is_framing)
             {
                 return Ok(Some(self.merge(&[])));
             }

@@ -198,10 +198,10 @@ impl<'e, 'a> Responder<'e, 'a> {
             (frame, stored) = (Frame::default(), Some((rows, 0, outcome)));
         }
         let (statement, plan, formats) =
-            (self.executor.work.statement, plan.clone(), formats.clone());
-        let catalog = self.executor.work.catalog.clone();
+            (self.executor.work.attempt.statement, plan.clone(), formats.clone());
+        let catalog = self.executor.work.attempt.catalog.clone();
         let bound_to = self.context_of_literals(&plan).filter(|_| stored.is_none());
-        self.executor.work.portals.push(Portal {
+        self.executor.work.attempt.portals.push(Portal {
             id,
             name: None,
             is_held: false,
@@ -225,11 +225,13 @@ impl<'e, 'a> Responder<'e, 'a> {
 
     /// Answers with up to `limit` more rows, or with all that are left if it is zero.
     pub async fn resume_portal(&mut self, id: u64, limit: u32) -> Flow<()> {
-        let Some(position) = self.executor.work.portals.iter().position(|portal| portal.id == id)
+        let Some(position) =
+            self.executor.work.attempt.portals.iter().position(|portal| portal.id == id)
         else {
-            return self.complete(self.executor.work.effects.finished_portals.run_again(id)?);
+            return self
+                .complete(self.executor.work.attempt.effects.finished_portals.run_again(id)?);
         };
-        let mut portal = self.executor.work.portals.swap_remove(position);
+        let mut portal = self.executor.work.attempt.portals.swap_remove(position);
         self.prepare_to_read(&portal).await?;
         let Portal { plan, formats, frame, cursor, stored, .. } = &mut portal;
         let limit = if limit == 0 { u64::MAX } else { limit.into() };
@@ -251,13 +253,16 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         if count < limit {
             portal.failure.map_or(Ok(()), Err)?;
-            self.executor.work.effects.finished_portals.add(id, Some(outcome));
+            self.executor.work.attempt.effects.finished_portals.add(id, Some(outcome));
             return self.complete(Outcome { count: outcome.count.map(|_| count), ..outcome });
         }
-        if portal.stored.is_none() && portal.plan.uses.scans && self.executor.work.is_interactive {
+        if portal.stored.is_none()
+            && portal.plan.uses.scans
+            && self.executor.work.request.is_interactive
+        {
             self.executor.move_to_snapshot()?;
         }
-        self.executor.work.portals.push(portal);
+        self.executor.work.attempt.portals.push(portal);
         self.executor.work.answers.put(&Response::PortalSuspended)
     }
 
@@ -265,8 +270,8 @@ impl<'e, 'a> Responder<'e, 'a> {
     async fn prepare_to_read(&mut self, portal: &Portal) -> Flow<()> {
         portal.require_fit(self.executor)?;
         if portal.stored.is_none()
-            && !self.executor.work.portals.is_empty()
-            && self.executor.may_write(&portal.plan.uses.routines)
+            && !self.executor.work.attempt.portals.is_empty()
+            && self.executor.reach().may_write(&portal.plan.uses.routines)
         {
             Box::pin(self.drain_portals()).await?;
         }
@@ -277,10 +282,10 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// would call volatile functions or take rows for which nobody may ask: that reads as of its start.
     pub async fn drain_portals(&mut self) -> Flow<()> {
         // One at a time, so that the others are left if it is interrupted.
-        for position in (0..self.executor.work.portals.len()).rev() {
-            let mut portal = self.executor.work.portals.swap_remove(position);
+        for position in (0..self.executor.work.attempt.portals.len()).rev() {
+            let mut portal = self.executor.work.attempt.portals.swap_remove(position);
             self.drain(&mut portal).await?;
-            self.executor.work.portals.push(portal);
+            self.executor.work.attempt.portals.push(portal);
         }
         Ok(())
     }
@@ -288,7 +293,7 @@ impl<'e, 'a> Responder<'e, 'a> {
     /// An error is the portal's, and waits for whoever reads that far, unless it may leave changes behind.
     async fn drain(&mut self, portal: &mut Portal) -> Flow<()> {
         let (None, Body::Query(query)) = (&portal.stored, &portal.plan.body) else { return Ok(()) };
-        if portal.is_held || !self.executor.may_read_ahead(&portal.plan) {
+        if portal.is_held || !self.executor.reach().may_read_ahead(&portal.plan) {
             assert!(portal.frame.as_of.is_some(), "invariant 6: a cursor sees later changes");
             return Ok(());
         }
@@ -297,7 +302,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             return Ok(());
         }
         let uses = &portal.plan.uses;
-        let may_write = self.executor.may_write(&uses.routines);
+        let may_write = self.executor.reach().may_write(&uses.routines);
         portal.bound_to = (uses.reads_context || !uses.routines.is_empty())
             .then(|| self.executor.work.context.clone());
         let mut rows = RowStore::default();
@@ -322,15 +327,21 @@ impl Responder<'_, '_> {
     /// The transaction's own copy, so that a second run finds the cursors as the first did.
     fn held(&mut self) -> Flow<&mut HeldCursors> {
         let session = &self.executor.identity()?.held_cursors;
-        Ok(self.executor.work.held_cursors.get_or_insert_with(|| session.clone()))
+        Ok(self.executor.work.attempt.held_cursors.get_or_insert_with(|| session.clone()))
     }
 
     fn find_cursor(&self, name: &str) -> Option<usize> {
-        self.executor.work.portals.iter().position(|portal| portal.name.as_deref() == Some(name))
+        self.executor
+            .work
+            .attempt
+            .portals
+            .iter()
+            .position(|portal| portal.name.as_deref() == Some(name))
     }
 
     pub fn cursor_fields(&mut self, name: &str) -> Flow<Vec<Field>> {
-        let open = self.find_cursor(name).map(|at| self.executor.work.portals[at].plan.clone());
+        let open =
+            self.find_cursor(name).map(|at| self.executor.work.attempt.portals[at].plan.clone());
         let plan = open.or(self.held()?.get(name).map(|cursor| cursor.plan.clone()));
         let plan =
             plan.ok_or_else(|| error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist"))?;
@@ -347,24 +358,28 @@ impl Responder<'_, '_> {
         const CURSORS_MAX: usize = 1000;
         if self.cursor_fields(name).is_ok() {
             fail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
-        } else if self.held()?.len() + self.executor.work.portals.len() >= CURSORS_MAX {
+        } else if self.held()?.len() + self.executor.work.attempt.portals.len() >= CURSORS_MAX {
             fail!(PROGRAM_LIMIT_EXCEEDED, "a session can have at most {CURSORS_MAX} cursors");
         } else if !plan.preludes.is_empty() {
             conclave_plan::stop::unsupported!("a data-modifying WITH in a cursor");
         }
         let (mut frame, plan) = (Frame::new(arguments, plan.slot_count), plan.clone());
-        if is_held && self.executor.may_read_ahead(&plan) {
+        if is_held && self.executor.reach().may_read_ahead(&plan) {
             let mut rows = RowStore::default();
             run_statement(self.executor, &plan, &mut frame, &mut rows, usize::MAX).await?;
-            let cursor =
-                HeldCursor::new(plan, rows, self.executor.work.statement, self.executor.engine)?;
+            let cursor = HeldCursor::new(
+                plan,
+                rows,
+                self.executor.work.attempt.statement,
+                self.executor.engine,
+            )?;
             self.held()?.insert(name.to_owned(), cursor);
         } else {
             self.executor.enter_cursor(&plan.uses, &mut frame)?;
-            if plan.uses.scans && self.executor.work.is_interactive {
+            if plan.uses.scans && self.executor.work.request.is_interactive {
                 self.executor.move_to_snapshot()?;
             }
-            let (statement, name) = (self.executor.work.statement, Some(name.to_owned()));
+            let (statement, name) = (self.executor.work.attempt.statement, Some(name.to_owned()));
             let (formats, cursor) = Default::default();
             let bound_to = self.context_of_literals(&plan);
             let portal = Portal {
@@ -377,11 +392,11 @@ impl Responder<'_, '_> {
                 frame,
                 cursor,
                 stored: None,
-                catalog: self.executor.work.catalog.clone(),
+                catalog: self.executor.work.attempt.catalog.clone(),
                 failure: None,
                 bound_to,
             };
-            self.executor.work.portals.push(portal);
+            self.executor.work.attempt.portals.push(portal);
         }
         Ok(Outcome::of("DECLARE CURSOR"))
     }
@@ -389,9 +404,11 @@ impl Responder<'_, '_> {
     /// Before a commit. Returns whether there was any, whose functions may then have deferred more.
     pub async fn keep_held_portals(&mut self) -> Flow<bool> {
         let mut has_any = false;
-        while let Some(position) = self.executor.work.portals.iter().position(|it| it.is_held) {
+        while let Some(position) =
+            self.executor.work.attempt.portals.iter().position(|it| it.is_held)
+        {
             let (mut portal, mut rows) =
-                (self.executor.work.portals.remove(position), RowStore::default());
+                (self.executor.work.attempt.portals.remove(position), RowStore::default());
             self.prepare_to_read(&portal).await?;
             let Portal { name: Some(name), plan, frame, cursor, statement, .. } = &mut portal
             else {
@@ -424,7 +441,7 @@ impl Responder<'_, '_> {
                 .put(&Response::RowDescription(fields.clone(), Formats::default()))?;
         }
         let mut portal =
-            self.find_cursor(name).map(|at| self.executor.work.portals.swap_remove(at));
+            self.find_cursor(name).map(|at| self.executor.work.attempt.portals.swap_remove(at));
         let reading = async {
             if let Some(portal) = &portal {
                 self.prepare_to_read(portal).await?;
@@ -439,10 +456,10 @@ impl Responder<'_, '_> {
             Ok(())
         };
         if let Err(stop) = reading.await {
-            self.executor.work.portals.extend(portal.map(Portal::into_failed));
+            self.executor.work.attempt.portals.extend(portal.map(Portal::into_failed));
             return Err(stop);
         }
-        self.executor.work.portals.extend(portal);
+        self.executor.work.attempt.portals.extend(portal);
         self.complete(Outcome::counted(if formats.is_some() { "FETCH" } else { "MOVE" }, count))
     }
 
@@ -479,7 +496,7 @@ impl Responder<'_, '_> {
     pub fn close_cursor(&mut self, name: Option<&str>) -> Flow<&'static str> {
         name.map(|name| self.cursor_fields(name)).transpose()?;
         let stays = |own: &String| name.is_some_and(|name| name != own);
-        self.executor.work.portals.retain(|portal| portal.name.as_ref().is_none_or(stays));
+        self.executor.work.attempt.portals.retain(|portal| portal.name.as_ref().is_none_or(stays));
         self.held()?.retain(|own, _| stays(own));
         Ok(if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" })
     }

@@ -7,21 +7,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_execute::answers::Seal;
+use conclave_execute::answers::Digest;
 use conclave_execute::change::Changer;
 use conclave_execute::executor::{Executor, Interrupts, Origin};
+use conclave_execute::lifetimes::Request;
 use conclave_execute::locks::access::Patience;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, routine};
-use conclave_plan::catalog::{Hold, Table};
+use conclave_plan::catalog::{Oid, Table};
 use conclave_plan::plan::Body;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 use conclave_plan::protocol::{Client, Response};
-use conclave_plan::stop::{Flow, Stop, snapshot_too_old};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, snapshot_too_old};
 use conclave_runtime::Instant;
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
-use conclave_types::Member;
 use conclave_value::{SqlError, SqlState, fuel};
 
 use crate::command::Block;
@@ -30,7 +30,7 @@ use crate::remote::RemoteSession;
 use crate::step::{Step, Surroundings};
 
 /// A role's turns for quicker runs compete with others' as any load does.
-const SLOW_RUN: Duration = Duration::from_millis(50);
+const SLOW_ATTEMPT: Duration = Duration::from_millis(50);
 
 pub(super) struct Script {
     pub work: Work,
@@ -43,7 +43,7 @@ pub(super) struct Script {
     /// How long the new steps may wait for a lock, which holds for a replay on their behalf too.
     patience: Patience,
     /// The answers that had left before the new steps, if there was a savepoint then.
-    guarded: Option<Seal>,
+    guarded: Option<Digest>,
     pub site: Site,
     pub phase: Phase,
 }
@@ -130,7 +130,7 @@ impl Script {
 
     /// Another instance's transaction, of which that has answered `first` steps.
     pub fn forwarded(work: Work, steps: Vec<Step>, first: usize) -> Self {
-        let closes = !work.is_interactive;
+        let closes = !work.request.is_interactive;
         Self {
             first: first.min(steps.len()),
             steps,
@@ -144,9 +144,9 @@ impl Script {
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);
         self.steps.extend(steps);
-        self.work.answered_steps = 0;
+        self.work.request = Request::default();
         (self.work.tape.naps, self.work.tape.spending) = Default::default();
-        self.patience = Patience::of(&self.work.configuration);
+        self.patience = Patience::of(&self.work.attempt.configuration);
         self.guarded = self
             .work
             .answers
@@ -180,13 +180,14 @@ impl Script {
         if self.first > 0 {
             self.heed_leading_timeouts(origin.identity);
         }
-        self.work.is_interactive = !self.will_end();
-        if self.work.is_interactive {
+        self.work.request.is_interactive = !self.will_end();
+        if self.work.request.is_interactive {
             engine.runtime().hurry();
         }
         let may_go_remote = match self.site {
             Site::Local(_) => {
-                self.work.is_interactive && engine.router().other_owner_of(access_set).is_some()
+                self.work.request.is_interactive
+                    && engine.router().other_owner_of(access_set).is_some()
             }
             Site::Remote(_) => true,
             Site::Pinned(_) | Site::Forwarded(_) => false,
@@ -205,7 +206,7 @@ impl Script {
             .steps
             .last()
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
-        let will_commit = !self.work.is_interactive && !rolls_back && !self.block.is_failed;
+        let will_commit = !self.work.request.is_interactive && !rolls_back && !self.block.is_failed;
         if will_commit
             && (self.first == 0 || self.work.transaction.has_writes())
             && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
@@ -222,7 +223,7 @@ impl Script {
     /// A replay may come before any of the new steps, but is on behalf of the first that is no `SET`.
     fn heed_leading_timeouts(&mut self, identity: &Identity) {
         let steps = self.new_steps().iter().filter(|it| !it.is_framing());
-        let mut configuration = self.work.configuration.clone();
+        let mut configuration = self.work.attempt.configuration.clone();
         for (name, value) in steps.map_while(Step::setting) {
             if ["lock_timeout", "statement_timeout"].contains(&name) {
                 // A bad value is reported by its own step.
@@ -239,15 +240,16 @@ impl Script {
         let work = &mut self.work;
         // The earlier steps would be bound to other tables than they have used.
         if start < self.first
-            && !work.configuration.has_search_path_of(work.initial_configuration())
+            && !work.attempt.configuration.has_search_path_of(work.initial_configuration())
         {
             return false;
         }
         let (mut is_forwardable, mut only_reads, mut scans) =
-            (work.is_replayable && !work.wants_snapshot, true, false);
+            (work.strategy.is_replayable && !work.strategy.wants_snapshot, true, false);
         // A plan that a role has yet to pay for ends the prediction, which would keep them all.
-        let is_charged = work.configuration.role.is_some();
-        let (catalog, context, interrupts) = (&*work.catalog, &work.context, Interrupts::Nothing);
+        let is_charged = work.attempt.configuration.role.is_some();
+        let (catalog, context, interrupts) =
+            (&*work.attempt.catalog, &work.context, Interrupts::Nothing);
         let (around, mut burnt) = (Surroundings { engine, catalog, context, interrupts }, 0);
         fuel::take();
         for step in &mut self.steps[start..] {
@@ -259,14 +261,15 @@ impl Script {
             let is_simple_control = match step.control() {
                 // A report of several statements needs a snapshot that lasts.
                 Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
-                    !work.is_interactive || modes.read_only != Some(true)
+                    !work.request.is_interactive || modes.read_only != Some(true)
                 }
                 control => control == Some(&Commit),
             };
             match step {
-                Step::Run(_) if is_simple_control => {}
-                Step::Run(run)
-                    if run.prepared.statement.planned().is_some() && !work.catalog.is_private =>
+                Step::Execute(_) if is_simple_control => {}
+                Step::Execute(run)
+                    if run.prepared.statement.planned().is_some()
+                        && !work.attempt.catalog.is_private =>
                 {
                     let takes_all_rows = run.limit.is_none();
                     let Ok((plan, arguments)) = run.bind(around) else {
@@ -275,8 +278,8 @@ impl Script {
                     if is_charged && plan.is_unpaid() {
                         return false;
                     }
-                    let role = work.configuration.role.as_ref();
-                    let asker = (&*work.catalog, work.catalog.rights_of(role));
+                    let role = work.attempt.configuration.role.as_ref();
+                    let asker = (&*work.attempt.catalog, work.attempt.catalog.rights_of(role));
                     if !plan.predict(asker, arguments, &work.context, &mut work.key, access_set) {
                         return false;
                     }
@@ -287,15 +290,15 @@ impl Script {
                 }
                 _ if step.is_framing()
                     && step.described_cursor().is_none()
-                    && step
-                        .to_be_planned()
-                        .is_none_or(|prepared| prepared.fits(&work.catalog, is_charged)) => {}
+                    && step.to_be_planned().is_none_or(|prepared| {
+                        prepared.fits(&work.attempt.catalog, is_charged)
+                    }) => {}
                 // What follows may mean something else by the time that it runs.
                 _ => return false,
             }
         }
-        work.is_brief = is_forwardable && self.first == 0 && !work.is_interactive;
-        if only_reads && scans && start == 0 && !self.work.is_interactive {
+        work.strategy.is_brief = is_forwardable && self.first == 0 && !work.request.is_interactive;
+        if only_reads && scans && start == 0 && !self.work.request.is_interactive {
             self.expect_trees();
         }
         is_forwardable && self.work.tape.is_portable()
@@ -303,10 +306,9 @@ impl Script {
 
     /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.
     fn expect_trees(&mut self) {
-        let plans = self
-            .steps
-            .iter()
-            .filter_map(|step| if let Step::Run(run) = step { run.bound.as_ref() } else { None });
+        let plans = self.steps.iter().filter_map(|step| {
+            if let Step::Execute(run) = step { run.bound.as_ref() } else { None }
+        });
         let tables = plans.flat_map(|(plan, _)| &plan.uses.tables);
         let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
         self.work.transaction.expect_trees(&trees);
@@ -314,9 +316,10 @@ impl Script {
 
     /// All that the transaction will use, if that can be told.
     fn tables_in_use(&self) -> Option<Vec<Arc<Table>>> {
-        let mut tables = (!self.work.is_interactive).then(|| self.work.subjects.clone())?;
+        let mut tables =
+            (!self.work.request.is_interactive).then(|| self.work.strategy.subjects.clone())?;
         for step in &self.steps {
-            if let Step::Run(run) = step
+            if let Step::Execute(run) = step
                 && run.prepared.statement.planned().is_some()
             {
                 let (plan, _) = run.bound.as_ref()?;
@@ -350,66 +353,77 @@ impl Script {
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
             let was_draft = self.work.is_draft();
             let was_on_snapshot = self.work.transaction.is_on_snapshot();
-            if matches!(outcome, Err(Stop::Again | Stop::Long | Stop::TooLarge)) {
+            if matches!(outcome, Err(Stop::Retry(Retry::Again | Retry::Long | Retry::TooLarge))) {
                 self.work.tape.spending.forgive_other_steps();
             }
             let is_long = match outcome {
-                Err(Stop::Interrupted(error)) if self.blame_new_step(&error) => {
+                Err(Stop::Abort(Abort::Interrupted(error))) if self.blame_new_step(&error) => {
                     origin.iter().for_each(|origin| origin.identity.canceller.reset());
                     start = self.begin_again(engine);
                     continue;
                 }
-                Err(stop @ (Stop::Again | Stop::Unbarred)) if self.work.is_replayable => {
-                    self.work.tape.spending.lose_run()?;
+                Err(stop @ Stop::Retry(Retry::Again | Retry::Unbarred))
+                    if self.work.strategy.is_replayable =>
+                {
+                    self.work.tape.spending.lose_attempt()?;
                     start = self.begin_again_after(&stop, engine);
                     continue;
                 }
-                Err(Stop::Conflict) if self.work.is_replayable => {
+                Err(Stop::Retry(Retry::Conflict)) if self.work.strategy.is_replayable => {
                     Box::pin(self.needs_draft(engine, origin.as_mut(), began)).await?
                 }
-                Err(Stop::Diverged) if origin.is_some() && self.work.may_need_its_plans() => true,
-                Err(Stop::Conflict | Stop::Diverged) if was_too_old => {
-                    return Err(Stop::Lost(snapshot_too_old()));
+                Err(Stop::Retry(Retry::Diverged))
+                    if origin.is_some() && self.work.may_need_its_plans() =>
+                {
+                    true
                 }
-                Err(Stop::Lost(error))
+                Err(Stop::Retry(Retry::Conflict | Retry::Diverged)) if was_too_old => {
+                    return Err(Stop::Abort(Abort::Lost(snapshot_too_old())));
+                }
+                Err(Stop::Abort(Abort::Lost(error)))
                     if error.state == SqlState::DISK_FULL && self.work.spare_space() =>
                 {
                     false
                 }
-                Err(Stop::Long) if self.work.is_replayable => true,
-                Err(Stop::TooLarge)
-                    if self.work.is_replayable
-                        && self.work.expects_writes
-                        && !self.work.prefers_loads =>
+                Err(Stop::Retry(Retry::Long)) if self.work.strategy.is_replayable => true,
+                Err(Stop::Retry(Retry::TooLarge))
+                    if self.work.strategy.is_replayable
+                        && self.work.strategy.expects_writes
+                        && !self.work.strategy.prefers_loads =>
                 {
-                    self.work.prefers_loads = true;
+                    self.work.strategy.prefers_loads = true;
                     true
                 }
                 other => return other,
             };
             if is_long && !self.work.is_draft() {
-                origin.as_ref().ok_or(Stop::Declined)?;
+                origin.as_ref().ok_or(Stop::Retry(Retry::Declined))?;
                 engine.runtime().probe("sql: a transaction became a draft");
                 self.work.start_drafting(engine, self.tables_in_use());
             }
-            self.phase = Phase::Running;
-            self.work.tape.spending.lose_run()?;
-            if self.work.answers.given().is_some() {
-                engine.runtime().probe("sql: replayed an interactive transaction");
-            }
-            match Box::pin(self.work.restart(engine)).await {
-                Err(Stop::Lost(error))
-                    if was_too_old && error.state == SqlState::SERIALIZATION_FAILURE =>
-                {
-                    return Err(Stop::Lost(snapshot_too_old()));
-                }
-                outcome => outcome?,
-            }
+            Box::pin(self.restart(engine, was_too_old)).await?;
             // A long query has asked for a snapshot or for a wider one, or a write to leave it.
             if !was_draft && (was_on_snapshot || self.work.will_read_snapshot()) {
                 self.work.tape.spending.forgive_other_steps();
             }
             (start, self.block) = (0, Block::default());
+        }
+    }
+
+    /// Replaces an attempt that was lost. An earlier one may have had a snapshot that `was_too_old`.
+    async fn restart(&mut self, engine: &Engine, was_too_old: bool) -> Flow<()> {
+        self.phase = Phase::Running;
+        self.work.tape.spending.lose_attempt()?;
+        if self.work.answers.given().is_some() {
+            engine.runtime().probe("sql: replayed an interactive transaction");
+        }
+        match self.work.restart(engine).await {
+            Err(Stop::Abort(Abort::Lost(error)))
+                if was_too_old && error.state == SqlState::SERIALIZATION_FAILURE =>
+            {
+                Err(Stop::Abort(Abort::Lost(snapshot_too_old())))
+            }
+            outcome => outcome,
         }
     }
 
@@ -427,13 +441,13 @@ impl Script {
         }
         let run_time = began.map_or(Duration::ZERO, |it| engine.runtime().now() - it);
         if let Some(origin) = origin.filter(|it| it.identity.deadline.is_long_by_nature())
-            && run_time >= SLOW_RUN
+            && run_time >= SLOW_ATTEMPT
             && self.work.transaction.keeps_losing()
         {
             self.phase = Phase::Running;
             let mut executor =
                 Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
-            executor.rest_before_turn(run_time).await?;
+            executor.holding().rest_before_turn(run_time).await?;
         }
         Ok(false)
     }
@@ -447,12 +461,15 @@ impl Script {
     /// Has the next run read a snapshot, or keep its rivals out. Returns false if only a draft can help.
     async fn relieve(&mut self, engine: &Engine, origin: Option<&mut Origin<'_>>) -> Flow<bool> {
         self.phase = Phase::Running;
-        if !self.work.expects_writes {
-            self.work.wants_snapshot = true;
+        if !self.work.strategy.expects_writes {
+            self.work.strategy.wants_snapshot = true;
             return Ok(true);
         }
         let origin = origin.map(Origin::reborrow);
-        Executor::new(engine, &mut self.work, origin, routine::call).hold_against_rivals().await
+        Executor::new(engine, &mut self.work, origin, routine::call)
+            .holding()
+            .hold_against_rivals()
+            .await
     }
 
     fn first_to_run(&mut self, engine: &Engine) -> usize {
@@ -469,13 +486,13 @@ impl Script {
 
     /// Returns the step to begin with.
     fn begin_again(&mut self, engine: &Engine) -> usize {
-        self.work.begin_again(engine);
+        self.work.rewind(engine);
         self.block = Block::default();
         0
     }
 
     fn begin_again_after(&mut self, stop: &Stop, engine: &Engine) -> usize {
-        let Stop::Unbarred = stop else { return self.begin_again(engine) };
+        let Stop::Retry(Retry::Unbarred) = stop else { return self.begin_again(engine) };
         self.work.begin_again_on_snapshot(engine);
         self.block = Block::default();
         0
@@ -503,12 +520,16 @@ impl Script {
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<()> {
-        if start == 0 && !self.work.is_interactive && !self.work.wants_snapshot {
+        if start == 0 && !self.work.request.is_interactive && !self.work.strategy.wants_snapshot {
             self.work.transaction.prefetch(access_set).await?;
         }
         if let Site::Forwarded(forwarded) = &self.site {
             self.work.read_catalog(engine).await?;
-            forwarded.require_same_plans(engine, &self.work.catalog, &self.steps[start..])?;
+            forwarded.require_same_plans(
+                engine,
+                &self.work.attempt.catalog,
+                &self.steps[start..],
+            )?;
         }
         Ok(())
     }
@@ -529,12 +550,12 @@ impl Script {
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
         let draft_began = executor.work.is_draft().then(|| engine.runtime().now());
         for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
-            executor.work.step = position.saturating_sub(self.first);
+            executor.work.attempt.step = position.saturating_sub(self.first);
             let is_new = position >= self.first;
             if position == self.first && start < position {
                 executor.work.end_replay()?;
             } else if position > self.first && step.setting().is_none() {
-                self.patience = Patience::of(&executor.work.configuration);
+                self.patience = Patience::of(&executor.work.attempt.configuration);
             }
             executor.make_room_for_step().await?;
             executor.replay_patience = (!is_new).then_some(self.patience);
@@ -557,8 +578,8 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
-            if let Stop::Barred(hold) = &stop {
-                Box::pin(executor.outlast_hold(**hold)).await?;
+            if let Stop::Retry(Retry::Barred(table)) = stop {
+                Box::pin(executor.holding().outlast_hold(table)).await?;
             }
             let Stop::Error(error) = stop else { return Err(stop) };
             // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
@@ -568,7 +589,10 @@ impl Script {
             failed = Some(self.steps.len() - self.first);
         }
         let ending = self.block.ending(self.closes);
-        executor.secure_locks(ending == Ending::Stays, ending == Ending::Committed).await?;
+        executor
+            .locking()
+            .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
+            .await?;
         vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
@@ -596,12 +620,12 @@ impl Script {
             let outcome =
                 self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
             self.work.transaction.check_notes_for(None);
-            let Err(Stop::Locked) = outcome else { return outcome };
+            let Err(Stop::Retry(Retry::Locked)) = outcome else { return outcome };
             self.phase = Phase::Running;
             let origin = origin.as_deref_mut().map(Origin::reborrow);
             let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
             executor.deadline = deadline;
-            Box::pin(executor.take_passes()).await?;
+            Box::pin(executor.locking().take_passes()).await?;
         }
     }
 
@@ -668,8 +692,8 @@ impl Script {
     /// that were held, and a block stays failed unless those steps would have ended it.
     pub fn ending_when_lost(&mut self) -> Ending {
         self.work.answers.abandon();
-        self.work.drawn.forget_private_values();
-        self.work.held_cursors.clone_from(&self.work.tape.cursors);
+        self.work.attempt.drawn.forget_private_values();
+        self.work.attempt.held_cursors.clone_from(&self.work.tape.cursors);
         let is_in_block = self.steps.iter().any(Step::begins_transaction) || self.block.is_explicit;
         let is_ended = self.new_steps().last().is_some_and(Step::ends_transaction);
         if is_in_block && !is_ended { Ending::Failed } else { Ending::RolledBack }
@@ -677,7 +701,7 @@ impl Script {
 
     /// The first of the new steps whose answer has not left.
     pub fn unanswered(&self) -> usize {
-        self.work.answered_steps
+        self.work.request.answered_steps
     }
 
     /// Delivers the answers of a transaction that stays open, and keeps what a replay would need.
@@ -690,14 +714,14 @@ impl Script {
         assert!(!self.work.answers.is_replaying(), "invariant 2: it goes on from other answers");
         self.work.deliver(client, true);
         let answered = &self.new_steps()[..failed.unwrap_or(self.new_steps().len())];
-        Step::announce(answered, &self.work.catalog);
-        failed.inspect(|_| self.work.tape.failures.note_failure(self.work.statement));
+        Step::announce(answered, &self.work.attempt.catalog);
+        failed.inspect(|_| self.work.tape.failures.note_failure(self.work.attempt.statement));
         let last = failed.and_then(|failed| self.steps.drain(self.first + failed..).next());
         self.steps.extract_if(self.first.., |step| step.is_framing()).for_each(drop);
         self.steps.extend(last);
         self.work.step_bytes += self.new_steps().iter().map(Step::size).sum::<usize>();
         if self.work.has_outgrown_replay(engine) && !self.work.has_given_up_tables() {
-            (self.steps, self.work.is_replayable) = (Vec::new(), false);
+            (self.steps, self.work.strategy.is_replayable) = (Vec::new(), false);
             self.work.tape.forget_copies();
             self.work.step_bytes = 0;
         }
@@ -705,21 +729,21 @@ impl Script {
 }
 
 async fn prepare_draft(executor: &mut Executor<'_>) -> Flow<()> {
-    executor.keep_other_drafts_out().await?;
-    executor.bar_readers_again().await?;
-    executor.prepare_for_newcomers().await
+    executor.holding().keep_other_drafts_out().await?;
+    executor.holding().bar_readers_again().await?;
+    executor.holding().prepare_for_newcomers().await
 }
 
 /// Must follow the last of the new steps. If it is a draft that stays open, they `began` then.
 #[inline]
 async fn vouch_for_answers(executor: &mut Executor<'_>, began: Option<Instant>) -> Flow<()> {
-    if executor.has_unsettled_absences() {
-        Box::pin(executor.settle_absences()).await?;
+    if executor.holding().has_unsettled_absences() {
+        Box::pin(executor.holding().settle_absences()).await?;
     }
     executor.work.answers.require_caught_up()?;
     executor.require_effects()?;
-    let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_RUN);
-    if is_slow && executor.work.is_replayable {
+    let is_slow = began.is_some_and(|it| executor.engine.runtime().now() - it >= SLOW_ATTEMPT);
+    if is_slow && executor.work.strategy.is_replayable {
         Box::pin(Changer::new(executor).run_again_if_missed()).await?;
     }
     Ok(())
@@ -731,58 +755,62 @@ async fn take_step(
     is_new: bool,
     executor: &mut Executor<'_>,
 ) -> Flow<()> {
-    let (statement, mark) = (executor.work.statement, executor.work.answers.mark());
+    let (statement, mark) = (executor.work.attempt.statement, executor.work.answers.mark());
     let undo = (is_new && block.has_savepoints()).then(|| executor.work.before_step());
     executor.is_in_step = true;
     let outcome = match block.perform(step, executor).await {
-        Err(Stop::Barred(hold)) => Box::pin(wait_out_bar(step, *hold, executor)).await,
-        outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.has_unsettled_absences() => {
-            Box::pin(executor.settle_absences()).await.and(outcome)
+        Err(Stop::Retry(Retry::Barred(table))) => {
+            Box::pin(wait_out_bar(step, table, executor)).await
+        }
+        outcome @ (Ok(()) | Err(Stop::Error(_))) if executor.holding().has_unsettled_absences() => {
+            Box::pin(executor.holding().settle_absences()).await.and(outcome)
         }
         outcome => outcome,
     };
     // A wait for its locks is a part of the step, and so is the error that may end that wait.
     let outcome = match outcome {
-        Ok(()) if is_new && executor.work.is_interactive => executor.make_locks_real().await,
+        Ok(()) if is_new && executor.work.request.is_interactive => {
+            executor.locking().make_locks_real().await
+        }
         Ok(()) | Err(Stop::Error(_)) if undo.is_some() => {
-            executor.make_locks_real().await.and(outcome)
+            executor.locking().make_locks_real().await.and(outcome)
         }
         outcome => outcome,
     };
     executor.is_in_step = false;
     let outcome = match outcome {
-        Err(Stop::Interrupted(error)) if let Some(undo) = undo => {
+        Err(Stop::Abort(Abort::Interrupted(error))) if let Some(undo) = undo => {
             // From now on the step is just its error, unless some of its rows have left.
             if executor.work.answers.take_back(mark) {
                 executor.work.forget_step(undo);
             } else {
                 // Those rows may show values that it has drawn and locks that it has taken.
-                executor.work.is_replayable = false;
+                executor.work.strategy.is_replayable = false;
             }
             executor.identity()?.canceller.reset();
-            (*step, executor.work.statement) = (Step::Fail(error.clone()), statement + 1);
+            (*step, executor.work.attempt.statement) = (Step::Fail(error.clone()), statement + 1);
             Err(Stop::Error(error))
         }
         outcome => outcome,
     };
-    executor.end_draws().await;
+    executor.drawing().end_draws().await;
     outcome.and_then(|()| executor.follow_mode())
 }
 
-async fn wait_out_bar(step: &Step, hold: Hold, executor: &mut Executor<'_>) -> Flow<()> {
-    let is_query = !executor.work.expects_writes
-        && matches!(step, Step::Run(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
+async fn wait_out_bar(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
+    let is_query = !executor.work.strategy.expects_writes
+        && matches!(step, Step::Execute(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
     let identity = executor.identity().ok().filter(|_| is_query);
     let _noted = identity.map(|it| it.activity.note_barred_query());
-    executor.outlast_hold(hold).await
+    executor.holding().outlast_hold(table).await
 }
 
 async fn commit_draft(executor: &mut Executor<'_>, phase: &mut Phase) -> Flow<()> {
     let targets = Vec::from_iter(executor.work.draft().targets.iter().copied());
-    let _excuse = executor.excuse_last_round(&targets);
+    let _excuse = executor.holding().excuse_last_round(&targets);
     let settled = Changer::new(executor).settle_draft().await?;
     // Others' rows may have got values from its own sequences meanwhile.
-    executor.store_places()?;
+    executor.drawing().store_places()?;
     *phase = Phase::InDoubt;
     settled.commit(executor).await
 }

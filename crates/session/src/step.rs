@@ -35,7 +35,7 @@ pub(super) enum Step {
     Close,
     /// Describes a portal with these result formats, or else the statement itself.
     Describe(Arc<Prepared>, Option<Formats>),
-    Run(Run),
+    Execute(Execute),
     /// Takes more rows from a portal.
     Resume {
         portal: u64,
@@ -88,7 +88,7 @@ fn schemas_of(catalog: &Catalog) -> Vec<Oid> {
     schemas.map(Object::oid).collect()
 }
 
-pub(super) struct Run {
+pub(super) struct Execute {
     pub prepared: Arc<Prepared>,
     pub arguments: Arguments,
     pub formats: Formats,
@@ -152,7 +152,7 @@ impl Step {
             Self::Parse(prepared) | Self::Bind(prepared) | Self::Describe(prepared, _) => {
                 prepared.statement.tree.as_ref()
             }
-            Self::Run(run) => run.prepared.statement.tree.as_ref(),
+            Self::Execute(run) => run.prepared.statement.tree.as_ref(),
             Self::Close | Self::Resume { .. } | Self::Fail(_) => None,
         }
     }
@@ -160,7 +160,7 @@ impl Step {
     /// The first statement of a batch that does more than control the transaction, or else the last.
     pub fn main_text(steps: &[Self]) -> Option<&[u8]> {
         let mut run = steps.iter().filter_map(|step| match step {
-            Self::Run(run) => Some(&run.prepared.statement),
+            Self::Execute(run) => Some(&run.prepared.statement),
             _ => None,
         });
         let main = run.clone().find(|it| it.planned().is_some()).or_else(|| run.next_back());
@@ -179,7 +179,7 @@ impl Step {
     }
 
     pub fn runs(&self, is_meant: impl Fn(&TransactionControl) -> bool) -> bool {
-        matches!(self, Self::Run(_)) && self.control().is_some_and(is_meant)
+        matches!(self, Self::Execute(_)) && self.control().is_some_and(is_meant)
     }
 
     pub fn begins_transaction(&self) -> bool {
@@ -202,7 +202,7 @@ impl Step {
     }
 
     pub fn is_copy_in(&self) -> bool {
-        matches!((self, self.tree()), (Self::Run(_), Some(ast::Statement::Copy(copy))) if matches!(copy.direction, CopyDirection::In { .. }))
+        matches!((self, self.tree()), (Self::Execute(_), Some(ast::Statement::Copy(copy))) if matches!(copy.direction, CopyDirection::In { .. }))
     }
 
     /// Whether it only prepares for or describes a statement, and so need not be run again.
@@ -279,7 +279,7 @@ impl Step {
         let mut run: Option<&Arc<Prepared>> = None;
         for step in steps.iter().rev() {
             match step {
-                Self::Run(later) => run = Some(&later.prepared),
+                Self::Execute(later) => run = Some(&later.prepared),
                 Self::Describe(prepared, Some(_))
                     if run.is_none_or(|run| !Arc::ptr_eq(run, prepared))
                         && let Some(Ok(plan)) = step.to_be_planned().map(|it| it.plan(catalog)) =>
@@ -294,7 +294,7 @@ impl Step {
     /// Answers a way out of a transaction that is already gone.
     pub fn answer_without_transaction(&self, client: &mut dyn Client) {
         match self {
-            Self::Run(_) => client.send(Response::Complete("ROLLBACK")),
+            Self::Execute(_) => client.send(Response::Complete("ROLLBACK")),
             _ => self
                 .frame(&Catalog::default(), &Context::default())
                 .into_iter()
@@ -307,8 +307,8 @@ impl Step {
     pub fn unpaid_statement(&self) -> Option<&Statement> {
         match self {
             Self::Parse(prepared)
-            | Self::Run(
-                Run { arguments: Arguments::Naming(prepared), .. } | Run { prepared, .. },
+            | Self::Execute(
+                Execute { arguments: Arguments::Naming(prepared), .. } | Execute { prepared, .. },
             ) => Some(&*prepared.statement).filter(|it| !it.is_paid()),
             _ => None,
         }
@@ -316,7 +316,7 @@ impl Step {
 
     /// Roughly the memory that keeping it takes.
     pub fn size(&self) -> usize {
-        let Self::Run(run) = self else { return size_of::<Self>() };
+        let Self::Execute(run) = self else { return size_of::<Self>() };
         let is_shared =
             Arc::strong_count(&run.prepared.statement) > 1 || Arc::strong_count(&run.prepared) > 1;
         let statement = if is_shared { 0 } else { 64 * run.prepared.statement.template.text.len() };
@@ -434,7 +434,7 @@ impl Prepared {
     }
 }
 
-impl Run {
+impl Execute {
     pub fn simple(prepared: Arc<Prepared>, arguments: Arguments) -> Self {
         Self {
             prepared,

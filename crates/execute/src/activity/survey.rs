@@ -231,7 +231,7 @@ pub async fn rest_of(engine: &Engine, role: Oid) -> Duration {
 
 /// All sessions of the cluster.
 pub async fn survey(executor: &mut Executor<'_>) -> Flow<Arc<[Report]>> {
-    let (now, statement) = (executor.engine.runtime().now(), executor.work.statement);
+    let (now, statement) = (executor.engine.runtime().now(), executor.work.attempt.statement);
     if let Some(reports) = executor.work.tape.signals.survey_of(statement) {
         executor.survey = Some((statement, now, reports));
     }

@@ -11,7 +11,7 @@ use conclave_plan::catalog::{
     Absence, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Object, ObjectKey, Role,
     read_hold, write_change,
 };
-use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
 use conclave_types::codec;
 
@@ -39,10 +39,10 @@ pub struct Settled {
 
 impl Changer<'_, '_> {
     pub async fn settle_draft(&mut self) -> Flow<Settled> {
-        self.executor.take_passes().await?;
+        self.executor.locking().take_passes().await?;
         let work = &mut *self.executor.work;
         let (base, keys) = (work.draft().base.clone(), work.draft().changed.clone());
-        let changes = work.catalog.changes_since(&base, &keys);
+        let changes = work.attempt.catalog.changes_since(&base, &keys);
         work.draft().targets.extend(changes.iter().flat_map(|change| new_parents(&base, change)));
         let needs_reads = !changes.iter().all(|it| is_covered(&base, it, &work.draft().targets));
         if needs_reads {
@@ -79,14 +79,14 @@ impl Changer<'_, '_> {
             let outcome = self.catch_up_and_hold(&held, &read).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
-                self.executor.release_late_holds();
-            } else if matches!(outcome, Err(Stop::Conflict))
+                self.executor.holding().release_late_holds();
+            } else if matches!(outcome, Err(Stop::Retry(Retry::Conflict)))
                 && needs_reads
                 && self.executor.work.draft().has_lost_often()
             {
                 // Only the client may decide that the writers of a table which it only reads are to wait.
                 let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
-                return Err(Stop::Lost(not_serializable(detail)));
+                return Err(Stop::Abort(Abort::Lost(not_serializable(detail))));
             }
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
@@ -116,7 +116,7 @@ impl Changer<'_, '_> {
         let (read, draft) = (work.tables_only_read(), work.draft());
         let (base, keys, targets) =
             (draft.base.clone(), draft.changed.clone(), draft.targets.clone());
-        let changes = work.catalog.changes_since(&base, &keys);
+        let changes = work.attempt.catalog.changes_since(&base, &keys);
         let is_held = |&tree: &TreeId| self.suffices(base.hold_on(tree), &read);
         if read.is_empty()
             || !targets.iter().all(is_held)
@@ -151,23 +151,23 @@ impl Changer<'_, '_> {
                 shortest = shortest.min(took);
                 (growing, previous) = (if took > previous { growing + 1 } else { 0 }, took);
                 // Between machines a round has a cost that no further one would lower.
-                if took <= settings.last_round
-                    || (in_vain >= 2 && took <= 4 * settings.last_round)
+                if took <= settings.holds.last_round
+                    || (in_vain >= 2 && took <= 4 * settings.holds.last_round)
                     || (growing >= GROWING_ROUNDS_MAX && took > 2 * shortest)
                 {
                     break;
                 }
             }
-            let mut obstacle = self.executor.try_hold(held, exclusion(read)).await?;
+            let mut obstacle = self.executor.holding().try_hold(held, exclusion(read)).await?;
             if obstacle.is_none() {
                 self.catch_up().await?;
                 obstacle = self.bar_on(read).await?;
             }
             let Some(obstacle) = obstacle else { return Ok(()) };
-            self.executor.release_late_holds();
-            self.executor.release_guarded_tables_midway().await?;
-            match self.executor.wait_out(obstacle).await {
-                Ok(()) | Err(Stop::Conflict) => {}
+            self.executor.holding().release_late_holds();
+            self.executor.holding().release_guarded_tables_midway().await?;
+            match self.executor.holding().wait_out(obstacle).await {
+                Ok(()) | Err(Stop::Retry(Retry::Conflict)) => {}
                 Err(stop) => return Err(stop),
             }
         }
@@ -202,7 +202,7 @@ fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
                 == (&key.parent, &key.columns, &key.parent_columns)
         })
     });
-    new.iter().filter_map(|key| Some(base.table(&key.parent).ok()?.tree)).collect()
+    new.iter().filter_map(|key| Some(base.table(&key.parent).ok()?.storage_id())).collect()
 }
 
 /// Whether nobody can act on what the change replaces, between the draft's place and its commit.
@@ -210,7 +210,7 @@ fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet
     match (&change.key, &change.old) {
         (ObjectKey::Relation(_), None) => true,
         (ObjectKey::Comment(oid, _), None) => base.owner_of(*oid).is_none(),
-        (_, Some(Object::Table(table))) => held.contains(&table.tree),
+        (_, Some(Object::Table(table))) => held.contains(&table.storage_id()),
         // No statement can see a password.
         (_, Some(Object::Role(old))) => matches!(&change.new, Some(Object::Role(new))
             if codec::encode(&Role { verifier: old.verifier.clone(), ..Role::clone(new) }) == codec::encode(old)),
@@ -223,21 +223,21 @@ impl Settled {
         let mut transaction = executor.engine.database().begin();
         transaction.time_with(executor.work.transaction.stopwatch().clone());
         let passes = loop {
-            *transaction.notes_mut() = match executor.clear_way_for_draft().await? {
+            *transaction.notes_mut() = match executor.locking().clear_way_for_draft().await? {
                 Ok(notes) => notes,
                 Err(passes) => break passes,
             };
             match self.attempt(executor, &mut transaction).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break Vec::new(),
-                Err(Stop::Locked) => transaction.rewind(),
-                Err(Stop::Conflict) => transaction.restart().await?,
+                Err(Stop::Retry(Retry::Locked)) => transaction.rewind(),
+                Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
                 Err(stop) => return Err(stop),
             }
         };
         drop(transaction);
-        executor.release_late_holds();
-        executor.await_passes(&passes).await.and(Err(Stop::Conflict))
+        executor.holding().release_late_holds();
+        executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(Retry::Conflict)))
     }
 
     /// Returns false if the draft has to run again.
@@ -276,10 +276,12 @@ impl Settled {
         absences.extend(executor.catalog().lookups_held_in(&catalog));
         absences.sort_unstable();
         absences.dedup();
-        if executor.bar_in(&catalog, &absences).is_some() {
+        if executor.holding().bar_in(&catalog, &absences).is_some() {
             return Ok(false);
         }
-        for remark in remarks(&catalog, &executor.uninformed_in(&catalog, &absences), &absences) {
+        for remark in
+            remarks(&catalog, &executor.holding().uninformed_in(&catalog, &absences), &absences)
+        {
             catalog = write_change(transaction, &catalog, remark).await?.into();
         }
         transaction.adopt(&executor.work.transaction).await?;

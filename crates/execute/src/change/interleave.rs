@@ -130,7 +130,7 @@ impl Changer<'_, '_> {
         let routines = &plan.uses.routines;
         let is_watched = |modify: &Modify| {
             modify.triggers().any(|it| it.is_before || it.condition.is_some())
-                || self.executor.may_watch(routines, &modify.table)
+                || self.executor.reach().may_watch(routines, &modify.table)
         };
         let gives_way = |modify: &Modify| {
             matches!(modify.action, Action::Insert { on_conflict: Some(_), .. })
@@ -138,8 +138,9 @@ impl Changer<'_, '_> {
         };
         plan.uses.minds_own_order()
             || plan.uses.skips_changed
-            || self.executor.may_heed_others(routines)
-            || (!plan.uses.recalled.is_empty() && self.executor.may_mind_order(routines))
+            || self.executor.reach().may_heed_others(routines)
+            || (!plan.uses.sequences.recalled.is_empty()
+                && self.executor.reach().may_mind_order(routines))
             || plan.modifications().any(|it| is_watched(it) || gives_way(it))
             || plan.modifications().filter(|it| it.triggers().next().is_some()).count() > 1
             || self.order_of_rows_shows(plan)
@@ -153,9 +154,10 @@ impl Changer<'_, '_> {
         let joins = |it: &Modify| {
             it.source.any(&|node| matches!(node, Node::Join(_)) && node.any(&is_returned))
         };
-        let must_fit = work.prefers_loads || (work.is_draft() && !work.is_replayable);
+        let must_fit =
+            work.strategy.prefers_loads || (work.is_draft() && !work.strategy.is_replayable);
         let may_share_sequence =
-            plan.uses.draws_twice() || self.executor.may_mind_order(&plan.uses.routines);
+            plan.uses.draws_twice() || self.executor.reach().may_mind_order(&plan.uses.routines);
         !must_fit
             && (may_share_sequence || plan.modifications().any(|it| it.shares_table(plan)))
             && !plan.modifications().any(joins)
@@ -188,7 +190,7 @@ impl Changer<'_, '_> {
             _ => unreachable!("nothing else changes rows"),
         };
         for position in (0..plan.preludes.len()).rev() {
-            self.executor.run_prelude(position, usize::MAX, frame).await?;
+            frame.run_prelude(position, usize::MAX, self.executor).await?;
         }
         self.exchange(&common);
         self.settle_references().await.map(|()| outcome)

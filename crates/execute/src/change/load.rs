@@ -23,6 +23,7 @@ use super::write::{check_key_length, encode_entry};
 use crate::activity::{Meter, Stage};
 use crate::executor::{Executor, Frame, RowStore};
 use crate::large::draft::{Concern, Space};
+use crate::lifetimes::{Attempt, Strategy};
 use crate::locks::oversight::Title;
 use crate::query::TableReader;
 use crate::replay::tape::Built;
@@ -157,11 +158,11 @@ impl Changer<'_, '_> {
         let is_alone = self.executor.open_statements == 0
             && !frame.is_disturbed
             && !self.needs_each_row(modify)
-            && self.executor.work.tape.failures.allows_bulk(self.executor.work.statement);
+            && self.executor.work.tape.failures.allows_bulk(self.executor.work.attempt.statement);
         let may_load = is_alone
             && plan.preludes.is_empty()
             && self.is_loadable(modify)
-            && !self.executor.is_looped_over(&modify.table);
+            && !self.executor.reach().is_looped_over(&modify.table);
         let may_patch = is_alone && self.is_patchable(plan, modify);
         let mut changes = Changes::default();
         if !may_load && !may_patch {
@@ -184,7 +185,13 @@ impl Changer<'_, '_> {
         }
         if let Node::CopyIn(_) = modify.source {
             // One that fails has no load, and yet is run again if a savepoint catches that.
-            let Work { tape, transaction, statement, is_replayable, .. } = &mut *self.executor.work;
+            let Work {
+                tape,
+                transaction,
+                strategy: Strategy { is_replayable, .. },
+                attempt: Attempt { statement, .. },
+                ..
+            } = &mut *self.executor.work;
             tape.copy_data(*statement).may_be_spent =
                 !*is_replayable || (recipe.is_some() && !transaction.has_set_savepoints());
         }
@@ -196,7 +203,7 @@ impl Changer<'_, '_> {
         if limit.admits(&staged) {
             return Ok(Staged::Rows(staged));
         }
-        self.executor.work.tape.failures.note_bulk(self.executor.work.statement);
+        self.executor.work.tape.failures.note_bulk(self.executor.work.attempt.statement);
         let (built, count) = if self.prepare_for_bulk(plan, modify, (may_load, may_patch)).await? {
             let (patches, count) =
                 self.build_patches(modify, (staged, &mut changes), frame, returned).await?;
@@ -217,12 +224,14 @@ impl Changer<'_, '_> {
     fn staged_bytes_max(&self, modify: &Modify, may_patch: bool) -> usize {
         let (settings, work) = (self.executor.engine.settings(), &self.executor.work);
         let is_delete = matches!(modify.action, Action::Delete { .. });
-        match (modify.is_insert(), work.prefers_loads) {
+        match (modify.is_insert(), work.strategy.prefers_loads) {
             // The number of its rows is still limited.
-            (_, false) if may_patch && is_delete && work.space == Space::Scarce => {
+            (_, false) if may_patch && is_delete && work.strategy.space == Space::Scarce => {
                 settings.operator_memory_bytes / 8
             }
-            (_, false) if may_patch && matches!(work.space, Space::Scarce | Space::Tight) => {
+            (_, false)
+                if may_patch && matches!(work.strategy.space, Space::Scarce | Space::Tight) =>
+            {
                 let extent_size =
                     self.executor.engine.database().forest().pages().group().extent_size();
                 (settings.load_threshold_bytes / 16).max(extent_size as usize)
@@ -243,14 +252,14 @@ impl Changer<'_, '_> {
         match work.is_draft() {
             // Its commit has to fetch the leaves as well, while it holds the table.
             true => rows / 4,
-            false if work.is_replayable && self.is_busy(table) => rows,
+            false if work.strategy.is_replayable && self.is_busy(table) => rows,
             false => usize::MAX,
         }
     }
 
     fn is_busy(&self, table: &Table) -> bool {
-        !self.executor.work.is_fresh(table.tree)
-            && self.executor.engine.router().is_busy(table.tree)
+        !self.executor.work.is_fresh(table.storage_id())
+            && self.executor.engine.router().is_busy(table.tree_of(Path::Primary))
     }
 
     /// Returns whether the table is to be patched, rather than written anew.
@@ -261,7 +270,7 @@ impl Changer<'_, '_> {
         (may_load, may_patch): (bool, bool),
     ) -> Flow<bool> {
         let (table, work) = (&modify.table, &self.executor.work);
-        let is_private = plan.uses.tables.iter().all(|it| work.is_fresh(it.tree))
+        let is_private = plan.uses.tables.iter().all(|it| work.is_fresh(it.storage_id()))
             && table.foreign_keys.is_empty();
         if !is_private {
             self.executor.require_draft(&[])?;
@@ -281,7 +290,7 @@ impl Changer<'_, '_> {
         }
         // An insert that can be computed again is better off finding at its commit that nobody has come.
         if !modify.is_insert() || matches!(modify.source, Node::CopyIn(_)) {
-            self.executor.hold(std::slice::from_ref(table)).await?;
+            self.executor.holding().hold(std::slice::from_ref(table)).await?;
         }
         Ok(false)
     }
@@ -420,7 +429,7 @@ impl Changer<'_, '_> {
             return Ok(false);
         }
         self.executor.require_draft(std::slice::from_ref(table))?;
-        self.executor.work.transaction.excuse(&[table.tree]);
+        self.executor.work.transaction.excuse(&[table.tree_of(Path::Primary)]);
         Ok(true)
     }
 
@@ -435,7 +444,7 @@ impl Changer<'_, '_> {
         // In a later run the client has had this already.
         if !self.executor.work.answers.held().is_empty() {
             self.executor.pass_on().await?;
-            self.executor.work.has_copied = true;
+            self.executor.work.request.has_copied = true;
         }
         Ok(())
     }
@@ -445,7 +454,7 @@ impl Changer<'_, '_> {
         if !self.executor.work.is_draft() {
             return self.ends_soon(table).await;
         }
-        let excused = self.executor.work.transaction.excuse(&[table.tree]);
+        let excused = self.executor.work.transaction.excuse(&[table.tree_of(Path::Primary)]);
         let is_small = self.ends_soon(table).await;
         self.executor.work.transaction.excuse(&excused);
         is_small

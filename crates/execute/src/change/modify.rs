@@ -142,12 +142,14 @@ impl Changer<'_, '_> {
         }
         self.executor.refuse_if_read_only(modify.name())?;
         self.executor.await_access(&modify.table).await?;
-        self.executor.note_table_lock(&modify.table, conclave_transaction::LockMode::RowExclusive);
+        self.executor
+            .locking()
+            .note_table_lock(&modify.table, conclave_transaction::LockMode::RowExclusive);
         self.upserted = modify.is_upsert().then(HashSet::default);
         self.shares_table = modify.shares_table(plan);
         if modify.is_interleaved(&plan.uses)
             || self.session_shows_order(modify, &plan.uses)
-            || self.executor.may_watch(&plan.uses.routines, &modify.table)
+            || self.executor.reach().may_watch(&plan.uses.routines, &modify.table)
         {
             return self.apply_each(modify, frame, returned).await;
         }
@@ -168,7 +170,7 @@ impl Changer<'_, '_> {
         modify.late_parts().any(Expression::has_task)
             && (uses.minds_own_order()
                 || uses.draws_twice()
-                || (has_two_parties && self.executor.may_mind_order(&uses.routines)))
+                || (has_two_parties && self.executor.reach().may_mind_order(&uses.routines)))
     }
 
     async fn change_staged(
@@ -439,7 +441,8 @@ impl Changer<'_, '_> {
         let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
         self.verify_unwritten(table, &key, found_at)?;
-        let value = self.executor.work.transaction.get(table.tree, &key, Intent::Write).await?;
+        let value =
+            self.executor.work.transaction.get(table.tree_for(&key), &key, Intent::Write).await?;
         let is_there = value
             .map(|value| table.decode(&key, value, |_| true, &mut current))
             .transpose()?
@@ -453,7 +456,8 @@ impl Changer<'_, '_> {
     /// A row has been changed even if it was given the values that it had.
     fn verify_unwritten(&self, table: &Table, key: &[u8], since: Option<Savepoint>) -> Flow<()> {
         let transaction = &self.executor.work.transaction;
-        if since.is_some_and(|point| transaction.has_written_since(table.tree, key, point)) {
+        if since.is_some_and(|point| transaction.has_written_since(table.tree_for(key), key, point))
+        {
             unsupported!("changing a row twice in one statement");
         }
         Ok(())
@@ -463,7 +467,8 @@ impl Changer<'_, '_> {
     async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
         self.verify_unwritten(table, key, frame.as_of)?;
         let mut read = async |as_of| -> Flow<_> {
-            let row = self.executor.get(table, table.tree, key, Intent::Write, as_of).await?;
+            let row =
+                self.executor.get(table, table.tree_for(key), key, Intent::Write, as_of).await?;
             Ok(row.map(Vec::from))
         };
         if read(None).await? != read(frame.as_of).await? {
@@ -485,11 +490,16 @@ impl Changer<'_, '_> {
         };
         let Some(assignments) = &clause.assignments else { return Ok(None) };
         // It is locked even if the condition leaves it as it is.
-        let (lock, mode) = (Lock::row(modify.table.tree, &key), LockMode::FOR_NO_KEY_UPDATE);
-        self.executor.note_change(&modify.table, lock, mode, self.returns_rows);
+        let (lock, mode) =
+            (Lock::row(modify.table.tree_for(&key), &key), LockMode::FOR_NO_KEY_UPDATE);
+        self.executor.locking().note_change(&modify.table, lock, mode, self.returns_rows);
         // So it is if a function or a trigger of this statement has written the row.
         let is_written = |start| {
-            self.executor.work.transaction.has_written_since(modify.table.tree, &key, start)
+            self.executor.work.transaction.has_written_since(
+                modify.table.tree_for(&key),
+                &key,
+                start,
+            )
         };
         if self.upserted.as_ref().is_some_and(|upserted| upserted.contains(&key))
             || (!self.shares_table && frame.as_of.is_some_and(is_written))
@@ -558,7 +568,7 @@ impl Changer<'_, '_> {
                 key = row_key.to_vec();
             }
             if let Some(value) =
-                self.executor.get(table, table.tree, &key, Intent::Write, None).await?
+                self.executor.get(table, table.tree_for(&key), &key, Intent::Write, None).await?
             {
                 table.decode(
                     &key,

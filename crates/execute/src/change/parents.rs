@@ -131,8 +131,8 @@ impl Parents {
             transaction.get(self.tree, key, Intent::Read).await?;
         }
         for (key, value) in found.iter() {
-            let key = if self.tree == self.parent.tree { key } else { value };
-            executor.note_parent(&self.parent, key, self.is_of_bulk_change);
+            let key = if self.tree == self.parent.storage_id() { key } else { value };
+            executor.locking().note_parent(&self.parent, key, self.is_of_bulk_change);
         }
         Ok(missing)
     }

@@ -36,7 +36,7 @@ impl Changer<'_, '_> {
         };
         let referrers = self.executor.catalog().referrers(&modify.table);
         self.executor.engine.database().can_patch()
-            && self.executor.work.space != Space::Full
+            && self.executor.work.strategy.space != Space::Full
             && !modify.may_lose_its_rows(plan)
             && !self.may_follow_a_trigger(plan, modify)
             && match &modify.action {
@@ -51,7 +51,7 @@ impl Changer<'_, '_> {
     /// Whether a trigger of another part of `WITH` may have changed its rows. A patch would overwrite those unseen.
     fn may_follow_a_trigger(&self, plan: &Plan, modify: &Modify) -> bool {
         !modify.is_insert()
-            && self.executor.work.written.contains(&modify.table.tree)
+            && self.executor.work.attempt.written.contains(&modify.table.storage_id())
             && plan.modifications().any(|it| it.triggers().next().is_some())
     }
 
@@ -85,7 +85,7 @@ impl Changer<'_, '_> {
             new.map(|row| self.check_row(table, row)).transpose()?;
             loader.replace(old, new, self.executor).await?;
             if let Some(rows) = &mut returned {
-                if self.executor.work.is_interactive {
+                if self.executor.work.request.is_interactive {
                     self.note_returned(table, old, new)?;
                 }
                 self.executor.add_row(&modify.returning, frame, rows).await?;
@@ -238,10 +238,12 @@ impl Changer<'_, '_> {
         let mut parents = Parents::new(self.executor, key, &parent, true);
         loop {
             let transaction = &mut self.executor.work.transaction;
-            let mut rows = transaction.scan_patch(table.tree, &mut reader, !is_disturbed).await?;
+            let mut rows = transaction
+                .scan_patch(table.tree_of(Path::Primary), &mut reader, !is_disturbed)
+                .await?;
             let is_last = rows.is_empty();
             if is_disturbed {
-                rows = self.as_they_are(table.tree, &rows).await?;
+                rows = self.as_they_are(table.tree_of(Path::Primary), &rows).await?;
             }
             decode_all(table, &rows)?.iter().try_for_each(|row| parents.add(row))?;
             if (parents.is_full() || is_last)

@@ -109,9 +109,10 @@ impl Changer<'_, '_> {
             self.executor.require_draft(std::slice::from_ref(table))?;
             // An open writer would wait for the hold, with rows that the transaction may go on to change.
             self.executor
+                .locking()
                 .lock_table(table, conclave_transaction::LockMode::ShareRowExclusive)
                 .await?;
-            self.executor.hold(std::slice::from_ref(table)).await?;
+            self.executor.holding().hold(std::slice::from_ref(table)).await?;
         }
         Ok(())
     }

@@ -178,12 +178,12 @@ impl Changer<'_, '_> {
         while let Some(next) = all.next() {
             match next {
                 Next::Duty(duty) if self.defers_trigger(&duty) => {
-                    self.executor.work.deferred.add(duty)
+                    self.executor.work.attempt.deferred.add(duty)
                 }
                 Next::Duty(duty) => self.pending.add(duty),
                 Next::Event(referrer, event) => {
-                    match event.deferred(referrer.key(), &self.executor.work.deferred) {
-                        Some(duty) => self.executor.work.deferred.add(duty),
+                    match event.deferred(referrer.key(), &self.executor.work.attempt.deferred) {
+                        Some(duty) => self.executor.work.attempt.deferred.add(duty),
                         None => self.pending.events.push_back((referrer, event)),
                     }
                 }
@@ -206,7 +206,7 @@ impl Changer<'_, '_> {
         event: Event,
         is_disturbed: bool,
     ) -> Flow<()> {
-        let (key, deferred) = (referrer.key(), &mut self.executor.work.deferred);
+        let (key, deferred) = (referrer.key(), &mut self.executor.work.attempt.deferred);
         match event {
             Event::Patched(unchecked) => {
                 Box::pin(self.check_patched(referrer, unchecked, is_disturbed)).await?;
@@ -321,13 +321,17 @@ impl Changer<'_, '_> {
         values.iter().for_each(|value| key::encode(value, &mut sought));
         // A row is locked by its own key, which only the entry of another index can tell.
         if assumes && path == Path::Primary && sought.len() <= KEY_LENGTH_MAX {
-            self.executor.note_parent(&parent, &sought, false);
-            return Ok(self.executor.work.transaction.assume_exists(parent.tree, &sought, true)?);
+            self.executor.locking().note_parent(&parent, &sought, false);
+            return Ok(self.executor.work.transaction.assume_exists(
+                parent.tree_for(&sought),
+                &sought,
+                true,
+            )?);
         }
         let found = self.executor.get(&parent, parent.tree_of(path), &sought, Intent::Read, None);
         let Some(value) = found.await? else { return Ok(false) };
         let key = if path == Path::Primary { sought } else { value.to_vec() };
-        self.executor.note_parent(&parent, &key, false);
+        self.executor.locking().note_parent(&parent, &key, false);
         Ok(true)
     }
 
@@ -410,7 +414,7 @@ impl Changer<'_, '_> {
             is_new,
         });
         if matches!(outcome, Ok(Some(_))) {
-            self.executor.work.transaction.read_whole(child.tree);
+            self.executor.work.transaction.read_whole(child.tree_of(Path::Primary));
         }
         outcome
     }

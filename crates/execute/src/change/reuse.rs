@@ -39,13 +39,13 @@ impl<'a> Recipe<'a> {
         (executor.depth == 0).then(|| Self {
             statement: (modify, arguments.to_vec()),
             positions: executor.work.tape.draws.positions(),
-            drawn: executor.work.drawn.clone(),
+            drawn: executor.work.attempt.drawn.clone(),
         })
     }
 
     /// Finds what an earlier run built from the same, and goes on from where that left the run.
     pub(crate) async fn reuse(&self, executor: &mut Executor<'_>) -> Flow<Option<Load>> {
-        let statement = executor.work.statement;
+        let statement = executor.work.attempt.statement;
         let last = executor.work.tape.loads.iter().rfind(|load| load.statement == statement);
         let Some(built) = last.map(|load| load.built.clone()) else { return Ok(None) };
         let recipe = self.hash(executor, &built).await?;
@@ -54,14 +54,14 @@ impl<'a> Recipe<'a> {
             let mut drawn_from = work.tape.draws.sequences_until(&load.positions);
             (load.statement, load.recipe) == (statement, recipe)
                 && drawn_from.all(|tree| {
-                    let mut all = work.catalog.candidate_sequences();
+                    let mut all = work.attempt.catalog.candidate_sequences();
                     let found = all.find(|own| own.tree == tree);
-                    found.inspect(|own| work.catalog.note_name(&own.name)).is_some()
+                    found.inspect(|own| work.attempt.catalog.note_name(&own.name)).is_some()
                 })
         };
         let Some(load) = work.tape.loads.iter().find(fits).cloned() else { return Ok(None) };
         work.tape.draws.skip_to(&load.positions);
-        work.drawn = load.drawn.clone();
+        work.attempt.drawn = load.drawn.clone();
         executor.engine.runtime().probe("sql: kept a bulk load for a later run");
         Ok(Some(load))
     }
@@ -70,17 +70,17 @@ impl<'a> Recipe<'a> {
     pub async fn keep(&self, executor: &mut Executor<'_>, built: &Built, count: u64) -> Flow<()> {
         let work = &mut *executor.work;
         // What an earlier run built here did not fit, and takes space.
-        work.tape.loads.retain(|load| load.statement != work.statement);
+        work.tape.loads.retain(|load| load.statement != work.attempt.statement);
         let is_copy = matches!(self.statement.0.source, Node::CopyIn(_));
-        let is_last_chance = is_copy && work.tape.copy_data(work.statement).is_spent;
-        if !work.is_replayable || (work.tape.loads.len() >= LOADS_MAX && !is_last_chance) {
+        let is_last_chance = is_copy && work.tape.copy_data(work.attempt.statement).is_spent;
+        if !work.strategy.is_replayable || (work.tape.loads.len() >= LOADS_MAX && !is_last_chance) {
             return Ok(());
         }
         let recipe = self.hash(executor, built).await?;
         let (work, built) = (&mut *executor.work, built.clone());
-        let (positions, drawn) = (work.tape.draws.positions(), work.drawn.clone());
+        let (positions, drawn) = (work.tape.draws.positions(), work.attempt.drawn.clone());
         work.tape.loads.push(Load {
-            statement: work.statement,
+            statement: work.attempt.statement,
             table: self.statement.0.table.oid,
             recipe,
             built,
@@ -99,7 +99,7 @@ impl<'a> Recipe<'a> {
         ) = &self.statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
         let mut buffer = codec::encode(&(statement, &self.positions, &self.drawn));
-        let (context, configuration) = (&work.context, &work.configuration);
+        let (context, configuration) = (&work.context, &work.attempt.configuration);
         let session = (&context.zone, context.now, context.is_called_with_name, configuration);
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);
         if !executor.engine.runtime().planted(Bug::ReuseLoadByTables) {

@@ -52,7 +52,7 @@ fn arguments(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> Flo
 impl Changer<'_, '_> {
     /// Whether something must see each row as it is changed, which a bulk load does not allow.
     pub(super) fn needs_each_row(&self, modify: &Modify) -> bool {
-        let (table, deferred) = (&modify.table, &self.executor.work.deferred);
+        let (table, deferred) = (&modify.table, &self.executor.work.attempt.deferred);
         table.triggers.iter().any(|trigger| trigger.is_enabled)
             || table
                 .foreign_keys
@@ -212,7 +212,7 @@ impl Changer<'_, '_> {
         let fired = self.fired(table, event_of(old, new), false, true);
         let (early, late) = fired.split_at(fired.partition_point(|it| *it.name < *KEYS_NAME));
         self.note_triggers(table, early, (old, new)).await?;
-        self.pending.note(&self.executor.work.catalog, table, old, new);
+        self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
         self.note_triggers(table, late, (old, new)).await
     }
 
@@ -236,7 +236,10 @@ impl Changer<'_, '_> {
         duties: Vec<Duty>,
         is_last_chance: bool,
     ) -> Flow<()> {
-        let (mark, mut outcome) = (self.executor.begin_firing(&duties), Ok(()));
+        let (mark, mut outcome) = (
+            self.executor.in_use.begin_firing(&self.executor.work.attempt.catalog, &duties),
+            Ok(()),
+        );
         for duty in duties {
             outcome = self.discharge(duty, is_last_chance).await;
             if outcome.is_err() {
@@ -252,7 +255,7 @@ impl Changer<'_, '_> {
             return false;
         };
         let trigger = table.triggers.iter().find(|it| it.oid == duty.oid);
-        trigger.is_some_and(|it| self.executor.work.deferred.defers(it.oid, it.deferral))
+        trigger.is_some_and(|it| self.executor.work.attempt.deferred.defers(it.oid, it.deferral))
     }
 
     /// Does it now, unless it is to be deferred and this is not the transaction's end.
@@ -261,7 +264,7 @@ impl Changer<'_, '_> {
         let Some(Object::Table(table)) = self.executor.catalog().owner_of(duty.oid).cloned() else {
             return Ok(());
         };
-        let deferred = &mut self.executor.work.deferred;
+        let deferred = &mut self.executor.work.attempt.deferred;
         let may_wait = |deferral| !is_last_chance && deferred.defers(duty.oid, deferral);
         if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == duty.oid) {
             if !may_wait(key.deferral) {
@@ -290,13 +293,13 @@ impl Changer<'_, '_> {
         if self.executor.origin.is_none()
             && self.executor.engine.runtime().planted(Bug::HubSkipsDeferredTriggers)
         {
-            self.executor.work.deferred.take();
+            self.executor.work.attempt.deferred.take();
         }
         loop {
-            let duties = self.executor.work.deferred.take();
+            let duties = self.executor.work.attempt.deferred.take();
             self.discharge_all(duties, is_last_chance).await?;
             // A trigger may have deferred more.
-            if !is_last_chance || self.executor.work.deferred.is_empty() {
+            if !is_last_chance || self.executor.work.attempt.deferred.is_empty() {
                 return Ok(());
             }
         }
@@ -311,7 +314,7 @@ impl Changer<'_, '_> {
     /// Fails if a cursor is open on the table, or a change of its own rows has left a trigger, or the check
     /// of a key, to the commit.
     pub(crate) fn refuse_if_unsettled(&self, table: &Table) -> Flow<()> {
-        if self.executor.work.portals.iter().any(|it| it.is_cursor_on(table)) {
+        if self.executor.work.attempt.portals.iter().any(|it| it.is_cursor_on(table)) {
             fail!(
                 OBJECT_IN_USE,
                 "table \"{}\" is being used by a cursor of this session",
@@ -326,7 +329,7 @@ impl Changer<'_, '_> {
                 self.executor.catalog().owner_of(duty.oid).is_some_and(|it| it.oid() == table.oid)
             }
         };
-        refuse_pending(table, self.executor.work.deferred.duties().any(is_its))
+        refuse_pending(table, self.executor.work.attempt.deferred.duties().any(is_its))
     }
 
     pub(crate) fn refuse_if_firing(&self, table: &Table) -> Flow<()> {
@@ -339,7 +342,10 @@ impl Changer<'_, '_> {
         table: &Table,
         is_meant: impl Fn(Oid) -> bool,
     ) -> Flow<()> {
-        refuse_pending(table, self.executor.work.deferred.duties().any(|duty| is_meant(duty.oid)))
+        refuse_pending(
+            table,
+            self.executor.work.attempt.deferred.duties().any(|duty| is_meant(duty.oid)),
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Table, encode_columns};
+use conclave_plan::catalog::{Path, Table, encode_columns};
 use conclave_plan::plan::{Choices, Modify, Node, Plan, Scan};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
@@ -21,7 +21,7 @@ impl Changer<'_, '_> {
         let watches = std::mem::take(&mut self.executor.work.draft().watches);
         for watch in &watches {
             let is_blind = self.executor.engine.runtime().planted(Bug::DraftIgnoresChanges);
-            if !self.executor.work.is_fresh(watch.table.tree)
+            if !self.executor.work.is_fresh(watch.table.storage_id())
                 && !self.stands_as_then(watch, &round).await?
                 && !is_blind
             {
@@ -47,7 +47,8 @@ impl Changer<'_, '_> {
         let runtime = self.executor.engine.runtime();
         let fetch =
             |mut changes: Changes| runtime.spawn_owned(async { (changes.next().await, changes) });
-        let (mut fetching, mut deferred) = (fetch(round.changes(table.tree)), Vec::new());
+        let (mut fetching, mut deferred) =
+            (fetch(round.changes(table.tree_of(Path::Primary))), Vec::new());
         let mut parents = None;
         loop {
             let fetched = self.executor.await_workers(fetching).await?;
@@ -142,7 +143,7 @@ impl Changer<'_, '_> {
 }
 
 fn uses_once(plan: &Plan, table: &Table) -> bool {
-    plan.uses.tables.iter().filter(|it| it.tree == table.tree).count() == 1
+    plan.uses.tables.iter().filter(|it| it.storage_id() == table.storage_id()).count() == 1
 }
 
 /// The scan's bounds are in its filter too, but its equalities are not.

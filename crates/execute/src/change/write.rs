@@ -114,9 +114,9 @@ impl Changer<'_, '_> {
 
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         self.executor.await_access(table).await?;
-        self.executor.note_table_lock(table, LockMode::RowExclusive);
-        if !self.executor.work.written.contains(&table.tree) {
-            self.executor.work.written.push(table.tree);
+        self.executor.locking().note_table_lock(table, LockMode::RowExclusive);
+        if !self.executor.work.attempt.written.contains(&table.storage_id()) {
+            self.executor.work.attempt.written.push(table.storage_id());
         }
         Ok(())
     }
@@ -129,7 +129,7 @@ impl Changer<'_, '_> {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
-        let is_noted = self.executor.work.written.contains(&table.tree);
+        let is_noted = self.executor.work.attempt.written.contains(&table.storage_id());
         assert!(
             is_noted,
             "invariant 4: a table that may be read outside the transaction is written"
@@ -149,9 +149,10 @@ impl Changer<'_, '_> {
                 true => LockMode::FOR_NO_KEY_UPDATE,
                 false => LockMode::FOR_UPDATE,
             };
-            self.executor.note_change(table, Lock::row(table.tree, &key), mode, self.returns_rows);
+            let lock = Lock::row(table.tree_for(&key), &key);
+            self.executor.locking().note_change(table, lock, mode, self.returns_rows);
             if !stays {
-                self.executor.work.transaction.delete(table.tree, &key)?;
+                self.executor.work.transaction.delete(table.tree_for(&key), &key)?;
             }
             for index in &table.indexes {
                 if !stays || new.is_some_and(|new| moves(index, row, new)) {
@@ -166,18 +167,22 @@ impl Changer<'_, '_> {
                 check_key_length(table, Path::Primary, &key)?;
                 let transaction = &mut self.executor.work.transaction;
                 if !table.key.is_empty()
-                    && is_taken(transaction, table.tree, &key, self.is_batch).await?
+                    && is_taken(transaction, table.tree_for(&key), &key, self.is_batch).await?
                 {
                     return Err(table
                         .duplicate_key(Path::Primary, &key, &self.executor.work.context)
                         .into());
                 }
                 if !table.key.is_empty() {
-                    self.note_insert(table, Lock::key(table.tree, &key));
+                    self.note_insert(table, Lock::key(table.tree_for(&key), &key));
                 }
             }
             table.encode_value(row, &mut self.executor.work.value)?;
-            self.executor.work.transaction.put(table.tree, &key, &self.executor.work.value)?;
+            self.executor.work.transaction.put(
+                table.tree_for(&key),
+                &key,
+                &self.executor.work.value,
+            )?;
             for (position, index) in table.indexes.iter().enumerate() {
                 if !stays || old.is_some_and(|old| moves(index, old, row)) {
                     Box::pin(self.add_entry(table, position, row, &key)).await?;
@@ -188,7 +193,7 @@ impl Changer<'_, '_> {
         if !table.triggers.is_empty() {
             return Box::pin(self.note_after_row(table, old, new)).await;
         }
-        self.pending.note(&self.executor.work.catalog, table, old, new);
+        self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
         Ok(())
     }
 
@@ -237,7 +242,7 @@ impl Changer<'_, '_> {
     }
 
     fn note_insert(&mut self, table: &Table, key: Lock) {
-        self.executor.note_change(table, key, LockMode::Exclusive, self.returns_rows);
+        self.executor.locking().note_change(table, key, LockMode::Exclusive, self.returns_rows);
     }
 
     /// For a row of a bulk change that is returned to the client, which takes it for locked.
@@ -252,10 +257,15 @@ impl Changer<'_, '_> {
         table.encode_key(row, &mut key);
         if old.is_some() {
             let mode = new.map_or(LockMode::FOR_UPDATE, |_| LockMode::FOR_NO_KEY_UPDATE);
-            self.executor.note_change(table, Lock::row(table.tree, &key), mode, true);
+            self.executor.locking().note_change(
+                table,
+                Lock::row(table.tree_for(&key), &key),
+                mode,
+                true,
+            );
             return Ok(());
         } else if !table.key.is_empty() {
-            self.note_insert(table, Lock::key(table.tree, &key));
+            self.note_insert(table, Lock::key(table.tree_for(&key), &key));
         }
         for index in table.indexes.iter().filter(|index| index.is_unique) {
             let value = encode_entry(self.executor.interrupts(), index, (row, &key), &mut entry)?;

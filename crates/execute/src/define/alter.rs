@@ -90,7 +90,7 @@ impl Definer<'_, '_> {
         let is_one_step =
             |a: &&AlterAction, b: &&AlterAction| Retype::of(a).is_some() && Retype::of(b).is_some();
         for action in Vec::from_iter(actions.chunk_by(is_one_step).map(|step| step[0])) {
-            let before = self.executor.work.catalog.clone();
+            let before = self.executor.work.attempt.catalog.clone();
             let old = before.table(&alter.name)?.clone();
             self.executor.await_access(&old).await?;
             self.changer().refuse_if_pending(&old)?;

@@ -9,22 +9,22 @@ use conclave_plan::system::ADMINISTRATOR_OID;
 use conclave_syntax::ast::{ObjectKind, SetDefault, Statement, WhichRole};
 use conclave_value::SqlError;
 
-use super::Definer;
+use super::AccessDefiner;
 
 /// For one audience. A session takes those of four, which must leave it room for its own.
 const SETTINGS_MAX: usize = 64;
 const SETTING_BYTES_MAX: usize = 8 << 10;
 
-impl Definer<'_, '_> {
+impl AccessDefiner<'_, '_> {
     fn database_name(&self) -> &str {
-        self.executor.engine.database_name_in(self.catalog())
+        self.executor.engine.database_name_in(self.executor.catalog())
     }
 
     /// What the maintenance database changes must be common to both, since it has no catalog of its own.
     pub(super) fn require_database_for(&self, statement: &Statement) -> Flow<()> {
         use Statement::{AlterRole, CreateRole, Drop, RenameDatabase, SetDefault};
         match statement {
-            _ if !self.catalog().is_for_maintenance() => Ok(()),
+            _ if !self.executor.catalog().is_for_maintenance() => Ok(()),
             CreateRole { .. } | AlterRole { .. } | RenameDatabase { .. } | SetDefault(_) => Ok(()),
             Drop(drop) if drop.kind == ObjectKind::Role => Ok(()),
             _ => {
@@ -55,7 +55,8 @@ impl Definer<'_, '_> {
         let SetDefault { role, database, name, value } = statement;
         database.iter().try_for_each(|name| self.require_database_named(name))?;
         let audience = Audience { role: self.find_role(role)?, is_in_database: database.is_some() };
-        let old = self.catalog().defaults(audience).into_iter().flat_map(|it| &it.settings);
+        let old =
+            self.executor.catalog().defaults(audience).into_iter().flat_map(|it| &it.settings);
         let kept = old.filter(|(own, _)| name.as_ref().is_some_and(|name| name != own));
         let settings = Vec::from_iter(kept.cloned().chain(name.clone().zip(value.clone())));
         let bytes: usize = settings.iter().map(|(name, value)| name.len() + value.len()).sum();
@@ -78,7 +79,9 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn drop_defaults(&mut self, audience: Audience) -> Flow<()> {
-        let Some(defaults) = self.catalog().defaults(audience).cloned() else { return Ok(()) };
+        let Some(defaults) = self.executor.catalog().defaults(audience).cloned() else {
+            return Ok(());
+        };
         self.executor.work.remove_object(&Object::Defaults(defaults)).await
     }
 
@@ -86,13 +89,18 @@ impl Definer<'_, '_> {
         let login = &*self.executor.identity()?.user.name;
         let name = match which {
             WhichRole::All => return Ok(None),
-            WhichRole::Current => {
-                self.executor.work.configuration.role.as_ref().map_or(login, |role| &role.name)
-            }
+            WhichRole::Current => self
+                .executor
+                .work
+                .attempt
+                .configuration
+                .role
+                .as_ref()
+                .map_or(login, |role| &role.name),
             WhichRole::Session => login,
             WhichRole::Named(name) => name,
         };
-        match self.catalog().role(name) {
+        match self.executor.catalog().role(name) {
             _ if name == self.executor.engine.settings().administrator => {
                 Ok(Some(ADMINISTRATOR_OID))
             }

@@ -9,20 +9,20 @@ use conclave_syntax::ast::{DomainAction, TypeName, unqualified};
 use conclave_value::DeclaredType;
 
 use super::drop::depended_on;
-use super::{Definer, invent_name};
+use super::{Definer, TypeDefiner, invent_name};
 
-impl Definer<'_, '_> {
+impl TypeDefiner<'_, '_> {
     pub(super) async fn create_domain(
         &mut self,
         name: &str,
         over: &TypeName,
         actions: &[DomainAction],
     ) -> Flow<()> {
-        let over = self.column_type(name, over)?;
+        let over = Definer::new(self.executor).column_type(name, over)?;
         if over.base.is_row() {
             unsupported!("a domain over a composite type");
         }
-        let default = self.catalog().default_of(over).map(str::to_owned);
+        let default = self.executor.catalog().default_of(over).map(str::to_owned);
         let name = name.to_owned();
         let mut domain =
             Domain { oid: NEW_OID, name, over, not_null: false, default, checks: Vec::new() };
@@ -31,7 +31,7 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn alter_domain(&mut self, name: &str, action: &DomainAction) -> Flow<()> {
-        let mut domain = match self.catalog().relation(name) {
+        let mut domain = match self.executor.catalog().relation(name) {
             Ok(Object::Domain(domain)) => Domain::clone(domain),
             Ok(_) => fail!(WRONG_OBJECT_TYPE, "{name} is not a domain"),
             Err(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
@@ -48,7 +48,7 @@ impl Definer<'_, '_> {
             };
             let mut added = domain.clone();
             added.checks.retain(|check| !is_known(check));
-            for table in Vec::from_iter(self.catalog().tables().cloned()) {
+            for table in Vec::from_iter(self.executor.catalog().tables().cloned()) {
                 self.verify_columns(&table, &added).await?;
             }
         }
@@ -68,7 +68,7 @@ impl Definer<'_, '_> {
             DomainAction::SetNotNull(not_null) => domain.not_null = *not_null,
             DomainAction::SetDefault(default) => {
                 domain.default = default.as_ref().map(|it| it.text.clone());
-                let mut binder = Binder::new(self.catalog(), Vec::new());
+                let mut binder = Binder::new(self.executor.catalog(), Vec::new());
                 let bind = |text| binder.stored_expression(text, domain.over.base);
                 domain.default.as_deref().map(bind).transpose()?;
                 binder.require_lasting(context)?;
@@ -80,6 +80,7 @@ impl Definer<'_, '_> {
                 let is_taken = |it: &str| {
                     find(it).is_some()
                         || self
+                            .executor
                             .catalog()
                             .is_anothers_constraint(&beside(&domain.name, it), domain.oid)
                 };
@@ -95,7 +96,7 @@ impl Definer<'_, '_> {
             }
             DomainAction::DropCheck { name, if_exists } => match find(name) {
                 Some(position) => drop(domain.checks.remove(position)),
-                None => self.excuse(missing(name), *if_exists)?,
+                None => Definer::new(self.executor).excuse(missing(name), *if_exists)?,
             },
         }
         Ok(())
@@ -103,7 +104,7 @@ impl Definer<'_, '_> {
 
     /// For a moment, the table has the domain's constraints as its own.
     async fn verify_columns(&mut self, table: &Arc<Table>, domain: &Domain) -> Flow<()> {
-        let catalog = self.executor.work.catalog.clone();
+        let catalog = self.executor.work.attempt.catalog.clone();
         let has_it = |it: DeclaredType| catalog.domains_of(it).any(|it| it.oid == domain.oid);
         let columns = table.live_columns().filter(|(_, column)| has_it(column.declared));
         let (positions, mut strict) = (Vec::from_iter(columns.map(|it| it.0)), Table::clone(table));
@@ -122,31 +123,35 @@ impl Definer<'_, '_> {
             }
         }
         strict.bind_formulas()?;
-        let mut outcome = self.changer().put_verified(table, strict).await;
+        let mut outcome = Definer::new(self.executor).changer().put_verified(table, strict).await;
         if let Err(Stop::Error(error)) = &mut outcome {
             // The table has no constraint of that name.
             error.constraint = None;
         }
         outcome?;
-        self.put_table(Table::clone(table)).await
+        Definer::new(self.executor).put_table(Table::clone(table)).await
     }
 
     pub(super) async fn drop_users_of_domain(&mut self, gone: &Domain, cascade: bool) -> Flow<()> {
         let is_it = |it: DeclaredType| it.domain() == gone.declared().domain();
         let is_user = |user: &&Object| user.declarations().into_iter().any(is_it);
         loop {
-            let Some(user) = self.catalog().objects().find(is_user).cloned() else { return Ok(()) };
+            let Some(user) = self.executor.catalog().objects().find(is_user).cloned() else {
+                return Ok(());
+            };
             match &user {
                 _ if !cascade => {
                     return Err(depended_on(&format!("type {}", gone.name), &user.title()).into());
                 }
                 Object::Table(table) => {
                     let found = table.live_columns().find(|(_, it)| is_it(it.declared));
-                    self.drop_column(table, found.expect("it is a user").0, cascade).await?;
+                    Definer::new(self.executor)
+                        .drop_column(table, found.expect("it is a user").0, cascade)
+                        .await?;
                 }
                 _ => {
-                    self.remove(&user).await?;
-                    Box::pin(self.drop_dependents(&user, cascade)).await?;
+                    Definer::new(self.executor).remove(&user).await?;
+                    Box::pin(Definer::new(self.executor).drop_dependents(&user, cascade)).await?;
                 }
             }
         }

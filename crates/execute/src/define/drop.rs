@@ -11,6 +11,7 @@ use conclave_value::{DeclaredType, Result, SqlError};
 
 use super::Definer;
 use super::meanings::Fate;
+use super::types::contents_of;
 
 pub(super) fn depended_on(what: &str, dependent: &str) -> SqlError {
     error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {what} because other objects depend on it")
@@ -107,11 +108,11 @@ impl Definer<'_, '_> {
         statement: &ast::DropStatement,
     ) -> Flow<&'static str> {
         let ast::DropStatement { kind, if_exists, cascade, .. } = *statement;
-        let (mut dropped, before) = (Vec::new(), self.executor.work.catalog.clone());
+        let (mut dropped, before) = (Vec::new(), self.executor.work.attempt.catalog.clone());
         for wanted in &statement.objects {
             match find_object(self.catalog(), kind, wanted) {
                 found if kind == ObjectKind::Schema && (found.is_ok() || wanted.name == PUBLIC) => {
-                    let contents = self.contents_of(&wanted.name);
+                    let contents = contents_of(self.catalog(), &wanted.name);
                     if let (Some(first), false) = (contents.first(), cascade) {
                         return Err(depended_on(
                             &format!("schema {}", wanted.name),
@@ -171,7 +172,7 @@ impl Definer<'_, '_> {
     pub(super) async fn remove(&mut self, object: &Object) -> Flow<()> {
         match object {
             Object::Table(table) => {
-                self.executor.lock_table(table, LockMode::AccessExclusive).await?;
+                self.executor.locking().lock_table(table, LockMode::AccessExclusive).await?;
                 self.executor.await_access(table).await?;
                 self.changer().refuse_if_pending(table)?;
                 self.changer().refuse_if_unsettled(table)?;
@@ -183,7 +184,7 @@ impl Definer<'_, '_> {
                 }
             }
             Object::Sequence(sequence) => {
-                self.executor.lock_sequence(sequence).await?;
+                self.executor.drawing().lock_sequence(sequence).await?;
                 self.executor.work.transaction.drop_tree(sequence.tree)?;
             }
             _ => {}
@@ -213,13 +214,17 @@ impl Definer<'_, '_> {
                     );
                 }
                 for is_in_database in [false, true] {
-                    self.drop_defaults(Audience { role: Some(role.oid), is_in_database }).await?;
+                    self.access()
+                        .drop_defaults(Audience { role: Some(role.oid), is_in_database })
+                        .await?;
                 }
             }
-            Object::Domain(domain) => Box::pin(self.drop_users_of_domain(domain, cascade)).await?,
+            Object::Domain(domain) => {
+                Box::pin(self.types().drop_users_of_domain(domain, cascade)).await?
+            }
             Object::Routine(routine) => self.drop_triggers_of(routine, cascade).await?,
             _ => {}
         }
-        self.drop_users_of_type(object, cascade).await
+        self.types().drop_users_of_type(object, cascade).await
     }
 }

@@ -157,7 +157,7 @@ impl Definer<'_, '_> {
                 return self.rename_part(&table, part, to).await;
             }
             Ok(Object::Sequence(sequence)) => sequence,
-            Ok(Object::Type(old)) => return self.rename_type(old, &beside(from, to)).await,
+            Ok(Object::Type(old)) => return self.types().rename_type(old, &beside(from, to)).await,
             Ok(Object::View(old))
                 if self.catalog().dependents(from).all(|it| {
                     matches!(it, Object::View(_)) || !it.prerequisites().contains(&from)

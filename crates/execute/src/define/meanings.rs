@@ -177,7 +177,7 @@ impl Definer<'_, '_> {
     /// Deals with the texts whose meaning the changes since `before` would alter.
     pub(super) async fn keep_meanings(&mut self, before: &Catalog, fate: Fate<'_>) -> Flow<()> {
         loop {
-            let after = self.executor.work.catalog.clone();
+            let after = self.executor.work.attempt.catalog.clone();
             let mut lost = Vec::new();
             for object in concerned(before, &after) {
                 self.executor.tick().await?;

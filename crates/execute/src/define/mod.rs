@@ -36,6 +36,16 @@ pub struct Definer<'e, 'a> {
     executor: &'e mut Executor<'a>,
 }
 
+/// The part of a [`Definer`] for roles, their grants and defaults, and the database that they log in to.
+struct AccessDefiner<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+}
+
+/// The part of a [`Definer`] for domains, other types and schemas.
+struct TypeDefiner<'e, 'a> {
+    executor: &'e mut Executor<'a>,
+}
+
 impl<'e, 'a> Definer<'e, 'a> {
     pub fn new(executor: &'e mut Executor<'a>) -> Self {
         Self { executor }
@@ -47,6 +57,14 @@ impl<'e, 'a> Definer<'e, 'a> {
 
     fn changer(&mut self) -> Changer<'_, 'a> {
         Changer::new(self.executor)
+    }
+
+    fn access(&mut self) -> AccessDefiner<'_, 'a> {
+        AccessDefiner { executor: self.executor }
+    }
+
+    fn types(&mut self) -> TypeDefiner<'_, 'a> {
+        TypeDefiner { executor: self.executor }
     }
 }
 
@@ -89,12 +107,12 @@ impl Definer<'_, '_> {
             Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
             _ => self.require_administrator()?,
         }
-        self.require_database_for(statement)?;
+        self.access().require_database_for(statement)?;
         self.begin_change()?;
         if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
             return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
         }
-        let before = self.executor.work.catalog.clone();
+        let before = self.executor.work.attempt.catalog.clone();
         let outcome = self.change_schema(statement).await?;
         Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
     }
@@ -123,7 +141,7 @@ impl Definer<'_, '_> {
             self.begin_change()?;
         }
         let mode = conclave_transaction::LockMode::ALL[mode as usize];
-        self.executor.lock_tables(&tables, mode, waits).await
+        self.executor.locking().lock_tables(&tables, mode, waits).await
     }
 
     fn begin_change(&mut self) -> Flow<()> {
@@ -168,13 +186,13 @@ impl Definer<'_, '_> {
                 self.truncate(tables, *restart_identity, *cascade).await.map(|()| "TRUNCATE TABLE")
             }
             Statement::CreateRole { name, options } => {
-                self.create_role(name, options).await.map(|()| "CREATE ROLE")
+                self.access().create_role(name, options).await.map(|()| "CREATE ROLE")
             }
             Statement::AlterRole { name, options } => {
-                self.alter_role(name, options).await.map(|()| "ALTER ROLE")
+                self.access().alter_role(name, options).await.map(|()| "ALTER ROLE")
             }
-            Statement::Grant(grant) => self.grant(grant, true).await.map(|()| "GRANT"),
-            Statement::Revoke(grant) => self.grant(grant, false).await.map(|()| "REVOKE"),
+            Statement::Grant(grant) => self.access().grant(grant, true).await.map(|()| "GRANT"),
+            Statement::Revoke(grant) => self.access().grant(grant, false).await.map(|()| "REVOKE"),
             _ => Box::pin(self.change_rarer_part(statement)).await,
         };
         verb.map(Outcome::of)
@@ -182,21 +200,23 @@ impl Definer<'_, '_> {
 
     async fn change_rarer_part(&mut self, statement: &Statement) -> Flow<&'static str> {
         match statement {
-            Statement::CreateType { name, definition } => self.create_type(name, definition).await,
-            Statement::AlterDomain { name, action } => {
-                self.alter_domain(name, action).await.map(|()| "ALTER DOMAIN")
+            Statement::CreateType { name, definition } => {
+                self.types().create_type(name, definition).await
             }
-            Statement::AddLabel(add) => self.add_label(add).await.map(|()| "ALTER TYPE"),
+            Statement::AlterDomain { name, action } => {
+                self.types().alter_domain(name, action).await.map(|()| "ALTER DOMAIN")
+            }
+            Statement::AddLabel(add) => self.types().add_label(add).await.map(|()| "ALTER TYPE"),
             Statement::CreateTrigger(create) => {
                 self.create_trigger(create).await.map(|()| "CREATE TRIGGER")
             }
             Statement::CreateSchema { name, if_not_exists } => {
-                self.create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
+                self.types().create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
             }
             Statement::RenameDatabase { from, to } => {
-                self.rename_database(from, to).await.map(|()| "ALTER DATABASE")
+                self.access().rename_database(from, to).await.map(|()| "ALTER DATABASE")
             }
-            Statement::SetDefault(statement) => self.set_default(statement).await,
+            Statement::SetDefault(statement) => self.access().set_default(statement).await,
             Statement::CreateExtension => Ok("CREATE EXTENSION"),
             Statement::Comment { kind, object, text } => {
                 self.comment(*kind, object, text.as_deref()).await.map(|()| "COMMENT")

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, bind_view};
+use conclave_plan::bind::{Binder, bind_stored_view, bind_view};
 use conclave_plan::catalog::*;
 use conclave_plan::routine::Source;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{Language, ParameterMode, Privilege};
-use conclave_value::Type;
+use conclave_value::{Context, Type};
 
 use super::Definer;
 
@@ -38,7 +38,7 @@ impl Definer<'_, '_> {
         };
         self.apply_options(&mut sequence, options, true)?;
         let first = options.restart.flatten().unwrap_or(sequence.start);
-        self.executor.create_sequence(sequence, first).await
+        self.executor.drawing().create_sequence(sequence, first).await
     }
 
     fn apply_options(
@@ -129,8 +129,10 @@ impl Definer<'_, '_> {
         let mut new = Sequence::clone(&old);
         self.apply_options(&mut new, options, false)?;
         match options.restart {
-            Some(value) => self.executor.restart_sequence(&new, value.unwrap_or(new.start)).await,
-            None => self.executor.redefine_sequence(&old, new).await,
+            Some(value) => {
+                self.executor.drawing().restart_sequence(&new, value.unwrap_or(new.start)).await
+            }
+            None => self.executor.drawing().redefine_sequence(&old, new).await,
         }
     }
 
@@ -221,6 +223,13 @@ impl Definer<'_, '_> {
         let validate = || Source::parse(routine.clone()).validate(self.catalog());
         self.executor.interrupts().run(validate)??;
         self.executor.work.put_object(Object::Routine(routine)).await
+    }
+
+    /// `context` is that in which its text was written.
+    pub(super) async fn put_view(&mut self, mut view: View, context: &Context) -> Flow<()> {
+        let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
+        view.uses = bound.map(|()| basis.names().cloned().collect())?;
+        self.executor.work.put_object(Object::View(Arc::new(view))).await
     }
 }
 

@@ -11,8 +11,9 @@ use conclave_syntax::ast::{ObjectKind, Privilege};
 use conclave_value::Result;
 use ring::{digest, hmac, pbkdf2};
 
-use super::Definer;
 use super::drop::find_object;
+use super::types::contents_of;
+use super::{AccessDefiner, Definer};
 
 const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 /// Each iteration hashes two blocks.
@@ -20,12 +21,14 @@ const HASHED_BYTES: usize = SCRAM_ITERATIONS.get() as usize * 2 * 64;
 /// A verifier is all that a role without grants can put in the catalog, which every instance keeps.
 const PASSWORD_BYTES_MAX: usize = 1024;
 
-impl Definer<'_, '_> {
+impl AccessDefiner<'_, '_> {
     pub(super) async fn create_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
         if matches!(name, Grants::EVERYONE | "none") || name.starts_with("pg_") {
             fail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
-        if self.catalog().role(name).is_some() || *self.executor.identity()?.user.name == *name {
+        if self.executor.catalog().role(name).is_some()
+            || *self.executor.identity()?.user.name == *name
+        {
             fail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
         }
         self.put_role(
@@ -49,12 +52,12 @@ impl Definer<'_, '_> {
             || options.superuser.is_some()
             || options.connection_limit.is_some()
         {
-            self.require_administrator()?;
+            Definer::new(self.executor).require_administrator()?;
         }
         if self.executor.rights().are_limited() {
-            self.executor.rest_before_own_change().await?;
+            self.executor.holding().rest_before_own_change().await?;
         }
-        let Some(role) = self.catalog().role(name) else {
+        let Some(role) = self.executor.catalog().role(name) else {
             fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
         };
         self.put_role(Role::clone(role), options).await
@@ -76,7 +79,7 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn grant(&mut self, grant: &ast::Grant, is_granted: bool) -> Flow<()> {
-        let catalog = self.executor.work.catalog.clone();
+        let catalog = self.executor.work.attempt.catalog.clone();
         if let Some(role) = grant
             .roles
             .iter()
@@ -111,7 +114,11 @@ impl Definer<'_, '_> {
             None => {
                 let schema = grant.schema.as_deref().unwrap_or_default();
                 catalog.place(&ast::qualified(schema, ""))?;
-                self.contents_of(schema).iter().filter(is_of_kind).cloned().collect()
+                contents_of(self.executor.catalog(), schema)
+                    .iter()
+                    .filter(is_of_kind)
+                    .cloned()
+                    .collect()
             }
         };
         for mut object in objects {

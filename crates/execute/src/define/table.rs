@@ -25,23 +25,7 @@ impl Definer<'_, '_> {
         if create.on_commit.is_some() && !is_temporary(schema_name(&create.name)) {
             fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
         }
-        let mut table = Table {
-            on_commit: create.on_commit.unwrap_or_default(),
-            oid: NEW_OID,
-            key_oid: NEW_OID,
-            triggers: Vec::new(),
-            generated: Vec::new(),
-            name: create.name.clone(),
-            tree: Table::NO_TREE,
-            columns: Vec::new(),
-            key: Vec::new(),
-            key_name: String::new(),
-            stored: Vec::new(),
-            indexes: Vec::new(),
-            checks: Vec::new(),
-            foreign_keys: Vec::new(),
-            grants: Grants::default(),
-        };
+        let mut table = Table::new(create.name.clone(), create.on_commit.unwrap_or_default());
         for position in 0..=create.columns.len() {
             for likeness in create.likenesses.iter().filter(|it| it.position == position) {
                 Box::pin(self.append_likeness(&mut table, likeness)).await?;
@@ -111,7 +95,7 @@ impl Definer<'_, '_> {
             bind_filling(self.catalog(), (plan, query), self.catalog().table(name)?.clone())?;
         frame.slots.resize(plan.slot_count.max(frame.slots.len()), Value::Null);
         self.executor.enter(&plan.uses, frame)?;
-        self.executor.work.subjects.clone_from(&plan.uses.tables);
+        self.executor.work.strategy.subjects.clone_from(&plan.uses.tables);
         let outcome =
             self.changer().modify_many(&plan, frame, &mut RowStore::default(), usize::MAX).await?;
         Ok(Outcome { verb: "SELECT", ..outcome })
@@ -271,7 +255,7 @@ impl Definer<'_, '_> {
             table.trees().try_for_each(|tree| self.executor.work.transaction.drop_tree(tree))?;
             self.put_empty(Table::clone(&table), Allowance::Reserve).await?;
             for sequence in self.sequences_of(&table.name, |_| restart_identity) {
-                self.executor.restart_sequence(&sequence, sequence.start).await?;
+                self.executor.drawing().restart_sequence(&sequence, sequence.start).await?;
             }
         }
         let mut changer = self.changer();
@@ -315,7 +299,7 @@ impl Definer<'_, '_> {
                 self.executor.notice(conclave_plan::protocol::Severity::Notice, notice)?;
                 names.push(referrer.child.name.clone());
             }
-            self.executor.lock_table(&table, LockMode::AccessExclusive).await?;
+            self.executor.locking().lock_table(&table, LockMode::AccessExclusive).await?;
             self.executor.await_access(&table).await?;
             self.changer().refuse_if_pending(&table)?;
             self.changer().refuse_if_unsettled(&table)?;

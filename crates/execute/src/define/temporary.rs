@@ -13,6 +13,8 @@ use conclave_value::Result;
 
 use super::Definer;
 use super::meanings::Fate;
+use super::types::contents_of;
+use crate::executor::temporary_schema_name;
 use crate::work::Work;
 
 fn created_name(statement: &mut Statement) -> Option<&mut String> {
@@ -44,10 +46,12 @@ pub(super) fn require_same_life(child: &str, parent: &str) -> Result<()> {
 impl Work {
     /// The session's tables that a commit must drop or empty.
     pub fn tables_ending_with_commit(&self) -> Vec<Arc<Table>> {
-        let Some(schema) = self.catalog.temporary_schema() else { return Vec::new() };
+        let Some(schema) = self.attempt.catalog.temporary_schema() else { return Vec::new() };
         // A change in bulk leaves no trace in `written`.
         let may_have_rows = |table: &Table| {
-            self.catalog.is_private || self.is_draft() || self.written.contains(&table.tree)
+            self.attempt.catalog.is_private
+                || self.is_draft()
+                || self.attempt.written.contains(&table.storage_id())
         };
         let ending = |object: &Object| match object {
             Object::Table(it) if it.on_commit != OnCommit::PreserveRows && may_have_rows(it) => {
@@ -55,7 +59,7 @@ impl Work {
             }
             _ => None,
         };
-        self.catalog.relations_from(&Schema::key(schema)).filter_map(ending).collect()
+        self.attempt.catalog.relations_from(&Schema::key(schema)).filter_map(ending).collect()
     }
 }
 
@@ -91,15 +95,15 @@ impl Definer<'_, '_> {
     }
 
     async fn create_temporary_schema(&mut self) -> Flow<()> {
-        let name = self.executor.temporary_schema_name()?;
+        let name = temporary_schema_name(self.executor.engine, self.executor.identity()?);
         let work = &mut *self.executor.work;
-        if work.catalog.temporary_schema().is_none() {
-            let lasting = work.lasting.as_ref().unwrap_or(&work.configuration);
-            let [current, lasting] =
-                [&work.configuration, lasting].map(|it| it.with_temporary_schema(Some(&name)));
+        if work.attempt.catalog.temporary_schema().is_none() {
+            let lasting = work.attempt.lasting.as_ref().unwrap_or(&work.attempt.configuration);
+            let [current, lasting] = [&work.attempt.configuration, lasting]
+                .map(|it| it.with_temporary_schema(Some(&name)));
             work.configure(Arc::new(current), Some(Arc::new(lasting)));
         }
-        if work.catalog.schema(&name).is_some() {
+        if work.attempt.catalog.schema(&name).is_some() {
             return Ok(());
         }
         let (name, host) = (name.to_string(), Some(self.executor.engine.database().me()));
@@ -114,7 +118,7 @@ impl Definer<'_, '_> {
             return Ok(());
         }
         self.executor.work.read_catalog(self.executor.engine).await?;
-        let contents = self.catalog().temporary_schema().map(|it| self.contents_of(it));
+        let contents = self.catalog().temporary_schema().map(|it| contents_of(self.catalog(), it));
         self.drop_with_dependents(&contents.unwrap_or_default()).await
     }
 
@@ -137,7 +141,7 @@ impl Definer<'_, '_> {
     }
 
     async fn drop_with_dependents(&mut self, objects: &[Object]) -> Flow<()> {
-        let before = self.executor.work.catalog.clone();
+        let before = self.executor.work.attempt.catalog.clone();
         for object in objects {
             self.executor.work.expect_writes();
             // A table takes its sequences along.

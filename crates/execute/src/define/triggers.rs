@@ -184,11 +184,11 @@ impl Definer<'_, '_> {
     ) -> Flow<()> {
         for name in names {
             for oid in deferrables_named(self.catalog(), name)? {
-                self.executor.work.deferred.set_mode(Some(oid), is_deferred);
+                self.executor.work.attempt.deferred.set_mode(Some(oid), is_deferred);
             }
         }
         if names.is_empty() {
-            self.executor.work.deferred.set_mode(None, is_deferred);
+            self.executor.work.attempt.deferred.set_mode(None, is_deferred);
         }
         self.changer().discharge_deferred(false).await
     }

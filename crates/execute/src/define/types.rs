@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::*;
+use conclave_plan::catalog::{Catalog, *};
 use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::TypeDefinition;
 use conclave_value::{Labeled, Shape, Type, UserType, Value};
 
-use super::Definer;
 use super::drop::{depended_on, refuse_to_drop};
+use super::{Definer, TypeDefiner};
 use crate::large::draft::Filler;
 
 /// Rows hold an enum's rank, so room is left between ranks for the labels that may be added.
@@ -23,13 +23,13 @@ fn labeled(number: i64, label: &str) -> Flow<Arc<Labeled>> {
     Ok(Arc::new(Labeled { number, label: label.into() }))
 }
 
-impl Definer<'_, '_> {
+impl TypeDefiner<'_, '_> {
     pub(super) async fn create_type(
         &mut self,
         name: &str,
         definition: &TypeDefinition,
     ) -> Flow<&'static str> {
-        if self.catalog().is_name_taken(name) {
+        if self.executor.catalog().is_name_taken(name) {
             fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         let (names, shape): (Vec<_>, _) = match definition {
@@ -42,9 +42,9 @@ impl Definer<'_, '_> {
                 (labels.iter().collect(), Shape::Enum(ranked.collect::<Flow<_>>()?))
             }
             TypeDefinition::Composite(fields) => {
-                let typed = fields
-                    .iter()
-                    .map(|(name, it)| Ok((name.as_str().into(), self.column_type(name, it)?)));
+                let typed = fields.iter().map(|(name, it)| {
+                    Ok((name.as_str().into(), Definer::new(self.executor).column_type(name, it)?))
+                });
                 (
                     fields.iter().map(|(name, _)| name).collect(),
                     Shape::Row(typed.collect::<Flow<_>>()?),
@@ -55,7 +55,7 @@ impl Definer<'_, '_> {
         if let Some(twice) = names.into_iter().find(|name| !seen.insert(*name)) {
             fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
         }
-        let defined = UserType::new(self.catalog().next_oid()? + 1, name, shape).intern();
+        let defined = UserType::new(self.executor.catalog().next_oid()? + 1, name, shape).intern();
         // Its text could bring in any value.
         if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
             unsupported!("a domain in a composite type");
@@ -65,7 +65,7 @@ impl Definer<'_, '_> {
 
     pub(super) async fn add_label(&mut self, add: &ast::AddLabel) -> Flow<()> {
         let ast::AddLabel { name, label, if_not_exists, beside } = add;
-        let (oid, mut labels) = match self.catalog().relation(name) {
+        let (oid, mut labels) = match self.executor.catalog().relation(name) {
             Ok(Object::Type(old)) if let Some(labels) = old.labels() => {
                 (old.oid(), labels.to_vec())
             }
@@ -73,7 +73,7 @@ impl Definer<'_, '_> {
             Err(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
         };
         if labels.iter().any(|it| it.label == **label) {
-            return self.excuse(
+            return Definer::new(self.executor).excuse(
                 error!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists"),
                 *if_not_exists,
             );
@@ -100,7 +100,7 @@ impl Definer<'_, '_> {
 
     pub(super) async fn rename_type(&mut self, old: Type, name: &str) -> Flow<()> {
         let (UserType { oid, name: from, shape, .. }, before) =
-            (old.user().expect("it is a user's"), self.executor.work.catalog.clone());
+            (old.user().expect("it is a user's"), self.executor.work.attempt.catalog.clone());
         if before.is_name_taken(name) {
             fail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
@@ -114,7 +114,7 @@ impl Definer<'_, '_> {
         let has_it = |text: &String| text.contains(&spell_fully(from));
         for object in before.objects().filter(|it| it.oid() + 1 != *oid) {
             // An earlier one may have changed it.
-            let Some(object) = self.catalog().object(&object.key()) else { continue };
+            let Some(object) = self.executor.catalog().object(&object.key()) else { continue };
             let (is_user, mut renewed) =
                 (object.prerequisites().contains(&&**from), object.retyped(new));
             let mut texts = renewed.texts_mut();
@@ -135,7 +135,7 @@ impl Definer<'_, '_> {
     /// Drops the routines and the columns that have the type of `gone`.
     pub(super) async fn drop_users_of_type(&mut self, gone: &Object, cascade: bool) -> Flow<()> {
         let is_it = |base: Type| base.user().is_some_and(|it| it.oid == gone.oid() + 1);
-        let users: Vec<_> = self.catalog().dependents(gone.name()).cloned().collect();
+        let users: Vec<_> = self.executor.catalog().dependents(gone.name()).cloned().collect();
         for user in users.iter().filter(|user| user.types().into_iter().any(is_it)) {
             match user {
                 _ if !cascade => return Err(depended_on(&gone.title(), &user.title()).into()),
@@ -144,18 +144,22 @@ impl Definer<'_, '_> {
                         table.live_columns().any(|it| is_it(it.1.declared.base))
                     };
                     while let Some(table) =
-                        self.catalog().table(&table.name).ok().filter(has_it).cloned()
+                        self.executor.catalog().table(&table.name).ok().filter(has_it).cloned()
                     {
                         let found = table.live_columns().find(|it| is_it(it.1.declared.base));
-                        Box::pin(self.drop_column(&table, found.expect("it has one").0, cascade))
-                            .await?;
+                        Box::pin(Definer::new(self.executor).drop_column(
+                            &table,
+                            found.expect("it has one").0,
+                            cascade,
+                        ))
+                        .await?;
                     }
                 }
-                _ if self.catalog().object(&user.key()).is_none() => {}
+                _ if self.executor.catalog().object(&user.key()).is_none() => {}
                 Object::Type(_) => self.drop_fields(user, gone).await?,
                 _ => {
-                    self.remove(user).await?;
-                    Box::pin(self.drop_dependents(user, cascade)).await?;
+                    Definer::new(self.executor).remove(user).await?;
+                    Box::pin(Definer::new(self.executor).drop_dependents(user, cascade)).await?;
                 }
             }
         }
@@ -164,12 +168,14 @@ impl Definer<'_, '_> {
 
     /// Takes the fields that have the type of `gone` out of a composite type, which keeps the others.
     async fn drop_fields(&mut self, composite: &Object, gone: &Object) -> Flow<()> {
-        let Object::Type(old) = self.catalog().relation(composite.name())? else { return Ok(()) };
+        let Object::Type(old) = self.executor.catalog().relation(composite.name())? else {
+            return Ok(());
+        };
         let mut fields = old.fields().unwrap_or_default().to_vec();
         fields.retain(|(_, it)| it.base.user().is_none_or(|it| it.oid != gone.oid() + 1));
         let new = UserType::new(old.oid(), composite.name(), Shape::Row(fields)).intern();
         // The rows first, while their tables still say how to read them.
-        for table in Vec::from_iter(self.catalog().tables().cloned()) {
+        for table in Vec::from_iter(self.executor.catalog().tables().cloned()) {
             Box::pin(self.drop_stored_fields(&table, new, gone)).await?;
         }
         self.executor.work.put_object(Object::Type(new)).await
@@ -208,38 +214,23 @@ impl Definer<'_, '_> {
             return Ok(());
         }
         self.executor.await_access(old).await?;
-        self.changer().refuse_if_pending(old)?;
+        Definer::new(self.executor).changer().refuse_if_pending(old)?;
         new.lay_out();
         let filler = Filler { values, slot_count: old.width(), calls_routines: false };
-        self.changer().rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler)).await
-    }
-
-    pub(super) fn contents_of(&self, schema: &str) -> Vec<Object> {
-        let is_inside = |object: &&Object| {
-            matches!(
-                object,
-                Object::Table(_)
-                    | Object::View(_)
-                    | Object::Sequence(_)
-                    | Object::Routine(_)
-                    | Object::Type(_)
-                    | Object::Domain(_)
-            ) && schema_name(object.name()) == schema
-        };
-        if !conclave_plan::catalog::is_temporary(schema) {
-            self.catalog().note_all_absent();
-        }
-        self.catalog().objects().filter(is_inside).cloned().collect()
+        Definer::new(self.executor)
+            .changer()
+            .rebuild(old, new, &Vec::from_iter(old.paths()), Some(filler))
+            .await
     }
 
     /// `public` is never gone, so creating it is allowed while it is empty.
     pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Flow<()> {
         if name.starts_with("pg_") || matches!(name, "information_schema" | "conclave") {
             fail!(RESERVED_NAME, "unacceptable schema name \"{name}\"");
-        } else if name == PUBLIC && self.contents_of(name).is_empty() {
+        } else if name == PUBLIC && contents_of(self.executor.catalog(), name).is_empty() {
             return Ok(());
-        } else if name == PUBLIC || self.catalog().schema(name).is_some() {
-            return self.excuse(
+        } else if name == PUBLIC || self.executor.catalog().schema(name).is_some() {
+            return Definer::new(self.executor).excuse(
                 error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
                 if_not_exists,
             );
@@ -262,4 +253,22 @@ fn with_version(base: Type, new: Type) -> Type {
     let mut fields = fields.to_vec();
     fields.iter_mut().for_each(|(_, it)| it.base = with_version(it.base, new));
     UserType::new(user.oid, &user.name, Shape::Row(fields)).intern()
+}
+
+pub(super) fn contents_of(catalog: &Catalog, schema: &str) -> Vec<Object> {
+    let is_inside = |object: &&Object| {
+        matches!(
+            object,
+            Object::Table(_)
+                | Object::View(_)
+                | Object::Sequence(_)
+                | Object::Routine(_)
+                | Object::Type(_)
+                | Object::Domain(_)
+        ) && schema_name(object.name()) == schema
+    };
+    if !conclave_plan::catalog::is_temporary(schema) {
+        catalog.note_all_absent();
+    }
+    catalog.objects().filter(is_inside).cloned().collect()
 }

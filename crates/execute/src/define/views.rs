@@ -1,27 +1,13 @@
 //! Keeps a view's answer when the columns of what it reads change, by saying more in its text.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use conclave_plan::bind::{Item, Origin, Trace, bind_stored_view, trace_view};
+use conclave_plan::bind::{Item, Origin, Trace, trace_view};
 use conclave_plan::catalog::{Catalog, Object, View};
-use conclave_plan::stop::Flow;
 use conclave_syntax::{Referent, quote_identifier as quote};
-use conclave_value::Context;
-
-use super::Definer;
 
 /// Text for the stars or the aliases at these positions.
 type Replacements = BTreeMap<u32, String>;
-
-impl Definer<'_, '_> {
-    /// `context` is that in which its text was written.
-    pub(super) async fn put_view(&mut self, mut view: View, context: &Context) -> Flow<()> {
-        let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
-        view.uses = bound.map(|()| basis.names().cloned().collect())?;
-        self.executor.work.put_object(Object::View(Arc::new(view))).await
-    }
-}
 
 /// The view, with a text that means in `after` what its own meant in `before`. The least is tried first:
 /// stars are written out, and then its tables' columns are given the names that it knew them by.

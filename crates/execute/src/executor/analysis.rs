@@ -7,8 +7,6 @@ use conclave_plan::plan::{Actuals, Node, Plan, address};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
 
-use super::Executor;
-
 #[derive(Default)]
 pub struct Analysis {
     actuals: Mutex<Actuals>,
@@ -54,15 +52,18 @@ impl Analysis {
     }
 }
 
-impl Executor<'_> {
+/// Empty unless the statement is being analyzed.
+#[derive(Default)]
+pub(crate) struct Counting(pub Option<Box<Counts>>);
+
+impl Counting {
     /// Counts for this analysis from now on, or for none.
     pub fn analyze(&mut self, analysis: Option<Arc<Analysis>>) {
-        self.counts =
-            analysis.map(|analysis| Box::new(Counts { analysis, rows: HashMap::default() }));
+        self.0 = analysis.map(|analysis| Box::new(Counts { analysis, rows: HashMap::default() }));
     }
 
     pub(crate) fn analysis(&self) -> Option<Arc<Analysis>> {
-        self.counts.as_ref().map(|counts| counts.analysis.clone())
+        self.0.as_ref().map(|counts| counts.analysis.clone())
     }
 
     pub(crate) fn note_plan(&self, node: &Node, plan: &Arc<Node>) {

@@ -35,7 +35,10 @@ pub enum Principal {
 impl Work {
     /// For an error that ends the transaction, and so is not among its answers.
     pub fn redacted(&self, mut error: SqlError) -> SqlError {
-        self.catalog.rights_of(self.configuration.role.as_ref()).redact(&self.catalog, &mut error);
+        self.attempt
+            .catalog
+            .rights_of(self.attempt.configuration.role.as_ref())
+            .redact(&self.attempt.catalog, &mut error);
         error
     }
 }
@@ -44,22 +47,23 @@ impl Executor<'_> {
     /// Gives what follows the rights of the session's role. The catalog must have been read.
     pub fn act_for_session(&mut self) -> Flow<()> {
         self.authority = Authority { principal: Principal::Session, present: None };
-        Ok(self.rights().require_existence(self.work.configuration.role.as_ref())?)
+        Ok(self.rights().require_existence(self.work.attempt.configuration.role.as_ref())?)
     }
 
     /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`.
     pub async fn heed_revocations(&mut self) -> Flow<()> {
         let work = &*self.work;
-        if work.statement <= 1
-            || work.configuration.role.is_none()
+        if work.attempt.statement <= 1
+            || work.attempt.configuration.role.is_none()
             || !work.transaction.is_on_snapshot()
             // The administrator may have made the role, or its grants, in this very transaction.
-            || (work.catalog.is_private && self.identity()?.user.is_administrator)
+            || (work.attempt.catalog.is_private && self.identity()?.user.is_administrator)
         {
             return Ok(());
         }
         let present = Box::pin(self.engine.current_catalog()).await?;
-        self.rights_in(&present).require_existence(self.work.configuration.role.as_ref())?;
+        self.rights_in(&present)
+            .require_existence(self.work.attempt.configuration.role.as_ref())?;
         self.authority.present = Some(present);
         Ok(())
     }
@@ -71,7 +75,7 @@ impl Executor<'_> {
     fn rights_in<'c>(&self, catalog: &'c Catalog) -> Rights<'c> {
         match &self.authority.principal {
             Principal::Nobody => Rights::None,
-            Principal::Session => catalog.rights_of(self.work.configuration.role.as_ref()),
+            Principal::Session => catalog.rights_of(self.work.attempt.configuration.role.as_ref()),
             Principal::Owner(owner) => catalog.rights_of_owner(owner.as_deref()),
         }
     }
@@ -98,7 +102,8 @@ impl Executor<'_> {
 
     pub fn authorize_all(&self, uses: &Uses) -> Flow<()> {
         if self.rights().are_limited() || self.authority.present.is_some() {
-            uses.needs
+            uses.rights
+                .needs
                 .iter()
                 .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
         }
@@ -107,9 +112,9 @@ impl Executor<'_> {
                 let object = present.owner_of(object.oid()).unwrap_or(object);
                 !present.rights_of_owner(Some(owner)).cover(object, *privilege)
             };
-            uses.lent.iter().find(is_revoked).map(|(_, (object, _))| object)
+            uses.rights.lent.iter().find(is_revoked).map(|(_, (object, _))| object)
         });
-        let forbidden = uses.forbidden.as_ref().or(revoked);
+        let forbidden = uses.rights.forbidden.as_ref().or(revoked);
         forbidden.map_or(Ok(()), |object| Err(permission_denied(object).into()))
     }
 

@@ -13,6 +13,7 @@ use conclave_value::{Result, Value, fuel};
 
 use super::{Executor, Frame, Principal, RowStore};
 use crate::activity::{Pid, Signal};
+use crate::replay::signal::signal;
 use crate::sequence::Naming;
 use crate::{activity, query};
 
@@ -38,7 +39,8 @@ impl Executor<'_> {
             }
             Task::Identity => {
                 let name = self.value(&operands[0], frame).await?;
-                self.next_value(name.as_str().unwrap_or_default(), Naming::Identity)
+                self.drawing()
+                    .next_value(name.as_str().unwrap_or_default(), Naming::Identity)
                     .await
                     .map(Value::Int)
             }
@@ -48,7 +50,7 @@ impl Executor<'_> {
             }
             Task::LockRow(lock) => {
                 let row = self.values(operands, frame).await?;
-                Box::pin(self.lock_row(lock, &row, frame)).await.map(Value::Bool)
+                Box::pin(self.locking().lock_row(lock, &row, frame)).await.map(Value::Bool)
             }
             Task::Size(size) => {
                 let arguments = self.values(operands, frame).await?;
@@ -84,27 +86,27 @@ impl Executor<'_> {
         if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue) {
             self.authorize_naming(&self.catalog().resolve(&parse_name(text(0))))?;
         }
-        self.work.effects.waits +=
+        self.work.attempt.effects.waits +=
             usize::from(matches!(builtin, Builtin::Sleep | Builtin::Lock(_)));
         let pid = || Pid(arguments[0].as_int().unwrap_or_default() as i32);
         Ok(match builtin {
             Builtin::Random if self.engine.runtime().planted(Bug::MistypedValue) => Value::Int(1),
             Builtin::Random => Value::Float((self.random() >> 11) as f64 / (1u64 << 53) as f64),
-            Builtin::RandomUuid => {
-                let mut bytes =
-                    (u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes();
-                (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
-                Value::Uuid(bytes)
-            }
-            Builtin::Clock => Value::TimestampTz(self.read_clock().await?),
+            Builtin::RandomUuid => self.random_uuid(),
+            Builtin::Clock => Value::TimestampTz(self.drawing().read_clock().await?),
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
-            Builtin::NextValue => Value::Int(self.next_value(text(0), Naming::Call).await?),
-            Builtin::StoredNextValue => Value::Int(self.next_value(text(0), Naming::Stored).await?),
-            Builtin::CurrentValue => Value::Int(self.current_value(Some(text(0)))?),
-            Builtin::LastValue => Value::Int(self.current_value(None)?),
+            Builtin::NextValue => {
+                Value::Int(self.drawing().next_value(text(0), Naming::Call).await?)
+            }
+            Builtin::StoredNextValue => {
+                Value::Int(self.drawing().next_value(text(0), Naming::Stored).await?)
+            }
+            Builtin::CurrentValue => Value::Int(self.drawing().current_value(Some(text(0)))?),
+            Builtin::LastValue => Value::Int(self.drawing().current_value(None)?),
             Builtin::SequencePlace => {
-                let sequence = self.sequence(text(0), &[Privilege::Usage, Privilege::Select])?;
-                let place = Box::pin(self.place_of(&sequence)).await?;
+                let sequence =
+                    self.drawing().sequence(text(0), &[Privilege::Usage, Privilege::Select])?;
+                let place = Box::pin(self.drawing().place_of(&sequence)).await?;
                 if place.is_called { Value::Int(place.last) } else { Value::Null }
             }
             Builtin::SetValue => {
@@ -112,7 +114,7 @@ impl Executor<'_> {
                     arguments[1].as_int().unwrap_or(0),
                     arguments.get(2).is_none_or(Value::is_true),
                 );
-                Value::Int(Box::pin(self.set_value(text(0), value, is_called)).await?)
+                Value::Int(Box::pin(self.drawing().set_value(text(0), value, is_called)).await?)
             }
             Builtin::CurrentSetting | Builtin::SetSetting => {
                 self.identity()?;
@@ -123,21 +125,29 @@ impl Executor<'_> {
                         arguments[2].is_true(),
                     )?;
                 }
-                match self.work.configuration.show(&text(0).to_lowercase()) {
+                match self.work.attempt.configuration.show(&text(0).to_lowercase()) {
                     Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
                     shown => Value::text(shown?.1),
                 }
             }
             Builtin::CurrentUser => self.current_user()?,
-            Builtin::Lock(request) => Box::pin(self.advisory_lock(request, arguments)).await?,
+            Builtin::Lock(request) => {
+                Box::pin(self.locking().advisory_lock(request, arguments)).await?
+            }
             Builtin::BlockingPids => Box::pin(activity::blocking_pids(self, pid())).await?,
-            Builtin::CancelBackend => Box::pin(self.signal(pid(), Signal::Cancel)).await?,
-            Builtin::TerminateBackend => Box::pin(self.signal(pid(), Signal::Terminate)).await?,
+            Builtin::CancelBackend => Box::pin(signal(self, pid(), Signal::Cancel)).await?,
+            Builtin::TerminateBackend => Box::pin(signal(self, pid(), Signal::Terminate)).await?,
         })
     }
 
+    fn random_uuid(&mut self) -> Value {
+        let mut bytes = (u128::from(self.random()) << 64 | u128::from(self.random())).to_be_bytes();
+        (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+        Value::Uuid(bytes)
+    }
+
     fn current_user(&self) -> Flow<Value> {
-        Ok(match (&self.authority.principal, &self.work.configuration.role) {
+        Ok(match (&self.authority.principal, &self.work.attempt.configuration.role) {
             (Principal::Owner(Some(owner)), _) => Value::text(&**owner),
             (Principal::Owner(None), Some(_)) => {
                 Value::text(self.engine.settings().administrator.as_str())
@@ -149,7 +159,7 @@ impl Executor<'_> {
 
     async fn sleep_for(&mut self, seconds: &Value) -> Flow<Value> {
         if let (Value::Float(seconds), false) = (seconds, self.work.answers.is_replaying()) {
-            self.make_locks_real().await?;
+            self.locking().make_locks_real().await?;
             // No page is kept from others meanwhile.
             self.work.transaction.confirm_midway().await?;
             let span = Duration::try_from_secs_f64(seconds.min(1e9)).unwrap_or_default();
@@ -167,8 +177,8 @@ impl Executor<'_> {
         if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
             fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");
         }
-        fuel::note(self.work.configuration.memory_bytes());
-        let catalog = self.work.has_read().then(|| self.work.catalog.clone());
+        fuel::note(self.work.attempt.configuration.memory_bytes());
+        let catalog = self.work.has_read().then(|| self.work.attempt.catalog.clone());
         let changed = |before: &Configuration| -> Result<_> {
             let mut after = before.clone();
             match value {
@@ -181,8 +191,10 @@ impl Executor<'_> {
             Ok(Arc::new(after))
         };
         let work = &mut *self.work;
-        let (current, before) =
-            (&work.configuration, work.lasting.as_ref().unwrap_or(&work.configuration));
+        let (current, before) = (
+            &work.attempt.configuration,
+            work.attempt.lasting.as_ref().unwrap_or(&work.attempt.configuration),
+        );
         let (current, lasting) = match name {
             // The one is for this transaction only, and the other for those after it.
             "default_transaction_read_only" => {

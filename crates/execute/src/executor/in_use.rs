@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, Weak};
 
-use conclave_plan::catalog::{Object, Oid, Table};
+use conclave_plan::catalog::{Catalog, Object, Oid, Table};
 use conclave_plan::plan::Uses;
 use conclave_plan::stop::{Flow, fail};
 use smallvec::SmallVec;
 
-use super::{Duty, Executor};
+use super::Duty;
 
 #[derive(Default)]
 pub struct TablesInUse {
@@ -44,25 +44,23 @@ impl TablesInUse {
         }
         Ok(())
     }
-}
-
-impl Executor<'_> {
-    /// Whether a loop, or a stable routine of its query, may yet read the table as of its start.
-    pub(crate) fn is_looped_over(&self, table: &Table) -> bool {
-        self.in_use.looped.iter().filter_map(Weak::upgrade).any(|uses| {
-            uses.tables.iter().any(|it| it.oid == table.oid)
-                || self.may_use(&self.stable_routines(&uses), table)
-        })
-    }
 
     /// Returns the mark for [`TablesInUse::end_firing`], which must follow whatever comes of the duties.
-    pub(crate) fn begin_firing<'d>(&mut self, duties: impl IntoIterator<Item = &'d Duty>) -> usize {
-        let (firing, mut last) = (&mut self.in_use.firing, None);
+    pub(crate) fn begin_firing<'d>(
+        &mut self,
+        catalog: &Catalog,
+        duties: impl IntoIterator<Item = &'d Duty>,
+    ) -> usize {
+        let (firing, mut last) = (&mut self.firing, None);
         let mark = firing.len();
         for duty in duties.into_iter().filter(|duty| last.replace(duty.oid) != Some(duty.oid)) {
-            let table = self.work.catalog.owner_of(duty.oid).map(Object::oid);
+            let table = catalog.owner_of(duty.oid).map(Object::oid);
             firing.extend(table.filter(|it| !firing.contains(it)));
         }
         mark
+    }
+
+    pub(super) fn loops(&self) -> impl Iterator<Item = Arc<Uses>> {
+        self.looped.iter().filter_map(Weak::upgrade)
     }
 }

@@ -10,12 +10,13 @@ use conclave_plan::catalog::{Catalog, RoutineId};
 use conclave_plan::plan::Expression;
 use conclave_plan::plan::effort::COMPILING_FUEL;
 use conclave_plan::routine::Program;
-use conclave_plan::stop::{Flow, Stop, error, not_serving};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, not_serving};
 use conclave_runtime::{Instant, Runtime};
 use conclave_value::{Value, fuel};
 use futures::FutureExt;
 
-use super::{EFFORT_PER_PAUSE, Executor, timed_out};
+use super::pacing::EFFORT_PER_PAUSE;
+use super::{Executor, timed_out};
 use crate::{Canceller, Engine, Identity};
 
 /// Some seconds of work. A role's place at the gate and a worker's thread are wanted by others.
@@ -40,7 +41,7 @@ pub enum Interrupts<'a> {
 impl<'a> Executor<'a> {
     #[inline]
     pub fn interrupts(&self) -> Interrupts<'a> {
-        match (&self.origin, self.query) {
+        match (&self.origin, self.employer.map(|it| &it.query)) {
             (Some(origin), _) => Interrupts::Session {
                 identity: origin.identity,
                 engine: self.engine,
@@ -55,15 +56,18 @@ impl<'a> Executor<'a> {
     #[inline]
     pub async fn give_way_between_steps(&mut self) -> Flow<()> {
         const STEP_FUEL: usize = 256;
-        self.effort_since_pause += fuel::take() + STEP_FUEL;
-        if self.effort_since_pause <= EFFORT_PER_PAUSE {
+        self.pacing.effort_since_pause += fuel::take() + STEP_FUEL;
+        if self.pacing.effort_since_pause <= EFFORT_PER_PAUSE {
             return Ok(());
         }
-        self.effort_since_pause = 0;
+        self.pacing.effort_since_pause = 0;
         let identity = self.identity()?;
         identity.deadline.lift();
         self.engine.runtime().yield_now().await;
-        identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Interrupted(reason)))
+        identity
+            .canceller
+            .reason()
+            .map_or(Ok(()), |reason| Err(Stop::Abort(Abort::Interrupted(reason))))
     }
 
     /// A routine's program, which may have to be compiled.
@@ -72,7 +76,9 @@ impl<'a> Executor<'a> {
         let find = || catalog.program(id);
         Ok(match self.interrupts() {
             // A hub that gave up as early as for other work would never get to run a long routine.
-            Interrupts::Nothing => fuel::within(COMPILING_FUEL, find).ok_or(Stop::Declined)?,
+            Interrupts::Nothing => {
+                fuel::within(COMPILING_FUEL, find).ok_or(Stop::Retry(Retry::Declined))?
+            }
             interrupts => interrupts.run(find)?,
         }?)
     }
@@ -84,9 +90,9 @@ impl<'a> Executor<'a> {
             return Ok(copy);
         }
         let made = self.interrupts().run(|| conversion.evaluate(row, &self.work.context))?;
-        self.effort_since_pause += fuel::take();
-        if self.effort_since_pause > EFFORT_PER_PAUSE {
-            self.note_copied(self.effort_since_pause);
+        self.pacing.effort_since_pause += fuel::take();
+        if self.pacing.effort_since_pause > EFFORT_PER_PAUSE {
+            self.note_copied(self.pacing.effort_since_pause);
             self.interrupts().check()?;
         }
         Ok(made?)
@@ -150,16 +156,21 @@ impl Interrupts<'_> {
             Self::Session { identity, engine, deadline } => {
                 let runtime = engine.runtime();
                 let timeout = || deadline.filter(|&at| runtime.now() >= at).map(|_| timed_out());
-                identity.canceller.reason().or_else(timeout).map(Stop::Interrupted)
+                identity
+                    .canceller
+                    .reason()
+                    .or_else(timeout)
+                    .map(|error| Stop::Abort(Abort::Interrupted(error)))
             }
             Self::Unserved(canceller, deadline) => {
                 let is_late = deadline.is_some_and(|(clock, at)| clock.now() >= at);
-                (is_late || canceller.reason().is_some()).then(|| Stop::Interrupted(not_serving()))
+                (is_late || canceller.reason().is_some())
+                    .then(|| Stop::Abort(Abort::Interrupted(not_serving())))
             }
             Self::Worker(query) => {
-                (query.strong_count() == 0).then(|| Stop::Interrupted(timed_out()))
+                (query.strong_count() == 0).then(|| Stop::Abort(Abort::Interrupted(timed_out())))
             }
-            Self::Nothing => Some(Stop::Declined),
+            Self::Nothing => Some(Stop::Retry(Retry::Declined)),
         }
     }
 

@@ -8,15 +8,20 @@ use conclave_plan::routine::Program;
 
 use super::Executor;
 
-impl Executor<'_> {
+#[derive(Clone, Copy)]
+pub struct Reach<'e, 'a> {
+    pub(super) executor: &'e Executor<'a>,
+}
+
+impl Reach<'_, '_> {
     /// Whether any of these routines, or any that they call, may change something.
     pub fn may_write(&self, routines: &[RoutineId]) -> bool {
-        self.may_reach(self.catalog(), routines, &|program, _| program.writes)
+        self.may_reach(self.executor.catalog(), routines, &|program, _| program.writes)
     }
 
     /// Whether a call of one of the routines may see how far a change of the table has come.
     pub(crate) fn may_watch(&self, routines: &[RoutineId], table: &Table) -> bool {
-        self.may_reach(self.catalog(), routines, &|program, catalog| {
+        self.may_reach(self.executor.catalog(), routines, &|program, catalog| {
             program.is_volatile()
                 && (program.may_use(table)
                     || self.may_reach(catalog, &program.callees, &|next, _| next.may_use(table)))
@@ -25,14 +30,14 @@ impl Executor<'_> {
 
     /// Whether it may matter in which order the routines are called, and their statement's other functions.
     pub(crate) fn may_mind_order(&self, routines: &[RoutineId]) -> bool {
-        self.may_reach(self.catalog(), routines, &|it, _| {
+        self.may_reach(self.executor.catalog(), routines, &|it, _| {
             it.writes || it.is_dynamic || it.minds_order
         })
     }
 
     /// The same, but for which call gets which value of a sequence.
     pub(crate) fn may_heed_others(&self, routines: &[RoutineId]) -> bool {
-        self.may_reach(self.catalog(), routines, &|it, _| {
+        self.may_reach(self.executor.catalog(), routines, &|it, _| {
             it.writes || it.is_dynamic || it.heeds_others
         })
     }
@@ -41,7 +46,9 @@ impl Executor<'_> {
     pub fn may_read_ahead(&self, plan: &Plan) -> bool {
         matches!(&plan.body, Body::Query(query) if query.is_steady())
             && !plan.uses.reads_session
-            && !self.may_reach(self.catalog(), &plan.uses.routines, &|it, _| it.involves_session)
+            && !self.may_reach(self.executor.catalog(), &plan.uses.routines, &|it, _| {
+                it.involves_session
+            })
     }
 
     /// Whether a routine's loop could tell that its query has been run to its end before the first turn.
@@ -53,13 +60,13 @@ impl Executor<'_> {
             it.writes || it.is_dynamic || it.involves_session || !it.tables.is_empty()
         };
         let calls_volatile =
-            || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.is_volatile());
+            || self.may_reach(self.executor.catalog(), &uses.routines, &|it, _| it.is_volatile());
         let reads_clock = || {
             uses.reads_clock
-                || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.reads_clock)
+                || self.may_reach(self.executor.catalog(), &uses.routines, &|it, _| it.reads_clock)
         };
         (uses.minds_order() || reads_clock() || self.may_be_reconfigured(uses, routine)
-            || (calls_volatile() && self.may_reach(self.catalog(), &uses.routines, &is_sensitive)))
+            || (calls_volatile() && self.may_reach(self.executor.catalog(), &uses.routines, &is_sensitive)))
             // Otherwise its locks could not tell which rows the loop has changed.
             && (uses.skips_changed || !uses.locks_rows)
     }
@@ -68,13 +75,15 @@ impl Executor<'_> {
     pub fn may_reconfigure(&self, uses: &Uses) -> bool {
         uses.acts
             || uses.tables.iter().any(|it| it.has_enabled_triggers())
-            || self.may_reach(self.catalog(), &uses.routines, &|it, _| it.acts || it.is_dynamic)
+            || self.may_reach(self.executor.catalog(), &uses.routines, &|it, _| {
+                it.acts || it.is_dynamic
+            })
     }
 
     /// Whether a query, or one of its routines, may read a setting that `routine` may set.
     fn may_be_reconfigured(&self, query: &Uses, routine: &Program) -> bool {
         let reaches = |routines, test: fn(&Program) -> bool| {
-            self.may_reach(self.catalog(), routines, &|it, _| test(it))
+            self.may_reach(self.executor.catalog(), routines, &|it, _| test(it))
         };
         let may_set = || routine.acts || reaches(&routine.callees, |it| it.acts);
         if query.reads_session || reaches(&query.routines, |it| it.involves_session) {
@@ -90,17 +99,19 @@ impl Executor<'_> {
 
     /// Those that read as of the start of their statement.
     pub(crate) fn stable_routines(&self, uses: &Uses) -> Vec<RoutineId> {
-        let is_volatile = |id| self.program_in(self.catalog(), id).is_ok_and(|it| it.is_volatile());
+        let is_volatile = |id| {
+            self.executor.program_in(self.executor.catalog(), id).is_ok_and(|it| it.is_volatile())
+        };
         uses.routines.iter().copied().filter(|&id| !is_volatile(id)).collect()
     }
 
     pub(crate) fn may_use(&self, routines: &[RoutineId], table: &Table) -> bool {
-        self.may_reach(self.catalog(), routines, &|program, _| program.may_use(table))
+        self.may_reach(self.executor.catalog(), routines, &|program, _| program.may_use(table))
     }
 
     /// Whether one of the routines may use a table that was not the same in an `earlier` catalog.
     pub(crate) fn may_use_changes(&self, routines: &[RoutineId], earlier: &Catalog) -> bool {
-        self.may_reach(self.catalog(), routines, &|program, _| {
+        self.may_reach(self.executor.catalog(), routines, &|program, _| {
             program.is_dynamic || !program.tables.iter().all(|table| earlier.has_table(table))
         })
     }
@@ -112,13 +123,13 @@ impl Executor<'_> {
         routines: &[RoutineId],
         is_sought: &dyn Fn(&Program, &Catalog) -> bool,
     ) -> bool {
-        let administrator = &self.engine.settings().administrator;
+        let administrator = &self.executor.engine.settings().administrator;
         let mut reached = Vec::from_iter(routines.iter().map(|&id| (id, None::<Arc<Catalog>>)));
         let mut next = 0;
         while let Some((id, view)) = reached.get(next).cloned() {
             next += 1;
             let catalog = view.as_deref().unwrap_or(start);
-            let Ok(program) = self.program_in(catalog, id) else { return true };
+            let Ok(program) = self.executor.program_in(catalog, id) else { return true };
             let view = program.view_for_callees(catalog).map(Arc::new).or(view);
             let catalog = view.as_deref().unwrap_or(start);
             if program.depends_on_user(catalog, administrator) || is_sought(&program, catalog) {
@@ -134,5 +145,13 @@ impl Executor<'_> {
             }
         }
         false
+    }
+
+    /// Whether a loop, or a stable routine of its query, may yet read the table as of its start.
+    pub(crate) fn is_looped_over(&self, table: &Table) -> bool {
+        self.executor.in_use.loops().any(|uses| {
+            uses.tables.iter().any(|it| it.oid == table.oid)
+                || self.may_use(&self.stable_routines(&uses), table)
+        })
     }
 }

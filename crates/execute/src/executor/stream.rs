@@ -7,7 +7,7 @@ use conclave_plan::catalog::{Catalog, Table};
 use conclave_plan::memory::{GRAIN, Reservation};
 use conclave_plan::plan::{Plan, Uses};
 use conclave_plan::protocol::{Client, Disconnected, Formats, Outcome};
-use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, fail, unsupported};
 use conclave_profile::Wait;
 use conclave_value::{Context, SqlError};
 use futures::future::BoxFuture;
@@ -90,7 +90,7 @@ impl Executor<'_> {
             return Ok(());
         }
         if !uses.tables.iter().all(|table| catalog.has_table(table))
-            || self.may_use_changes(&self.stable_routines(uses), earlier)
+            || self.reach().may_use_changes(&self.reach().stable_routines(uses), earlier)
         {
             self.check_interrupts()?;
             unsupported!(
@@ -130,8 +130,8 @@ impl FinishedPortals {
 impl Work {
     /// Lets the held answers leave. If the transaction is lost later, its cursors stay where these leave them.
     pub fn deliver(&mut self, client: &mut dyn Client, goes_on: bool) {
-        self.answers.deliver(client, &self.configuration, goes_on);
-        self.tape.cursors.clone_from(&self.held_cursors);
+        self.answers.deliver(client, &self.attempt.configuration, goes_on);
+        self.tape.cursors.clone_from(&self.attempt.held_cursors);
     }
 }
 
@@ -139,9 +139,9 @@ impl Executor<'_> {
     /// A client may send any number of steps, and even those without rows have answers.
     #[inline]
     pub async fn make_room_for_step(&mut self) -> Flow<()> {
-        if self.work.statement == u32::MAX {
+        if self.work.attempt.statement == u32::MAX {
             let error = error!(PROGRAM_LIMIT_EXCEEDED, "the transaction has too many statements");
-            return Err(Stop::Lost(error));
+            return Err(Stop::Abort(Abort::Lost(error)));
         }
         self.relieve(false).await
     }
@@ -169,54 +169,64 @@ impl Executor<'_> {
     /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
     pub fn move_to_snapshot(&mut self) -> Flow<()> {
         let work = &mut *self.work;
-        if work.expects_writes || work.wants_snapshot || work.transaction.is_on_snapshot() {
+        if work.strategy.expects_writes
+            || work.strategy.wants_snapshot
+            || work.transaction.is_on_snapshot()
+        {
             return Ok(());
         }
-        work.wants_snapshot = true;
-        Err(Stop::Conflict)
+        work.strategy.wants_snapshot = true;
+        Err(Stop::Retry(Retry::Conflict))
     }
 
     /// Must follow each step. One that has become read-only between two answers must meet no conflict later.
     pub fn follow_mode(&mut self) -> Flow<()> {
         let work = &mut *self.work;
-        let is_report =
-            work.configuration.is_read_only && work.is_interactive && !work.expects_writes;
+        let is_report = work.attempt.configuration.is_read_only
+            && work.request.is_interactive
+            && !work.strategy.expects_writes;
         if !is_report || work.transaction.is_on_snapshot() || self.origin.is_none() {
             return Ok(());
         }
-        work.wants_snapshot = true;
-        if work.has_read() && work.is_replayable { Err(Stop::Again) } else { Ok(()) }
+        work.strategy.wants_snapshot = true;
+        if work.has_read() && work.strategy.is_replayable {
+            Err(Stop::Retry(Retry::Again))
+        } else {
+            Ok(())
+        }
     }
 
     /// Has a transaction that takes a lock read the latest rows, unless it has asked for one snapshot.
     pub(crate) fn leave_snapshot(&mut self) -> Flow<()> {
         let work = &mut *self.work;
-        if work.configuration.is_read_only || work.is_draft() || !work.transaction.is_on_snapshot()
+        if work.attempt.configuration.is_read_only
+            || work.is_draft()
+            || !work.transaction.is_on_snapshot()
         {
             return Ok(());
         }
         work.expect_writes();
-        Err(Stop::Conflict)
+        Err(Stop::Retry(Retry::Conflict))
     }
 
     /// Sends the answers so far, in the middle of a statement.
     pub(crate) async fn pass_on(&mut self) -> Flow<()> {
-        self.require_locks()?;
-        self.make_locks_real().await?;
-        if self.has_unsettled_absences() {
-            Box::pin(self.settle_absences()).await?;
+        self.locking().require_locks()?;
+        self.locking().make_locks_real().await?;
+        if self.holding().has_unsettled_absences() {
+            Box::pin(self.holding().settle_absences()).await?;
         }
-        let origin = self.origin.as_mut().ok_or(Stop::Declined)?;
+        let origin = self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());
-        let released = origin.identity.locks.settle(&self.work.effects.locks);
+        let released = origin.identity.locks.settle(&self.work.attempt.effects.locks);
         let (released, limit) =
             (released.and(self.work.locks.take_releases()), self.engine.settings().request_limit);
         if self.engine.runtime().timeout(limit, released.done()).await.is_err() {
-            return Err(Stop::Lost(release_is_blocked()));
+            return Err(Stop::Abort(Abort::Lost(release_is_blocked())));
         }
         self.work.deliver(origin.client, true);
-        self.work.answered_steps = self.work.step;
+        self.work.request.answered_steps = self.work.attempt.step;
         self.await_client(|client| client.flush()).await?;
         self.check_interrupts()
     }
@@ -242,12 +252,13 @@ impl Executor<'_> {
             }
             self.pause().await?;
             let silence = engine.runtime().now().duration_since(started);
-            if self.work.tape.has_holds() && silence > engine.settings().holder_silence_limit {
+            if self.work.tape.has_holds() && silence > engine.settings().holds.holder_silence_limit
+            {
                 let error = error!(
                     QUERY_CANCELED,
                     "canceling statement: the client is silent, and writers are kept out of a table"
                 );
-                return Err(Stop::Lost(error));
+                return Err(Stop::Abort(Abort::Lost(error)));
             }
         }
     }

@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Schema, TEMPORARY_PREFIX};
-use conclave_plan::stop::Flow;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Executor;
-use crate::Engine;
+use crate::{Engine, Identity};
 
 /// The names of the temporary schemas that this incarnation's sessions have, or may have.
 #[derive(Default)]
@@ -31,24 +29,22 @@ impl Drop for Tenancy {
     }
 }
 
-impl Executor<'_> {
-    /// The name is the session's before any schema can have it, and is never given to another.
-    pub(crate) fn temporary_schema_name(&self) -> Flow<Arc<str>> {
-        let mut own = self.identity()?.tenancy.lock();
-        let tenancy = own.get_or_insert_with(|| {
-            let all = self.engine.tenancies().clone();
-            let name = Arc::from(format!("{TEMPORARY_PREFIX}{}", self.engine.runtime().random()));
-            all.names.lock().insert(Arc::clone(&name));
-            Tenancy { all, name }
-        });
-        Ok(tenancy.name.clone())
-    }
-}
-
 /// Whether it is a temporary one whose session is known to be over.
 pub fn is_abandoned(schema: &Schema, engine: &Engine) -> bool {
     schema.host.is_some_and(|host| match host == engine.database().me() {
         true => !engine.tenancies().names.lock().contains(&*schema.name),
         false => engine.database().has_evicted(host),
     })
+}
+
+/// The name is the session's before any schema can have it, and is never given to another.
+pub(crate) fn temporary_schema_name(engine: &Engine, identity: &Identity) -> Arc<str> {
+    let mut own = identity.tenancy.lock();
+    let tenancy = own.get_or_insert_with(|| {
+        let all = engine.tenancies().clone();
+        let name = Arc::from(format!("{TEMPORARY_PREFIX}{}", engine.runtime().random()));
+        all.names.lock().insert(Arc::clone(&name));
+        Tenancy { all, name }
+    });
+    tenancy.name.clone()
 }

@@ -13,24 +13,25 @@ use conclave_plan::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path,
 use conclave_plan::configuration::Configuration;
 use conclave_plan::memory::size_of_values;
 use conclave_plan::plan::{Builtin, Expression, Operation, Slot, Task};
-use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
 use super::newcomers::Newcomers;
 use crate::Engine;
 use crate::executor::{Authority, Executor};
+use crate::lifetimes::Attempt;
 use crate::locks::oversight::Title;
 use crate::sequence::Drawn;
 use crate::work::Work;
 
 /// The run that made it a draft, and its first as one.
-const RUNS_BESIDE_DRAFTS: u32 = 2;
+const ATTEMPTS_BESIDE_DRAFTS: u32 = 2;
 /// After so many runs a draft holds its tables from the start, whatever has ended them.
-const RUNS_WITHOUT_HOLDS: u32 = 4;
-const RUNS_MAX: u32 = 256;
+const ATTEMPTS_WITHOUT_HOLDS: u32 = 4;
+const ATTEMPTS_MAX: u32 = 256;
 /// How many runs may be lost while writers wait, not counting those that ended to hold another table.
-const RUNS_UNDER_HOLDS_MAX: u32 = 8;
+const ATTEMPTS_UNDER_HOLDS_MAX: u32 = 8;
 
 /// A writer that has scanned so many times as much as makes a reader long becomes a draft: at its first
 /// conflict, or at once.
@@ -44,7 +45,7 @@ const WATCHED_BYTES_MAX: usize = 1 << 20;
 #[derive(Default)]
 pub struct Draft {
     // What earlier runs have taught.
-    runs: Runs,
+    attempts: Attempts,
     pub(crate) holds_first: bool,
     /// It has read tables that it does not write.
     pub(crate) reads_others: bool,
@@ -81,7 +82,7 @@ pub enum Space {
 
 /// Those that have been lost.
 #[derive(Clone, Copy, Default)]
-struct Runs {
+struct Attempts {
     all: u32,
     /// Those that held no more tables than one before them.
     in_vain: u32,
@@ -93,7 +94,7 @@ struct Runs {
 impl Draft {
     /// Whether it has lost as many runs as it may under holds.
     pub(crate) fn has_lost_often(&self) -> bool {
-        self.runs.in_vain >= RUNS_UNDER_HOLDS_MAX
+        self.attempts.in_vain >= ATTEMPTS_UNDER_HOLDS_MAX
     }
 
     pub(crate) fn watched_bytes(&self) -> usize {
@@ -106,19 +107,19 @@ impl Draft {
 
     /// The tables that its last run changed, if that was lost and writers are still let in.
     pub(crate) fn contested(&self) -> Vec<TreeId> {
-        let is_again = self.runs.all >= RUNS_BESIDE_DRAFTS && !self.holds_first;
+        let is_again = self.attempts.all >= ATTEMPTS_BESIDE_DRAFTS && !self.holds_first;
         self.targets.iter().copied().filter(|_| is_again).collect()
     }
 }
 
-impl Runs {
+impl Attempts {
     /// Counts one that had so many `holds`, and says whether there may be another.
     fn lose(&mut self, holds: usize) -> bool {
         self.all += 1;
         self.in_vain += u32::from(holds <= self.most_holds);
         self.under_holds += u32::from((1..=self.most_holds).contains(&holds));
         self.most_holds = self.most_holds.max(holds);
-        self.in_vain < RUNS_MAX && self.under_holds < RUNS_UNDER_HOLDS_MAX
+        self.in_vain < ATTEMPTS_MAX && self.under_holds < ATTEMPTS_UNDER_HOLDS_MAX
     }
 }
 
@@ -211,7 +212,9 @@ impl Work {
 
     fn has_scanned(&self, engine: &Engine, times: usize) -> bool {
         let long = engine.database().settings().long_read_leaves.saturating_mul(times);
-        self.transaction.scanned_leaves() > long && self.expects_writes && self.is_replayable
+        self.transaction.scanned_leaves() > long
+            && self.strategy.expects_writes
+            && self.strategy.is_replayable
     }
 
     /// Whether its next run, after a conflict, should be a draft. One that loads its own new tables scans
@@ -224,16 +227,16 @@ impl Work {
     /// Whether a replay may have differed only because it has left the snapshot on which its queries were planned
     /// by cost, so that their rows came in another order. A draft has one.
     pub fn may_need_its_plans(&self) -> bool {
-        self.first_planned_by_cost.is_some()
-            && self.is_replayable
-            && self.expects_writes
+        self.strategy.first_planned_by_cost.is_some()
+            && self.strategy.is_replayable
+            && self.strategy.expects_writes
             && self.answers.is_replaying()
             && !self.is_draft()
     }
 
     /// The session's role, unless that may do anything.
     pub(crate) fn restricted_role(&self) -> Option<Oid> {
-        match self.catalog.rights_of(self.configuration.role.as_ref()) {
+        match self.attempt.catalog.rights_of(self.attempt.configuration.role.as_ref()) {
             Rights::None => Some(NEW_OID),
             rights => rights.role().map(|role| role.oid),
         }
@@ -245,21 +248,23 @@ impl Work {
     }
 
     pub(crate) fn title_to(&self, table: &Table) -> Title {
-        Title::of(self.catalog.rights_of(self.configuration.role.as_ref()), table)
+        Title::of(self.attempt.catalog.rights_of(self.attempt.configuration.role.as_ref()), table)
     }
 
     /// Keeps the measures against its next conflict off the tables that its role may not write. Returns
     /// whether it has to become a draft instead.
     pub fn spare_other_tables(&mut self) -> bool {
-        if !self.expects_writes || !self.transaction.keeps_losing() {
+        if !self.strategy.expects_writes || !self.transaction.keeps_losing() {
             return false;
         }
         if self.restricted_role().is_none() {
             return false;
         }
         // A routine may have lent it the right.
-        let may_write = |table: &Table| self.written.contains(&table.tree) || self.may_write(table);
-        let others = self.catalog.tables().filter(|table| !may_write(table));
+        let may_write = |table: &Table| {
+            self.attempt.written.contains(&table.storage_id()) || self.may_write(table)
+        };
+        let others = self.attempt.catalog.tables().filter(|table| !may_write(table));
         let trees = others.flat_map(|table| table.trees()).collect();
         self.transaction.spare(trees)
     }
@@ -268,13 +273,16 @@ impl Work {
     pub fn start_drafting(&mut self, engine: &Engine, tables: Option<Vec<Arc<Table>>>) {
         let mut trees = Vec::new();
         for table in tables.iter().flatten() {
-            let parents =
-                table.foreign_keys.iter().filter_map(|key| self.catalog.table(&key.parent).ok());
-            let children = self.catalog.referrers(table).iter().map(|referrer| &referrer.child);
+            let parents = table
+                .foreign_keys
+                .iter()
+                .filter_map(|key| self.attempt.catalog.table(&key.parent).ok());
+            let children =
+                self.attempt.catalog.referrers(table).iter().map(|referrer| &referrer.child);
             trees.extend(parents.chain(children).chain([table]).flat_map(|it| it.trees()));
         }
         self.transaction.expect_draft_of(tables.map(|_| &trees[..]));
-        (self.draft, self.wants_snapshot) = (Some(Box::default()), true);
+        (self.draft, self.strategy.wants_snapshot) = (Some(Box::default()), true);
         if self.has_only_newcomers(engine) {
             self.draft().newcomers.expect();
         }
@@ -282,8 +290,10 @@ impl Work {
 
     /// Has the next run use less space for patches. Returns false if that cannot help.
     pub fn spare_space(&mut self) -> bool {
-        let Some(draft) = self.draft.as_ref().filter(|_| self.is_replayable) else { return false };
-        self.space = match self.space {
+        let Some(draft) = self.draft.as_ref().filter(|_| self.strategy.is_replayable) else {
+            return false;
+        };
+        self.strategy.space = match self.strategy.space {
             Space::Ample if draft.has_patched_a_delete => Space::Scarce,
             Space::Ample if draft.has_patched => Space::Tight,
             Space::Scarce | Space::Tight if draft.has_patched_a_delete => Space::Full,
@@ -297,7 +307,9 @@ impl Work {
     /// A transaction that can run again first leaves the disks' slack to those that cannot wait.
     pub(crate) fn purpose_of_patch(&self, is_delete: bool) -> Purpose {
         match is_delete {
-            _ if self.space == Space::Ample && self.is_replayable => Purpose::Tidying,
+            _ if self.strategy.space == Space::Ample && self.strategy.is_replayable => {
+                Purpose::Tidying
+            }
             true => Purpose::FlushingDeletes,
             false => Purpose::Growth,
         }
@@ -309,16 +321,18 @@ impl Work {
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
         let base = self.draft().base.clone();
         let holds = self.tape.holds.as_ref().map_or(0, |holds| holds.count_in(&base));
-        if holds > self.draft().runs.most_holds {
+        if holds > self.draft().attempts.most_holds {
             self.tape.spending.note_progress();
         }
         let draft = self.draft();
-        if !draft.runs.lose(holds) {
-            return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
+        if !draft.attempts.lose(holds) {
+            return Err(Stop::Abort(Abort::Lost(not_serializable(
+                "It met conflicts for too long.",
+            ))));
         }
-        draft.holds_first |= is_stale || draft.runs.all > RUNS_WITHOUT_HOLDS;
+        draft.holds_first |= is_stale || draft.attempts.all > ATTEMPTS_WITHOUT_HOLDS;
         draft.reads_others |= reads_others;
-        if draft.runs.all == RUNS_WITHOUT_HOLDS {
+        if draft.attempts.all == ATTEMPTS_WITHOUT_HOLDS {
             self.transaction.expect_draft_of(None);
         }
         self.rewind(engine);
@@ -326,10 +340,10 @@ impl Work {
     }
 
     pub(crate) async fn begin_draft(&mut self) -> Flow<()> {
-        let Draft { runs, holds_first, reads_others, oid_floor, .. } = *self.draft();
+        let Draft { attempts, holds_first, reads_others, oid_floor, .. } = *self.draft();
         let newcomers = std::mem::take(&mut self.draft().newcomers);
         *self.draft() =
-            Draft { runs, holds_first, reads_others, newcomers, oid_floor, ..Draft::default() };
+            Draft { attempts, holds_first, reads_others, newcomers, oid_floor, ..Draft::default() };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 
@@ -342,7 +356,7 @@ impl Work {
     fn give_up_watches(&mut self, first: usize, is_misled: impl Fn(&Concern) -> bool) {
         let watches = self.draft.iter().flat_map(|draft| &draft.watches).skip(first);
         for watch in watches.filter(|watch| is_misled(&watch.concern)) {
-            self.transaction.read_whole(watch.table.tree);
+            self.transaction.read_whole(watch.table.tree_of(Path::Primary));
         }
     }
 
@@ -378,7 +392,7 @@ impl Work {
         };
         let is_read =
             |table: &&Arc<Table>| table.trees().any(|tree| read.binary_search(&tree).is_ok());
-        let tables = draft.base.tables().filter(is_read).map(|table| table.tree);
+        let tables = draft.base.tables().filter(is_read).map(|table| table.storage_id());
         tables.filter(|tree| !draft.targets.contains(tree)).collect()
     }
 }
@@ -390,8 +404,8 @@ impl Executor<'_> {
             return Ok(());
         }
         self.identity()?;
-        self.work.subjects.extend_from_slice(tables);
-        Err(Stop::Long)
+        self.work.strategy.subjects.extend_from_slice(tables);
+        Err(Stop::Retry(Retry::Long))
     }
 
     /// Checking what it has read would take many leaves from those who write them.
@@ -411,7 +425,9 @@ impl Executor<'_> {
         concern: impl FnOnce(&T) -> Concern,
     ) {
         self.work.transaction.excuse(&[]);
-        let Ok(result) = outcome else { return self.work.transaction.read_whole(table.tree) };
+        let Ok(result) = outcome else {
+            return self.work.transaction.read_whole(table.tree_of(Path::Primary));
+        };
         let (concern, circumstances) = (concern(result), self.circumstances());
         self.work.draft().watches.push(Watch { table: table.clone(), concern, circumstances });
     }
@@ -427,7 +443,8 @@ impl Executor<'_> {
     }
 
     fn circumstances(&self) -> Circumstances {
-        let (configuration, drawn) = (self.work.configuration.clone(), self.work.drawn.clone());
+        let (configuration, drawn) =
+            (self.work.attempt.configuration.clone(), self.work.attempt.drawn.clone());
         let is_called_with_name = self.work.context.is_called_with_name;
         Circumstances {
             configuration,
@@ -439,27 +456,27 @@ impl Executor<'_> {
 
     /// Returns those that there were.
     pub(crate) fn adopt_circumstances(&mut self, new: Circumstances) -> Circumstances {
-        let (old, lasting) = (self.circumstances(), self.work.lasting.take());
+        let (old, lasting) = (self.circumstances(), self.work.attempt.lasting.take());
         self.work.configure(new.configuration, lasting);
         self.work.context.is_called_with_name = new.is_called_with_name;
         // Its own sequences never go back, or they would give values twice.
-        let own = std::mem::take(&mut self.work.drawn.own);
-        (self.authority, self.work.drawn) = (new.authority, new.drawn);
-        self.work.drawn.own = own;
+        let own = std::mem::take(&mut self.work.attempt.drawn.own);
+        (self.authority, self.work.attempt.drawn) = (new.authority, new.drawn);
+        self.work.attempt.drawn.own = own;
         old
     }
 
     /// What is read from a tree that is being built cannot be told from the changes that it has yet to
     /// follow. So none may come.
     pub(crate) fn note_use_in_draft(&mut self, table: &Table, may_use_indexes: bool) {
-        let Work { catalog, draft, transaction, .. } = &mut *self.work;
+        let Work { draft, transaction, attempt: Attempt { catalog, .. }, .. } = &mut *self.work;
         catalog.note_name(&table.name);
         for watch in draft.iter().flat_map(|draft| &draft.watches) {
             if let Concern::Trees(_, trees) = &watch.concern
-                && (trees.iter().any(|it| it.id() == table.tree)
-                    || (may_use_indexes && watch.table.tree == table.tree))
+                && (trees.iter().any(|it| it.id() == table.storage_id())
+                    || (may_use_indexes && watch.table.storage_id() == table.storage_id()))
             {
-                transaction.read_whole(watch.table.tree);
+                transaction.read_whole(watch.table.tree_of(Path::Primary));
             }
         }
     }

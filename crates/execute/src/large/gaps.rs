@@ -9,8 +9,7 @@ use conclave_plan::catalog::{Catalog, Edit, Exclusion, Hold, HoldTarget, Holder,
 use conclave_plan::stop::Flow;
 
 use crate::Engine;
-use crate::executor::Executor;
-use crate::locks::hold::{Holds, change_holds};
+use crate::locks::hold::{Holding, Holds, change_holds};
 
 /// What has given drafts their places in history already, ahead of transactions that have committed.
 fn gaps(engine: &Engine, catalog: &Catalog) -> impl Iterator<Item = (Holder, Object)> {
@@ -57,16 +56,17 @@ impl Engine {
     }
 }
 
-impl Executor<'_> {
+impl Holding<'_, '_> {
     /// Must precede a draft's snapshot, and never follow it. Without these holds it would race the writers again.
     pub async fn bar_readers_again(&mut self) -> Flow<()> {
-        let holds = self.work.tape.holds.as_ref();
+        let holds = self.executor.work.tape.holds.as_ref();
         let mut trees = holds.map_or(Vec::new(), |holds| holds.revocable.clone());
         if !trees.is_empty() {
-            let catalog = self.engine.current_catalog().await?;
-            let is_lowered = |it: Hold| self.is_mine(it) && it.excludes == Exclusion::Writers;
+            let catalog = self.executor.engine.current_catalog().await?;
+            let is_lowered =
+                |it: Hold| self.executor.is_mine(it) && it.excludes == Exclusion::Writers;
             trees.retain(|&tree| catalog.hold_on(tree).is_some_and(is_lowered));
         }
-        self.hold_before_run(&trees, Exclusion::Readers).await
+        self.hold_before_attempt(&trees, Exclusion::Readers).await
     }
 }

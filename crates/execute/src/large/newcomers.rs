@@ -20,15 +20,14 @@ use conclave_plan::catalog::{
     Absence, Announcement, Catalog, Change, Edit, Exclusion, Hold, HoldTarget, Holder, Object,
     SchemaVersion, is_temporary, schema_name,
 };
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_transaction::{Intent, Transaction, TreeId};
 use conclave_types::codec;
 
 use super::gaps::backup_in;
 use crate::Engine;
 use crate::activity::waiter_for;
-use crate::executor::Executor;
-use crate::locks::hold::{Holds, change_holds, removal, removal_of_all};
+use crate::locks::hold::{Holding, Holds, change_holds, removal, removal_of_all};
 use crate::work::Work;
 
 /// In the root tree, beside the catalog's prefixes.
@@ -130,44 +129,47 @@ impl Work {
     /// open may yet go on from a temporary table to one that others can see.
     pub(crate) fn has_only_newcomers(&self, engine: &Engine) -> bool {
         let shared = engine.latest_catalog();
-        let names = || self.catalog.names_changed_since(&shared);
-        names().any(|it| self.is_interactive || !is_temporary(schema_name(it)))
+        let names = || self.attempt.catalog.names_changed_since(&shared);
+        names().any(|it| self.request.is_interactive || !is_temporary(schema_name(it)))
             && names().all(|it| !shared.is_name_taken(it))
-            && self.written.iter().all(|&tree| self.is_fresh(tree))
+            && self.attempt.written.iter().all(|&tree| self.is_fresh(tree))
     }
 
     /// Whether the run has to note the names that it misses. A draft's place may be after announcements to come.
     #[inline]
     pub(crate) fn must_note_absences(&self) -> bool {
-        self.is_draft() || self.catalog.expects_newcomers()
+        self.is_draft() || self.attempt.catalog.expects_newcomers()
     }
 }
 
-impl Executor<'_> {
+impl Holding<'_, '_> {
     /// Must precede a draft's snapshot.
     pub async fn prepare_for_newcomers(&mut self) -> Flow<()> {
-        let bars = self.work.draft().newcomers.bars.clone();
+        let bars = self.executor.work.draft().newcomers.bars.clone();
         if !bars.is_empty() {
-            self.engine.runtime().probe("sql: a draft barred its new names for a run");
-            self.hold_before_run(&bars, Exclusion::Readers).await?;
+            self.executor.engine.runtime().probe("sql: a draft barred its new names for a run");
+            self.hold_before_attempt(&bars, Exclusion::Readers).await?;
         }
-        if let Newcomers { is_expected: true, announcement: None, .. } = self.work.draft().newcomers
+        if let Newcomers { is_expected: true, announcement: None, .. } =
+            self.executor.work.draft().newcomers
         {
-            let own = Holds::new(self.engine, self.work.restricted_role());
+            let own = Holds::new(self.executor.engine, self.executor.work.restricted_role());
             // Unannounced, it fares as if its names had been missed.
-            let announce = |catalog: &Catalog| match backup_in(self.engine, catalog) {
+            let announce = |catalog: &Catalog| match backup_in(self.executor.engine, catalog) {
                 Some(_) => Vec::new(),
                 None => vec![Edit::Put(Object::Announcement(Announcement::new(own.holder).into()))],
             };
-            change_holds(self.engine, announce).await?;
-            self.work.draft().newcomers.announcement = Some(own);
+            change_holds(self.executor.engine, announce).await?;
+            self.executor.work.draft().newcomers.announcement = Some(own);
         }
         Ok(())
     }
 
     /// For one that waits for another. Its commit then finds that they are gone, and has it run again.
     pub(crate) async fn yield_bars(&mut self) -> Flow<()> {
-        let (engine, Some(token)) = (self.engine, self.hold_token()) else { return Ok(()) };
+        let (engine, Some(token)) = (self.executor.engine, self.executor.hold_token()) else {
+            return Ok(());
+        };
         let is_bar = |it: &Hold| it.is_on_a_name() && it.holder.token == token;
         if engine.latest_catalog().holds().any(is_bar) && waiter_for(engine, token).await.is_some()
         {
@@ -181,12 +183,13 @@ impl Executor<'_> {
     /// Must precede any answers that leave, and the commit.
     #[inline]
     pub fn has_unsettled_absences(&self) -> bool {
-        self.catalog().notes_absences() && !self.catalog().unsettled_absences().is_empty()
+        self.executor.catalog().notes_absences()
+            && !self.executor.catalog().unsettled_absences().is_empty()
     }
 
     /// Has the drafts of the run's catalog know what it has missed, or else waits for one.
     pub async fn settle_absences(&mut self) -> Flow<()> {
-        let seen = self.work.catalog.clone();
+        let seen = self.executor.work.attempt.catalog.clone();
         let absences = seen.unsettled_absences();
         for &absence in &absences {
             if let Some(bar) = self.bar_in(&seen, &[absence]) {
@@ -204,12 +207,14 @@ impl Executor<'_> {
     /// A report goes on from its snapshot if the bar has ended without a commit, which would have left a note.
     pub(crate) async fn outlast_bar(&mut self, bar: Hold) -> Flow<()> {
         let outcome = self.wait_out(bar).await;
-        let is_report = self.work.transaction.is_on_snapshot() && !self.work.is_draft();
-        if !is_report || !matches!(outcome, Err(Stop::Conflict)) {
+        let is_report =
+            self.executor.work.transaction.is_on_snapshot() && !self.executor.work.is_draft();
+        if !is_report || !matches!(outcome, Err(Stop::Retry(Retry::Conflict))) {
             return outcome;
         }
         // The wait may have met a conflict of its own. And the note must be read after the bar's end.
-        let has_ended = self.engine.current_catalog().await?.hold_on(bar.target) != Some(bar);
+        let has_ended =
+            self.executor.engine.current_catalog().await?.hold_on(bar.target) != Some(bar);
         if has_ended && !self.is_noted_since(&note_key_of_bar(bar.target)).await? {
             Ok(())
         } else {
@@ -221,13 +226,13 @@ impl Executor<'_> {
         absences
             .iter()
             .filter_map(|&it| catalog.hold_on(HoldTarget::Name(it)))
-            .find(|&hold| self.bars(hold))
+            .find(|&hold| self.executor.bars(hold))
     }
 
     /// The drafts of others that have yet to hear of these names.
     pub(crate) fn uninformed_in(&self, catalog: &Catalog, absences: &[Absence]) -> Vec<Holder> {
         let is_own = |holder| {
-            self.work.draft.as_ref().is_some_and(|it| it.newcomers.is_announced_as(holder))
+            self.executor.work.draft.as_ref().is_some_and(|it| it.newcomers.is_announced_as(holder))
         };
         let uninformed = catalog
             .announcements()
@@ -237,17 +242,18 @@ impl Executor<'_> {
 
     /// Only a run on a snapshot can go on afterwards.
     async fn leave_remarks(&mut self, drafts: &[Holder], absences: &[Absence]) -> Flow<()> {
-        self.identity()?;
-        self.engine.runtime().probe("sql: told a draft of names that were missed");
+        self.executor.identity()?;
+        self.executor.engine.runtime().probe("sql: told a draft of names that were missed");
         // This lets go of the page that the other transaction is about to change.
-        self.work.transaction.confirm().await?;
+        self.executor.work.transaction.confirm().await?;
         let latest =
-            change_holds(self.engine, |catalog| remarks(catalog, drafts, absences)).await?;
+            change_holds(self.executor.engine, |catalog| remarks(catalog, drafts, absences))
+                .await?;
         let has_ended = |&draft: &Holder| latest.announcement_of(draft).is_none();
-        if !self.work.transaction.is_on_snapshot()
+        if !self.executor.work.transaction.is_on_snapshot()
             || (drafts.iter().any(has_ended) && self.has_missed_a_commit(absences).await?)
         {
-            return Err(Stop::Again);
+            return Err(Stop::Retry(Retry::Again));
         }
         Ok(())
     }
@@ -263,9 +269,9 @@ impl Executor<'_> {
     }
 
     async fn is_noted_since(&mut self, key: &[u8]) -> Flow<bool> {
-        let note = latest_note(self.engine, key).await?;
+        let note = latest_note(self.executor.engine, key).await?;
         let noted = note.and_then(|it| codec::decode::<SchemaVersion>(&it).ok());
-        Ok(noted > Some(self.work.effects.order.version))
+        Ok(noted > Some(self.executor.work.attempt.effects.order.version))
     }
 }
 

@@ -1,14 +1,16 @@
-//! Reads single rows, and limits the waits for them.
+//! Whether a statement may use a table as it is held, and reading single rows accordingly.
 
 use std::time::Duration;
 
-use conclave_plan::catalog::Table;
+use conclave_plan::catalog::{Exclusion, Hold, Table};
 use conclave_plan::configuration::Configuration;
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error};
+use conclave_runtime::Bug;
 use conclave_transaction as transaction;
-use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, Savepoint, TreeId};
+use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, LockMode, Savepoint, TreeId};
 use conclave_value::Value;
 
+use super::oversight::Terms;
 use crate::executor::{Executor, timed_out};
 
 /// How long a statement may wait for a lock.
@@ -53,7 +55,8 @@ impl Executor<'_> {
         values: &[Value],
         since: Option<Savepoint>,
     ) -> Flow<bool> {
-        let Some(point) = since.filter(|_| self.work.written.contains(&table.tree)) else {
+        let Some(point) = since.filter(|_| self.work.attempt.written.contains(&table.storage_id()))
+        else {
             return Ok(true);
         };
         let (mut row, mut key) = (vec![Value::Null; table.width()], Vec::new());
@@ -62,12 +65,14 @@ impl Executor<'_> {
             return Ok(true);
         }
         table.encode_key(&row, &mut key);
-        if self.work.transaction.has_written_since(table.tree, &key, point) {
+        if self.work.transaction.has_written_since(table.tree_for(&key), &key, point) {
             return Ok(false);
         }
         // A large change is not among the buffered writes.
-        let then = self.get(table, table.tree, &key, Intent::Read, since).await?.map(Vec::from);
-        Ok(self.get(table, table.tree, &key, Intent::Read, None).await? == then.as_deref())
+        let then =
+            self.get(table, table.tree_for(&key), &key, Intent::Read, since).await?.map(Vec::from);
+        Ok(self.get(table, table.tree_for(&key), &key, Intent::Read, None).await?
+            == then.as_deref())
     }
 
     async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
@@ -82,7 +87,9 @@ impl Executor<'_> {
 
     /// When a wait for another transaction that begins now must end.
     pub(crate) fn lock_deadline(&self) -> Option<conclave_runtime::Instant> {
-        let span = self.replay_patience.map_or(self.work.configuration.lock_timeout, |it| it.limit);
+        let span = self
+            .replay_patience
+            .map_or(self.work.attempt.configuration.lock_timeout, |it| it.limit);
         let own = span.map(|span| self.engine.runtime().now() + span);
         own.into_iter().chain(self.deadline).min()
     }
@@ -92,6 +99,105 @@ impl Executor<'_> {
             Some(Patience { limit: Some(_), is_of_statement: true }) => timed_out(),
             _ => error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"),
         };
-        self.check_interrupts().err().unwrap_or_else(|| Stop::Interrupted(timeout()))
+        self.check_interrupts().err().unwrap_or_else(|| Stop::Abort(Abort::Interrupted(timeout())))
+    }
+
+    pub(crate) fn is_mine(&self, hold: Hold) -> bool {
+        self.work.tape.holds.as_ref().is_some_and(|holds| holds.includes(&hold))
+    }
+
+    pub(crate) fn hold_token(&self) -> Option<u64> {
+        self.work.tape.holds.as_ref().map(|holds| holds.holder.token)
+    }
+
+    /// Whether no other transaction can change the table's rows.
+    pub fn is_held(&self, table: &Table) -> bool {
+        self.work.is_fresh(table.storage_id()) || self.keeps_writers_out_of(table)
+    }
+
+    fn keeps_writers_out_of(&self, table: &Table) -> bool {
+        self.catalog()
+            .hold_on(table.storage_id())
+            .is_some_and(|it| self.is_mine(it) && it.stops_writers())
+    }
+
+    /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
+    /// itself, since a table whose rows have been written anew may keep its old indexes.
+    pub(crate) fn is_still(&self, table: &Table) -> bool {
+        let is_still = |tree| {
+            (self.work.is_fresh(tree) || self.keeps_writers_out_of(table))
+                && !self.work.transaction.has_changes_for(tree)
+        };
+        table.trees().all(is_still) && !self.work.attempt.written.contains(&table.storage_id())
+    }
+
+    /// Another's hold that keeps writers out of the table.
+    #[inline]
+    pub(crate) fn others_hold_on(&self, table: &Table) -> Option<Hold> {
+        let catalog = Some(self.catalog()).filter(|it| it.has_holds())?;
+        let mut holds =
+            catalog.holds().copied().filter(|it| it.target.table() == Some(table.storage_id()));
+        holds.find(|&hold| hold.stops_writers() && !self.is_mine(hold))
+    }
+
+    /// Must precede any change of the table's rows or definition.
+    pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
+        self.in_use.admit_writer(table)?;
+        self.work.expect_writes();
+        match self.others_hold_on(table) {
+            Some(hold) => Box::pin(self.holding().wait_out(hold)).await,
+            _ if self.work.is_draft() => {
+                // A statement that changes rows has been admitted as a reader too.
+                self.note_use_in_draft(table, false);
+                if self.work.is_fresh(table.storage_id()) {
+                    return Ok(());
+                }
+                self.work.draft().targets.insert(table.storage_id());
+                let must_hold = self.work.draft().holds_first && !self.is_held(table);
+                if must_hold {
+                    Box::pin(self.holding().hold_and_restart(&[table.storage_id()])).await
+                } else {
+                    Ok(())
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Must precede any reading of the table's rows.
+    pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
+        if self.work.is_draft() {
+            self.note_use_in_draft(table, true);
+        }
+        match self.catalog().hold_on(table.storage_id()) {
+            Some(hold) if self.bars(hold) => Err(Stop::Retry(Retry::Barred(table.oid))),
+            Some(hold) if hold.stops_writers() && !self.is_mine(hold) => {
+                // Its holder may have `ACCESS EXCLUSIVE`.
+                self.locking().note_table_lock(table, LockMode::AccessShare);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn bars(&self, hold: Hold) -> bool {
+        hold.excludes == Exclusion::Readers
+            && !self.is_mine(hold)
+            && self.work.void_bars().all(|void| void != hold)
+            && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
+    }
+
+    pub(crate) fn terms(&self) -> Option<Terms> {
+        Some(self.work.tape.holds.as_ref()?.oversight.as_ref()?.terms())
+    }
+
+    pub(crate) fn is_overseen(&self) -> bool {
+        self.terms().is_some()
+    }
+
+    /// Whether another session could use the table.
+    #[inline]
+    pub fn needs_locks(&self, table: &Table) -> bool {
+        !self.work.is_fresh(table.storage_id()) && !table.is_temporary()
     }
 }

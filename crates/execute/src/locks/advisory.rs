@@ -12,14 +12,14 @@ use conclave_locks::{Claim, Locker, Manner, Release, Taken};
 use conclave_plan::memory::Reservation;
 use conclave_plan::plan::{LockRequest, LockVerb as Verb};
 use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, Stop, error, fail};
+use conclave_plan::stop::{Flow, Retry, Stop, error, fail};
 use conclave_runtime::{Bug, Runtime};
 use conclave_transaction::{Lock, LockMode};
 use conclave_value::{SqlError, Type, Value};
 use parking_lot::Mutex;
 use rpds::RedBlackTreeMapSync;
 
-use crate::executor::Executor;
+use crate::locks::taking::Locking;
 use crate::replay::tape::Source;
 
 /// What a role pays for each lock: about what a row of `pg_locks` takes, for whoever may read that.
@@ -125,35 +125,46 @@ impl AdvisoryLocks {
     }
 }
 
-impl Executor<'_> {
+impl Locking<'_, '_> {
     fn claims(&mut self) -> Flow<&mut Claims> {
-        let locks = &self.identity()?.locks;
-        Ok(self.work.effects.locks.get_or_insert_with(|| locks.0.lock().at_start.clone()))
+        let locks = &self.executor.identity()?.locks;
+        Ok(self
+            .executor
+            .work
+            .attempt
+            .effects
+            .locks
+            .get_or_insert_with(|| locks.0.lock().at_start.clone()))
     }
 
     /// A replay may claim a lock that has been released since, but must have given it up by now.
     pub(crate) fn require_locks(&self) -> Flow<()> {
-        let Some(origin) = &self.origin else { return Ok(()) };
+        let Some(origin) = &self.executor.origin else { return Ok(()) };
         let own = origin.identity.locks.0.lock();
-        let mut claimed = self.work.effects.locks.as_ref().unwrap_or(&own.at_start).keys();
-        if claimed.all(|it| own.grants.contains_key(it)) { Ok(()) } else { Err(Stop::Diverged) }
+        let mut claimed =
+            self.executor.work.attempt.effects.locks.as_ref().unwrap_or(&own.at_start).keys();
+        if claimed.all(|it| own.grants.contains_key(it)) {
+            Ok(())
+        } else {
+            Err(Stop::Retry(Retry::Diverged))
+        }
     }
 
     /// Keeps nobody waiting for what only a lost attempt has taken. If this one itself `has_waited_long`, neither
     /// for what it has given up. Its answers leave for that, although a later attempt that differs then has to fail.
     pub(crate) async fn release_unclaimed_locks(&mut self, has_waited_long: bool) -> Flow<()> {
-        let locks = &self.identity()?.locks;
-        if locks.is_empty() || self.work.tape.draws.owes_a_setting() {
+        let locks = &self.executor.identity()?.locks;
+        if locks.is_empty() || self.executor.work.tape.draws.owes_a_setting() {
             return Ok(());
         }
         let claims = self.claims()?.clone();
         locks.0.lock().release_unless(|it, told| told.contains_key(it) || claims.contains_key(it));
         let has_given_up = locks.0.lock().grants.keys().any(|it| !claims.contains_key(it));
-        let may_answer = self.is_in_step
-            && !self.work.answers.is_replaying()
-            && self.work.transaction.notes().are_real();
+        let may_answer = self.executor.is_in_step
+            && !self.executor.work.answers.is_replaying()
+            && self.executor.work.transaction.notes().are_real();
         if has_given_up && has_waited_long && may_answer {
-            Box::pin(self.pass_on()).await?;
+            Box::pin(self.executor.pass_on()).await?;
         }
         Ok(())
     }
@@ -161,11 +172,11 @@ impl Executor<'_> {
     /// In a cycle of waits, releases what this attempt has unlocked although its answers cannot leave yet. If they
     /// never do, the session [is mistaken](AdvisoryLocks::is_mistaken) and must end.
     pub(super) async fn release_unlocked(&mut self) -> Flow<()> {
-        let (own, claims) = (&self.identity()?.locks.0, self.claims()?.clone());
+        let (own, claims) = (&self.executor.identity()?.locks.0, self.claims()?.clone());
         if own.lock().grants.keys().any(|it| !claims.contains_key(it))
-            && !self.work.answers.is_replaying()
+            && !self.executor.work.answers.is_replaying()
         {
-            self.work.transaction.confirm_midway().await?;
+            self.executor.work.transaction.confirm_midway().await?;
             own.lock().release_unless(|it, _| claims.contains_key(it));
         }
         Ok(())
@@ -177,8 +188,8 @@ impl Executor<'_> {
         arguments: &[Value],
     ) -> Flow<Value> {
         let mut lock = lock_of(arguments);
-        if self.engine.runtime().planted(Bug::AdvisoryLocksAreLocal) {
-            lock.key.extend(self.work.locks.session().origin.node.0.to_be_bytes());
+        if self.executor.engine.runtime().planted(Bug::AdvisoryLocksAreLocal) {
+            lock.key.extend(self.executor.work.locks.session().origin.node.0.to_be_bytes());
         }
         let mode = if request.is_shared { LockMode::Share } else { LockMode::Exclusive };
         let has_succeeded = match request.verb {
@@ -205,8 +216,8 @@ impl Executor<'_> {
     /// A note is checked together with the reads. A snapshot's are never checked, and those that were answered
     /// earlier need not still stand.
     fn may_note_advisory_lock(&self) -> bool {
-        let work = &*self.work;
-        !work.is_interactive
+        let work = &*self.executor.work;
+        !work.request.is_interactive
             && work.answers.given().is_none()
             && !work.transaction.is_on_snapshot()
             && work.transaction.notes().len() < NOTES_MAX
@@ -218,15 +229,20 @@ impl Executor<'_> {
         (lock, mode): (Lock, LockMode),
         source: Source,
     ) -> Flow<bool> {
-        let (is_replaying, waits) = (self.work.answers.is_replaying(), request.verb == Verb::Lock);
-        let had_it = is_replaying.then(|| self.work.tape.draws.repeat(source)).flatten();
+        let (is_replaying, waits) =
+            (self.executor.work.answers.is_replaying(), request.verb == Verb::Lock);
+        let had_it = is_replaying.then(|| self.executor.work.tape.draws.repeat(source)).flatten();
         let taken = match had_it {
             Some(0) => None,
             _ if request.ends_with_transaction => self.lock_now(lock, mode, waits).await?,
             _ => self.lock_for_session(Claim::real(lock, mode), waits, had_it.is_some()).await?,
         };
         if had_it.is_none() && !(waits && request.ends_with_transaction) {
-            self.work.tape.record_anew(source, self.work.statement, taken.is_some().into());
+            self.executor.work.tape.record_anew(
+                source,
+                self.executor.work.attempt.statement,
+                taken.is_some().into(),
+            );
         }
         if taken > Some(Taken::Before) {
             self.catch_up_with_last_holder()?;
@@ -236,16 +252,16 @@ impl Executor<'_> {
 
     /// What the lock's last holder has committed is not on a snapshot from before.
     fn catch_up_with_last_holder(&mut self) -> Flow<()> {
-        self.leave_snapshot()?;
-        let work = &mut *self.work;
+        self.executor.leave_snapshot()?;
+        let work = &mut *self.executor.work;
         let is_report = work.transaction.is_on_snapshot() && !work.is_draft();
-        if !is_report || work.has_asked_for_one_snapshot() || !work.is_replayable {
+        if !is_report || work.has_asked_for_one_snapshot() || !work.strategy.is_replayable {
             return Ok(());
         }
-        self.engine.runtime().probe("sql: a report that got a lock took a new snapshot");
-        work.wants_snapshot = true;
+        self.executor.engine.runtime().probe("sql: a report that got a lock took a new snapshot");
+        work.strategy.wants_snapshot = true;
         work.tape.spending.note_progress();
-        Err(Stop::Again)
+        Err(Stop::Retry(Retry::Again))
     }
 
     async fn lock_for_session(
@@ -260,7 +276,8 @@ impl Executor<'_> {
                 "a session can have at most {LOCKS_PER_SESSION_MAX} advisory locks"
             );
         }
-        let taken = match is_repeated || self.identity()?.locks.0.lock().grants.contains_key(&claim)
+        let taken = match is_repeated
+            || self.executor.identity()?.locks.0.lock().grants.contains_key(&claim)
         {
             true => Some(Taken::Before),
             false => self.take_for_session(&claim, waits).await?,
@@ -277,10 +294,10 @@ impl Executor<'_> {
         // In PostgreSQL it would have its rows by now. Waiting for them with the lock could be a deadlock.
         self.make_locks_real().await?;
         // The key may rest on reads.
-        self.work.transaction.confirm_midway().await?;
-        let (engine, own) = (self.engine, &self.identity()?.locks.0);
+        self.executor.work.transaction.confirm_midway().await?;
+        let (engine, own) = (self.executor.engine, &self.executor.identity()?.locks.0);
         let payment = engine.role().map(|_| Reservation::for_statement(LOCK_BYTES, engine));
-        let (payment, session) = (payment.transpose()?, self.work.locks.session());
+        let (payment, session) = (payment.transpose()?, self.executor.work.locks.session());
         let new = || (Arc::new(engine.locks().for_session(session)), engine.runtime().clone());
         let locker = own.lock().locker.get_or_insert_with(new).0.clone();
         // If this fails or is dropped, the lock may have been granted all the same.
@@ -297,14 +314,14 @@ impl Executor<'_> {
 
     async fn unlock(&mut self, claim: &Claim) -> Flow<bool> {
         let Some(&count) = self.claims()?.get(claim) else {
-            self.notice(Severity::Warning, error!(WARNING, "you don't own that lock"))?;
+            self.executor.notice(Severity::Warning, error!(WARNING, "you don't own that lock"))?;
             return Ok(false);
         };
         if count > 1 {
             self.claims()?.insert_mut(claim.clone(), count - 1);
         } else if self.claims()?.remove_mut(claim) {
             // If its client has never heard of it, a later attempt can simply take it again.
-            let own = &self.identity()?.locks.0;
+            let own = &self.executor.identity()?.locks.0;
             let release =
                 own.lock().release_unless(|it, told| it != claim || told.contains_key(it));
             release.done().await;

@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, Exclusion, Hold, SchemaVersion};
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::catalog::{Catalog, Exclusion, Hold, Object, Oid, SchemaVersion};
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_runtime::Instant;
 use parking_lot::Mutex;
 
 use crate::Engine;
-use crate::executor::Executor;
+use crate::locks::hold::Holding;
 use crate::work::Work;
 
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -32,23 +32,24 @@ fn bars(catalog: &Catalog) -> impl Iterator<Item = u64> {
 
 impl Work {
     pub(crate) fn void_bars(&self) -> impl Iterator<Item = Hold> {
-        let version = self.effects.order.version;
+        let version = self.attempt.effects.order.version;
         self.tape.void_bars.0.iter().filter(move |it| it.0 == version).map(|it| it.1)
     }
 
     /// Whether the catalog that has just been read has a hold that is worth waiting for.
     pub(crate) fn begins_barred(&self, engine: &Engine) -> bool {
         let is_report =
-            self.is_interactive && self.transaction.is_on_snapshot() && !self.is_draft();
+            self.request.is_interactive && self.transaction.is_on_snapshot() && !self.is_draft();
         is_report
             && self.void_bars().next().is_none()
-            && bars(&self.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
+            && bars(&self.attempt.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
     }
 
     /// Returns whether the holds of the run's catalog have ended in time.
     pub(crate) async fn outwait_bars(&mut self, engine: &Engine, since: Instant) -> Flow<bool> {
         let (runtime, lasting) = (engine.runtime(), &engine.lasting_bars().0);
-        let awaited = Vec::from_iter(bars(&self.catalog).filter(|it| !lasting.lock().contains(it)));
+        let awaited =
+            Vec::from_iter(bars(&self.attempt.catalog).filter(|it| !lasting.lock().contains(it)));
         while runtime.now() < since + PATIENCE {
             runtime.sleep(POLL_INTERVAL).await;
             let catalog = engine.catalogs().poll(engine).await?;
@@ -56,17 +57,31 @@ impl Work {
                 return Ok(true);
             }
         }
-        *lasting.lock() = bars(&self.catalog).collect();
+        *lasting.lock() = bars(&self.attempt.catalog).collect();
         Ok(false)
     }
 }
 
-impl Executor<'_> {
+impl Holding<'_, '_> {
     /// Waits for a hold that has kept a statement from reading its table. The run cannot go on from there.
-    pub async fn outlast_hold(&mut self, hold: Hold) -> Flow<()> {
+    pub async fn outlast_hold(&mut self, table: Oid) -> Flow<()> {
+        let hold = match self.executor.catalog().owner_of(table) {
+            Some(Object::Table(table)) => self.executor.catalog().hold_on(table.storage_id()),
+            _ => None,
+        };
+        let hold = hold.ok_or(Stop::Retry(Retry::Conflict))?;
         self.outlast_bar(hold).await?;
-        self.work.tape.void_bars.0.push((self.work.effects.order.version, hold));
+        self.executor
+            .work
+            .tape
+            .void_bars
+            .0
+            .push((self.executor.work.attempt.effects.order.version, hold));
         // Only answers that have left tie it to its snapshot.
-        Err(if self.work.answers.given().is_some() { Stop::Unbarred } else { Stop::Conflict })
+        Err(if self.executor.work.answers.given().is_some() {
+            Stop::Retry(Retry::Unbarred)
+        } else {
+            Stop::Retry(Retry::Conflict)
+        })
     }
 }

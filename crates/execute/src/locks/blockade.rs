@@ -10,6 +10,8 @@
 use std::time::Duration;
 
 use conclave_locks::{Blockade, Claim};
+use conclave_plan::catalog::{Catalog, Oid, RoleId, Table};
+use conclave_plan::stop::{Flow, error};
 use conclave_runtime::Instant;
 use conclave_transaction::{Lock, LockKind, SessionId};
 use conclave_types::HashMap;
@@ -20,9 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::oversight::Title;
 use crate::Engine;
 use crate::activity::{Pid, announce_offence};
-use crate::executor::Executor;
-use conclave_plan::catalog::{Catalog, Oid, RoleId, Table};
-use conclave_plan::stop::{Flow, error};
+use crate::locks::taking::Locking;
 
 /// A role rests if it has lost another session this recently.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -97,7 +97,7 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
         announce(Offence::Lent(if is_first { blockade.lasted } else { blockade.latest }));
         must_end |= blockade.lasted
             >= match activity.excuses.cover(now, limits.grace) {
-                true => engine.settings().excused_hold_limit,
+                true => engine.settings().holds.excused_hold_limit,
                 false => LENT_ROW_LIMIT,
             };
     }
@@ -148,24 +148,27 @@ fn describe(engine: &Engine, lock: &Lock) -> Option<String> {
     ))
 }
 
-impl Executor<'_> {
+impl Locking<'_, '_> {
     /// Must precede the first real locks of a role's transaction. Its whole transactions mostly need none.
     pub(super) async fn rest_after_blocking(&mut self, claims: &[Claim]) -> Flow<()> {
-        let Some(role) = self.engine.role() else { return Ok(()) };
-        let rest = self.engine.blockers().rest_of(role, self.engine.runtime().now());
-        let may_linger = self.work.is_interactive || self.origin.is_some();
-        self.work.locks.has_asked_for_rows = claims.iter().any(|it| it.lock.is_of_row_or_key());
-        if !may_linger || !self.work.locks.has_asked_for_rows {
+        let Some(role) = self.executor.engine.role() else { return Ok(()) };
+        let rest =
+            self.executor.engine.blockers().rest_of(role, self.executor.engine.runtime().now());
+        let may_linger =
+            self.executor.work.request.is_interactive || self.executor.origin.is_some();
+        self.executor.work.locks.has_asked_for_rows =
+            claims.iter().any(|it| it.lock.is_of_row_or_key());
+        if !may_linger || !self.executor.work.locks.has_asked_for_rows {
             return Ok(());
-        } else if self.work.is_draft() && !self.work.tape.has_holds() {
+        } else if self.executor.work.is_draft() && !self.executor.work.tape.has_holds() {
             // It would otherwise do so before its commit, with the rows.
-            self.rest(role).await?;
+            self.executor.holding().rest(role).await?;
         }
         if rest.is_zero() {
             return Ok(());
         }
-        self.engine.runtime().probe("sql: a role rested before it locked a row");
-        self.work.transaction.let_go();
-        self.sleep(rest).await
+        self.executor.engine.runtime().probe("sql: a role rested before it locked a row");
+        self.executor.work.transaction.let_go();
+        self.executor.sleep(rest).await
     }
 }

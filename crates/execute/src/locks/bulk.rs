@@ -4,18 +4,18 @@
 //! compares the locks behind them with its changes. If any overlap, it lets go and waits for those.
 
 use conclave_locks::{Claim, Manner, Modes};
+use conclave_plan::stop::Flow;
 use conclave_transaction::{Error, Lock, LockKind, LockMode, Note, Notes, Tenure};
 
-use crate::executor::Executor;
-use conclave_plan::stop::Flow;
+use crate::locks::taking::Locking;
 
-impl Executor<'_> {
+impl Locking<'_, '_> {
     /// For a draft that holds its tables. Returns the notes for the transaction that commits it, or else the passes
     /// that it must first [wait for](Self::await_passes).
     pub async fn clear_way_for_draft(&mut self) -> Flow<Result<Notes, Vec<Claim>>> {
-        let locker = self.work.locks.make_locker(self.engine).clone();
+        let locker = self.executor.work.locks.make_locker(self.executor.engine).clone();
         let mut notes = Notes::default();
-        self.work.transaction.notes().pending().for_each(|note| notes.add(note.clone()));
+        self.executor.work.transaction.notes().pending().for_each(|note| notes.add(note.clone()));
         let passes =
             Vec::from_iter(notes.pending().map(|it| Claim::pass(it.lock.clone(), it.mode)));
         let manner = Manner { only_tries: true, jumps_queue: true, may_yield: false };
@@ -23,9 +23,9 @@ impl Executor<'_> {
         if self.judge_outcome(outcome)?.is_none() {
             return Ok(Err(passes));
         }
-        let mut trees = self.work.transaction.changed_trees();
-        trees.retain(|&tree| !self.work.is_fresh(tree));
-        trees.extend(&self.work.draft().unlocked_parents);
+        let mut trees = self.executor.work.transaction.changed_trees();
+        trees.retain(|&tree| !self.executor.work.is_fresh(tree));
+        trees.extend(&self.executor.work.draft().unlocked_parents);
         let mut overlaps = Vec::new();
         for &tree in &trees {
             for held in locker.close_gate(tree).await.map_err(|_| Error::Unavailable)? {
@@ -40,18 +40,18 @@ impl Executor<'_> {
             });
         }
         if !overlaps.is_empty() {
-            self.engine.runtime().probe("sql: a bulk change met another's lock");
+            self.executor.engine.runtime().probe("sql: a bulk change met another's lock");
             return Ok(Err(overlaps));
         }
-        notes.claimant = Some(self.work.locks.claimant());
+        notes.claimant = Some(self.executor.work.locks.claimant());
         Ok(Ok(notes))
     }
 
     /// The mode in which the draft would have locked this, if it did so row by row.
     async fn mode_of_change(&mut self, lock: &Lock) -> Flow<Option<LockMode>> {
         // It has not kept which of so many rows it refers to.
-        let may_refer = self.work.draft().unlocked_parents.contains(&lock.tree);
-        Ok(match self.work.transaction.own_entry(lock.tree, &lock.key).await? {
+        let may_refer = self.executor.work.draft().unlocked_parents.contains(&lock.tree);
+        Ok(match self.executor.work.transaction.own_entry(lock.tree, &lock.key).await? {
             Some(Some(_)) => Some(LockMode::FOR_NO_KEY_UPDATE),
             Some(None) => Some(LockMode::FOR_UPDATE),
             None => (may_refer && lock.kind == LockKind::Row).then_some(LockMode::FOR_KEY_SHARE),
@@ -60,7 +60,7 @@ impl Executor<'_> {
 
     /// For a draft that has not committed after all. It keeps the passes for its next attempt.
     pub async fn await_passes(&mut self, passes: &[Claim]) -> Flow<()> {
-        self.work.locks.make_locker(self.engine).open_gates();
+        self.executor.work.locks.make_locker(self.executor.engine).open_gates();
         self.take(passes, false).await.map(drop)
     }
 }

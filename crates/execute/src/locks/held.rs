@@ -5,12 +5,12 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use conclave_locks::{Grants, Locker, Release};
+use conclave_plan::memory::Charge;
+use conclave_plan::stop::{Abort, Flow, Stop, error};
 use conclave_transaction::{Claimant, Lock, Notes, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
-use conclave_plan::memory::Charge;
-use conclave_plan::stop::{Flow, Stop, error};
 
 /// What one real lock takes, in its note, its ledger and its master's table.
 pub(super) const LOCK_BYTES: usize = 512;
@@ -92,7 +92,9 @@ impl TransactionLocks {
     pub(super) fn pay_for(&mut self, count: usize, engine: &Engine) -> Flow<()> {
         self.charge.resize(count * LOCK_BYTES, engine).map_err(|_| {
             let error = error!(PROGRAM_LIMIT_EXCEEDED, "there is no memory for {count} locks");
-            Stop::Lost(error.with_hint("Lock fewer rows in each transaction, or lock the table."))
+            Stop::Abort(Abort::Lost(
+                error.with_hint("Lock fewer rows in each transaction, or lock the table."),
+            ))
         })
     }
 

@@ -15,16 +15,16 @@ use std::time::Duration;
 use conclave_plan::catalog::{
     Catalog, Edit, Exclusion, Hold, HoldTarget, Holder, Object, Oid, Table, write_change,
 };
-use conclave_plan::stop::{Flow, Stop, fail};
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_profile::Wait;
-use conclave_runtime::Bug;
-use conclave_transaction::{Error, LockMode, Transaction, TreeId};
+use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::oversight::{Oversight, Terms, Title};
 use crate::Engine;
 use crate::activity::{Blockage, rest_of};
 use crate::executor::Executor;
 use crate::large::gaps::backup_in;
+use crate::lifetimes::{Attempt, Strategy};
 use crate::work::Work;
 
 /// With its rest, this lets a role change its password once a second.
@@ -36,7 +36,7 @@ const WAIT_ON_HUB: Duration = Duration::from_secs(1);
 pub struct Holds {
     engine: Engine,
     pub(crate) holder: Holder,
-    oversight: Option<Oversight>,
+    pub(crate) oversight: Option<Oversight>,
     /// Those against readers that a backup may weaken (`gaps`).
     pub(crate) revocable: Vec<TreeId>,
 }
@@ -91,14 +91,18 @@ impl Work {
     /// Ends the holds that only statements which are now rolled back have asked for. What has been loaded into
     /// a table rests on its hold, so that is kept, as is that of a table which has been emptied or written anew.
     pub async fn give_up_tables(&mut self, engine: &Engine) -> Flow<()> {
-        let locked = &self.effects.locked;
+        let locked = &self.attempt.effects.locked;
         let is_kept = |one: &Locked| {
             locked.iter().any(|it| it.tree == one.tree && !it.is_undone)
                 || self.tape.loads.iter().any(|load| load.table == one.oid)
-                || !self.catalog.tables().any(|it| it.tree == one.tree && !self.is_fresh(it.tree))
+                || !self
+                    .attempt
+                    .catalog
+                    .tables()
+                    .any(|it| it.storage_id() == one.tree && !self.is_fresh(it.storage_id()))
         };
         let undone = locked.iter().filter(|it| it.is_undone && !is_kept(it));
-        let can_run_again = self.is_replayable && !self.has_outgrown_replay(engine);
+        let can_run_again = self.strategy.is_replayable && !self.has_outgrown_replay(engine);
         let (Some(holds), true) = (&self.tape.holds, can_run_again) else {
             return Ok(());
         };
@@ -119,7 +123,11 @@ impl Work {
 
     /// Whether this run takes tables to stand still that no longer do, so that it must not go on.
     pub fn has_given_up_tables(&self) -> bool {
-        self.effects.locked.iter().any(|it| self.tape.table_locks.undone.contains(&it.statement))
+        self.attempt
+            .effects
+            .locked
+            .iter()
+            .any(|it| self.tape.table_locks.undone.contains(&it.statement))
     }
 }
 
@@ -163,114 +171,30 @@ pub(crate) async fn change_holds(
     let mut transaction = engine.database().begin();
     loop {
         match attempt(engine, &mut transaction, &decide).await {
-            Err(Stop::Conflict) => transaction.restart().await?,
+            Err(Stop::Retry(Retry::Conflict)) => transaction.restart().await?,
             other => return other,
         }
     }
 }
 
-impl Executor<'_> {
-    pub(crate) fn is_mine(&self, hold: Hold) -> bool {
-        self.work.tape.holds.as_ref().is_some_and(|holds| holds.includes(&hold))
-    }
+/// Takes, awaits and gives up holds for an executor's transaction.
+pub struct Holding<'e, 'a> {
+    pub(crate) executor: &'e mut Executor<'a>,
+}
 
-    pub(crate) fn hold_token(&self) -> Option<u64> {
-        self.work.tape.holds.as_ref().map(|holds| holds.holder.token)
-    }
-
-    /// Whether no other transaction can change the table's rows.
-    pub fn is_held(&self, table: &Table) -> bool {
-        self.work.is_fresh(table.tree) || self.keeps_writers_out_of(table)
-    }
-
-    fn keeps_writers_out_of(&self, table: &Table) -> bool {
-        self.catalog().hold_on(table.tree).is_some_and(|it| self.is_mine(it) && it.stops_writers())
-    }
-
-    /// Whether the table's trees are all there is to it, and stay as they are. Each is judged by
-    /// itself, since a table whose rows have been written anew may keep its old indexes.
-    pub(crate) fn is_still(&self, table: &Table) -> bool {
-        let is_still = |tree| {
-            (self.work.is_fresh(tree) || self.keeps_writers_out_of(table))
-                && !self.work.transaction.has_changes_for(tree)
-        };
-        table.trees().all(is_still) && !self.work.written.contains(&table.tree)
-    }
-
-    pub(crate) fn refuse_if_read_only(&self, what: &str) -> Flow<()> {
-        if self.work.configuration.is_read_only {
-            fail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {what} in a read-only transaction");
-        }
-        Ok(())
-    }
-
-    /// Another's hold that keeps writers out of the table.
-    #[inline]
-    fn others_hold_on(&self, table: &Table) -> Option<Hold> {
-        let catalog = Some(self.catalog()).filter(|it| it.has_holds())?;
-        let mut holds = catalog.holds().copied().filter(|it| it.target.table() == Some(table.tree));
-        holds.find(|&hold| hold.stops_writers() && !self.is_mine(hold))
-    }
-
-    /// Must precede any change of the table's rows or definition.
-    pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
-        self.in_use.admit_writer(table)?;
-        self.work.expect_writes();
-        match self.others_hold_on(table) {
-            Some(hold) => Box::pin(self.wait_out(hold)).await,
-            _ if self.work.is_draft() => {
-                // A statement that changes rows has been admitted as a reader too.
-                self.note_use_in_draft(table, false);
-                if self.work.is_fresh(table.tree) {
-                    return Ok(());
-                }
-                self.work.draft().targets.insert(table.tree);
-                let must_hold = self.work.draft().holds_first && !self.is_held(table);
-                if must_hold {
-                    Box::pin(self.hold_and_restart(&[table.tree])).await
-                } else {
-                    Ok(())
-                }
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Must precede any reading of the table's rows.
-    pub(crate) fn admit_reader(&mut self, table: &Table) -> Flow<()> {
-        if self.work.is_draft() {
-            self.note_use_in_draft(table, true);
-        }
-        match self.catalog().hold_on(table.tree) {
-            Some(hold) if self.bars(hold) => Err(Stop::Barred(Box::new(hold))),
-            Some(hold) if hold.stops_writers() && !self.is_mine(hold) => {
-                // Its holder may have `ACCESS EXCLUSIVE`.
-                self.note_table_lock(table, LockMode::AccessShare);
-                Ok(())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) fn bars(&self, hold: Hold) -> bool {
-        hold.excludes == Exclusion::Readers
-            && !self.is_mine(hold)
-            && self.work.void_bars().all(|void| void != hold)
-            && !self.engine.runtime().planted(Bug::HoldsAdmitReaders)
-    }
-
+impl Holding<'_, '_> {
     /// Waits until the hold is gone. That changes the schema version, so it ends in a conflict.
     pub(crate) async fn wait_out(&mut self, hold: Hold) -> Flow<()> {
-        if self.origin.is_none() {
+        if self.executor.origin.is_none() {
             return self.wait_briefly(hold).await;
         }
-        let _blocked = self.identity()?.deadline.behind_another();
-        let _shown = self.identity()?.activity.wait(Blockage::Table(hold.holder.token));
-        let (engine, runtime) = (self.engine, self.engine.runtime());
+        let _blocked = self.executor.identity()?.deadline.behind_another();
+        let _shown = self.executor.identity()?.activity.wait(Blockage::Table(hold.holder.token));
+        let (engine, runtime) = (self.executor.engine, self.executor.engine.runtime());
         runtime.probe("sql: waited for a held table");
-        self.work.transaction.confirm().await?;
-        let _waiting = self.work.transaction.stopwatch().wait(Wait::HeldTable);
-        let mut wait = self.begin_waiting();
+        self.executor.work.transaction.confirm().await?;
+        let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::HeldTable);
+        let mut wait = self.executor.locking().begin_waiting();
         let mut catalog = engine.current_catalog().await?;
         while catalog.hold_on(hold.target) == Some(hold) {
             if !engine.database().is_member(hold.holder.member).await? {
@@ -282,19 +206,20 @@ impl Executor<'_> {
                 break;
             }
             let pause = poll_pause(runtime.now() - wait.started);
-            self.go_on_waiting(&mut wait, pause).await?;
+            self.executor.locking().go_on_waiting(&mut wait, pause).await?;
             catalog = engine.catalogs().poll(engine).await?;
         }
-        Err(Stop::Conflict)
+        Err(Stop::Retry(Retry::Conflict))
     }
 
     /// Forwarded work that waited at its origin would then run there, and all of it at once.
     async fn wait_briefly(&mut self, hold: Hold) -> Flow<()> {
-        let (engine, runtime) = (self.engine, self.engine.runtime());
-        self.work.transaction.abandon_prefetch();
+        let (engine, runtime) = (self.executor.engine, self.executor.engine.runtime());
+        self.executor.work.transaction.abandon_prefetch();
         let (started, _waiting) =
-            (runtime.now(), self.work.transaction.stopwatch().wait(Wait::HeldTable));
-        let limit = if self.work.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
+            (runtime.now(), self.executor.work.transaction.stopwatch().wait(Wait::HeldTable));
+        let limit =
+            if self.executor.work.request.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
         while runtime.now() - started < limit && !engine.database().has_evicted(hold.holder.member)
         {
             runtime.sleep(poll_pause(runtime.now() - started)).await;
@@ -302,7 +227,7 @@ impl Executor<'_> {
                 break;
             }
         }
-        Err(Stop::Declined)
+        Err(Stop::Retry(Retry::Declined))
     }
 
     /// For a `LOCK` in a mode that keeps writers out.
@@ -311,26 +236,31 @@ impl Executor<'_> {
         tables: &[Arc<Table>],
         is_shared: bool,
     ) -> Flow<()> {
-        let statement = self.work.statement;
-        if self.work.tape.table_locks.undone.contains(&statement) {
+        let statement = self.executor.work.attempt.statement;
+        if self.executor.work.tape.table_locks.undone.contains(&statement) {
             return Ok(());
         }
-        self.require_draft(tables)?;
+        self.executor.require_draft(tables)?;
         if is_shared { self.hold_beside_others(tables).await } else { self.hold(tables).await }?;
-        let locked =
-            |it: &Arc<Table>| Locked { statement, oid: it.oid, tree: it.tree, is_undone: false };
-        self.work.effects.locked.extend(tables.iter().map(locked));
+        let locked = |it: &Arc<Table>| Locked {
+            statement,
+            oid: it.oid,
+            tree: it.storage_id(),
+            is_undone: false,
+        };
+        self.executor.work.attempt.effects.locked.extend(tables.iter().map(locked));
         Ok(())
     }
 
     /// Keeps other writers out of the tables. The first time, that ends in a conflict.
     pub async fn hold(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
-        self.identity()?;
+        self.executor.identity()?;
         let mut trees = Vec::new();
         for table in tables {
-            self.await_access(table).await?;
+            self.executor.await_access(table).await?;
             trees.extend(
-                (!self.is_held(table) && !trees.contains(&table.tree)).then_some(table.tree),
+                (!self.executor.is_held(table) && !trees.contains(&table.storage_id()))
+                    .then_some(table.storage_id()),
             );
         }
         if trees.is_empty() { Ok(()) } else { self.hold_and_restart(&trees).await }
@@ -338,44 +268,51 @@ impl Executor<'_> {
 
     /// The same for one who waits for no other holder.
     async fn hold_beside_others(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
-        let (engine, role) = (self.engine, self.work.restricted_role());
+        let (engine, role) = (self.executor.engine, self.executor.work.restricted_role());
         let mut targets = Vec::new();
         for table in tables {
-            let shared = |token| HoldTarget::Shared(table.tree, token);
-            let own = self.hold_token().and_then(|token| self.catalog().hold_on(shared(token)));
-            if own.is_none() && self.others_hold_on(table).is_none() {
-                self.await_access(table).await?;
-                targets.extend((!self.is_held(table)).then_some(HoldTarget::Table(table.tree)));
-            } else if own.is_none() && !self.is_held(table) {
-                let holds = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role));
+            let shared = |token| HoldTarget::Shared(table.storage_id(), token);
+            let own = self
+                .executor
+                .hold_token()
+                .and_then(|token| self.executor.catalog().hold_on(shared(token)));
+            if own.is_none() && self.executor.others_hold_on(table).is_none() {
+                self.executor.await_access(table).await?;
+                targets.extend(
+                    (!self.executor.is_held(table))
+                        .then_some(HoldTarget::Table(table.storage_id())),
+                );
+            } else if own.is_none() && !self.executor.is_held(table) {
+                let holds =
+                    self.executor.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role));
                 targets.push(shared(holds.holder.token));
             }
         }
         if targets.is_empty() {
             return Ok(());
         }
-        self.work.transaction.confirm().await?;
+        self.executor.work.transaction.confirm().await?;
         // If another has come first to keep writers out, the next run sees that.
         if let Some(obstacle) = self.try_hold(&targets, Exclusion::Writers).await?
             && !obstacle.stops_writers()
         {
             return self.wait_out(obstacle).await;
         }
-        self.work.tape.spending.forgive_other_steps();
-        Err(Stop::Conflict)
+        self.executor.work.tape.spending.forgive_other_steps();
+        Err(Stop::Retry(Retry::Conflict))
     }
 
-    async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
+    pub(crate) async fn hold_and_restart(&mut self, trees: &[TreeId]) -> Flow<()> {
         // This lets go of the page that the other transaction is about to change.
-        self.work.transaction.confirm().await?;
+        self.executor.work.transaction.confirm().await?;
         let bars_readers =
-            self.work.draft.as_ref().is_some_and(|it| it.holds_first && it.reads_others);
+            self.executor.work.draft.as_ref().is_some_and(|it| it.holds_first && it.reads_others);
         let excludes = if bars_readers { Exclusion::Readers } else { Exclusion::Writers };
         match self.try_hold(trees, excludes).await? {
             Some(obstacle) => self.wait_out(obstacle).await,
             None => {
-                self.work.tape.spending.forgive_other_steps();
-                Err(Stop::Conflict)
+                self.executor.work.tape.spending.forgive_other_steps();
+                Err(Stop::Retry(Retry::Conflict))
             }
         }
     }
@@ -383,33 +320,41 @@ impl Executor<'_> {
     /// For a slow transaction that keeps losing to the writers of a table that it writes too: holds all
     /// that it has written, and forgets the run. Returns false, and does nothing, if that would not help.
     pub async fn hold_against_rivals(&mut self) -> Flow<bool> {
-        let Work { catalog, transaction, written, .. } = &*self.work;
-        let is_shared = |table: &&Arc<Table>| written.contains(&table.tree) && !self.is_held(table);
+        let Work { transaction, attempt: Attempt { catalog, written, .. }, .. } =
+            &*self.executor.work;
+        let is_shared = |table: &&Arc<Table>| {
+            written.contains(&table.storage_id()) && !self.executor.is_held(table)
+        };
         let tables = Vec::from_iter(catalog.tables().filter(is_shared));
         let is_contested = |tree| tables.iter().any(|it| it.trees().any(|own| own == tree));
         if !transaction.changed_tree().is_some_and(is_contested) {
             return Ok(false);
         }
-        let trees = Vec::from_iter(tables.iter().map(|table| table.tree));
-        self.engine.runtime().probe("sql: a starving transaction held its tables");
-        self.work.transaction.rewind();
+        let trees = Vec::from_iter(tables.iter().map(|table| table.storage_id()));
+        self.executor.engine.runtime().probe("sql: a starving transaction held its tables");
+        self.executor.work.transaction.rewind();
         // If another has one of them, the next run waits for that.
         self.try_hold(&trees, Exclusion::Writers).await.map(|_| true)
     }
 
     /// For a run that has lost after so long. The next will have a turn, which is like a short hold.
     pub async fn rest_before_turn(&mut self, run_time: Duration) -> Flow<()> {
-        let Work { catalog, transaction, written, tape, .. } = &*self.work;
-        let is_lent =
-            |it: &Arc<Table>| written.contains(&it.tree) && self.work.title_to(it) < Title::Full;
+        let Work { transaction, tape, attempt: Attempt { catalog, written, .. }, .. } =
+            &*self.executor.work;
+        let is_lent = |it: &Arc<Table>| {
+            written.contains(&it.storage_id()) && self.executor.work.title_to(it) < Title::Full
+        };
         // A run that has only waited for a hold was not slow.
         let needs_rest = transaction.changed_tree().is_some()
             && !tape.has_holds()
             && catalog.tables().any(is_lent);
-        let Some(role) = self.work.restricted_role().filter(|_| needs_rest) else { return Ok(()) };
-        let (engine, limit) = (self.engine, self.engine.database().settings().turn_limit);
+        let Some(role) = self.executor.work.restricted_role().filter(|_| needs_rest) else {
+            return Ok(());
+        };
+        let (engine, limit) =
+            (self.executor.engine, self.executor.engine.database().settings().turn_limit);
         engine.runtime().probe("sql: a role rested before a turn");
-        self.work.transaction.let_go();
+        self.executor.work.transaction.let_go();
         self.rest(role).await?;
         engine.rests().reserve(role, engine.runtime().now(), run_time.min(limit));
         Ok(())
@@ -417,11 +362,18 @@ impl Executor<'_> {
 
     /// Any role may change its own password, and each change of the catalog makes all transactions start again.
     pub(crate) async fn rest_before_own_change(&mut self) -> Flow<()> {
-        let is_first = !self.catalog().is_private && !self.work.answers.is_replaying();
-        let Some(role) = self.work.restricted_role().filter(|_| is_first) else { return Ok(()) };
-        self.work.transaction.confirm_midway().await?;
+        let is_first =
+            !self.executor.catalog().is_private && !self.executor.work.answers.is_replaying();
+        let Some(role) = self.executor.work.restricted_role().filter(|_| is_first) else {
+            return Ok(());
+        };
+        self.executor.work.transaction.confirm_midway().await?;
         self.rest(role).await?;
-        self.engine.rests().reserve(role, self.engine.runtime().now(), OWN_CHANGE_SPAN);
+        self.executor.engine.rests().reserve(
+            role,
+            self.executor.engine.runtime().now(),
+            OWN_CHANGE_SPAN,
+        );
         Ok(())
     }
 
@@ -429,11 +381,11 @@ impl Executor<'_> {
     /// would soon have to keep all writers out, only to get past other large work.
     pub async fn keep_other_drafts_out(&mut self) -> Flow<()> {
         self.release_guarded_tables().await?;
-        let trees = self.work.draft().contested();
-        self.hold_before_run(&trees, Exclusion::Drafts).await
+        let trees = self.executor.work.draft().contested();
+        self.hold_before_attempt(&trees, Exclusion::Drafts).await
     }
 
-    pub(crate) async fn hold_before_run(
+    pub(crate) async fn hold_before_attempt(
         &mut self,
         targets: &[impl Copy + Into<HoldTarget>],
         excludes: Exclusion,
@@ -441,9 +393,9 @@ impl Executor<'_> {
         while !targets.is_empty()
             && let Some(obstacle) = self.try_hold(targets, excludes).await?
         {
-            self.engine.runtime().probe("sql: a draft waited for another before its run");
+            self.executor.engine.runtime().probe("sql: a draft waited for another before its run");
             match self.wait_out(obstacle).await {
-                Ok(()) | Err(Stop::Conflict) => {}
+                Ok(()) | Err(Stop::Retry(Retry::Conflict)) => {}
                 Err(stop) => return Err(stop),
             }
         }
@@ -457,14 +409,16 @@ impl Executor<'_> {
         targets: &[impl Copy + Into<HoldTarget>],
         excludes: Exclusion,
     ) -> Flow<Option<Hold>> {
-        let (engine, targets) = (self.engine, Vec::from_iter(targets.iter().map(|&it| it.into())));
+        let (engine, targets) =
+            (self.executor.engine, Vec::from_iter(targets.iter().map(|&it| it.into())));
         let overseen = self.role_to_oversee(&targets, excludes);
         if let Some((role, _)) = overseen {
             Box::pin(self.rest(role)).await?;
         }
-        let role = self.work.restricted_role();
-        let holder = self.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).holder;
-        self.identity()?.activity.note_hold(Some(holder.token));
+        let role = self.executor.work.restricted_role();
+        let holder =
+            self.executor.work.tape.holds.get_or_insert_with(|| Holds::new(engine, role)).holder;
+        self.executor.identity()?.activity.note_hold(Some(holder.token));
         let is_mine = |hold: &Hold| hold.holder == holder;
         let obstacle = |catalog: &Catalog| {
             let backup = backup_in(engine, catalog).filter(|_| excludes == Exclusion::Readers);
@@ -489,12 +443,13 @@ impl Executor<'_> {
         let obstacle = obstacle(&catalog);
         if obstacle.is_none() && excludes == Exclusion::Readers {
             let own = catalog.holds().filter(|hold| is_mine(hold) && holder.is_role);
-            let holds = self.work.tape.holds.as_mut().expect("it has just held");
+            let holds = self.executor.work.tape.holds.as_mut().expect("it has just held");
             holds.revocable = own.filter_map(|hold| hold.target.table()).collect();
         }
         if let Some(role) = overseen.filter(|_| obstacle.is_none()) {
-            let oversight = Oversight::start(engine, role, holder.token, self.identity()?);
-            self.work.tape.holds.as_mut().expect("it has just held").oversight = Some(oversight);
+            let oversight = Oversight::start(engine, role, holder.token, self.executor.identity()?);
+            self.executor.work.tape.holds.as_mut().expect("it has just held").oversight =
+                Some(oversight);
         }
         Ok(obstacle)
     }
@@ -505,35 +460,34 @@ impl Executor<'_> {
     pub(super) async fn rest(&mut self, role: Oid) -> Flow<()> {
         let mut has_let_go = false;
         loop {
-            let elsewhere = rest_of(self.engine, role).await;
+            let elsewhere = rest_of(self.executor.engine, role).await;
             // Another session of this instance may have begun its turn while the members were asked.
-            match elsewhere.max(self.engine.rests().left_of(role, self.engine.runtime().now())) {
-                Duration::ZERO => return if has_let_go { Err(Stop::Again) } else { Ok(()) },
+            match elsewhere.max(
+                self.executor.engine.rests().left_of(role, self.executor.engine.runtime().now()),
+            ) {
+                Duration::ZERO => {
+                    return if has_let_go { Err(Stop::Retry(Retry::Again)) } else { Ok(()) };
+                }
                 left => {
-                    let Work { transaction, locks, is_replayable, .. } = &mut *self.work;
+                    let Work {
+                        transaction, locks, strategy: Strategy { is_replayable, .. }, ..
+                    } = &mut *self.executor.work;
                     let has_real_locks = transaction.notes().real > transaction.notes().told;
                     has_let_go |= *is_replayable && locks.yield_untold() && has_real_locks;
-                    self.sleep(left).await?
+                    self.executor.sleep(left).await?
                 }
             }
         }
     }
 
-    fn terms(&self) -> Option<Terms> {
-        Some(self.work.tape.holds.as_ref()?.oversight.as_ref()?.terms())
-    }
-
-    pub(crate) fn is_overseen(&self) -> bool {
-        self.terms().is_some()
-    }
-
     pub(crate) fn weakest_title(&self, targets: &[impl Copy + Into<HoldTarget>]) -> Option<Title> {
-        let catalog = self.work.draft.as_ref().map_or(self.catalog(), |draft| &draft.base);
+        let catalog =
+            self.executor.work.draft.as_ref().map_or(self.executor.catalog(), |draft| &draft.base);
         let title_to = |target: HoldTarget| {
             let Some(tree) = target.table() else { return Title::Lent };
-            let table = catalog.tables().find(|it| it.tree == tree);
+            let table = catalog.tables().find(|it| it.storage_id() == tree);
             match table {
-                Some(table) => self.work.title_to(table),
+                Some(table) => self.executor.work.title_to(table),
                 None => Title::Lent,
             }
         };
@@ -542,8 +496,9 @@ impl Executor<'_> {
 
     /// The transaction's role and the terms, if with these holds it would need oversight, or a stricter one.
     fn role_to_oversee(&self, targets: &[HoldTarget], excludes: Exclusion) -> Option<(Oid, Terms)> {
-        let role = self.work.restricted_role()?;
-        let old = self.terms().unwrap_or(Terms { title: Title::Full, stops_writers: false });
+        let role = self.executor.work.restricted_role()?;
+        let old =
+            self.executor.terms().unwrap_or(Terms { title: Title::Full, stops_writers: false });
         let title = self.weakest_title(targets)?.min(old.title);
         let stops_writers = old.stops_writers || excludes > Exclusion::Drafts;
         let is_stricter =
@@ -553,10 +508,10 @@ impl Executor<'_> {
 
     /// None of a role's statements may run while it holds a table that it only reads.
     async fn release_guarded_tables(&mut self) -> Flow<()> {
-        let trees = self.work.draft().guarded.clone();
-        if let Some(holds) = self.work.tape.holds.as_ref().filter(|_| !trees.is_empty()) {
+        let trees = self.executor.work.draft().guarded.clone();
+        if let Some(holds) = self.executor.work.tape.holds.as_ref().filter(|_| !trees.is_empty()) {
             let is_meant = |it: &Hold| holds.includes(it) && it.is_on_one_of(&trees);
-            change_holds(self.engine, |catalog| removal(catalog, is_meant)).await?;
+            change_holds(self.executor.engine, |catalog| removal(catalog, is_meant)).await?;
         }
         Ok(())
     }
@@ -564,10 +519,12 @@ impl Executor<'_> {
     /// The same for a run that is to go on. What it has read of a table that was held from its start is
     /// not in its footprint, so now every change of that table counts against it.
     pub(crate) async fn release_guarded_tables_midway(&mut self) -> Flow<()> {
-        let (base, guarded) = (self.work.draft().base.clone(), self.work.draft().guarded.clone());
+        let (base, guarded) =
+            (self.executor.work.draft().base.clone(), self.executor.work.draft().guarded.clone());
         for tree in guarded {
-            if base.hold_on(tree).is_some_and(|it| self.is_mine(it) && it.stops_writers()) {
-                self.work.transaction.read_whole(tree);
+            if base.hold_on(tree).is_some_and(|it| self.executor.is_mine(it) && it.stops_writers())
+            {
+                self.executor.work.transaction.read_whole(tree);
             }
         }
         self.release_guarded_tables().await
@@ -576,10 +533,13 @@ impl Executor<'_> {
     /// For one that waits for a lock, in a cycle: gives up its holds, if they only keep its rivals away. It must then
     /// run again.
     pub(super) fn yield_holds(&mut self) -> bool {
-        let work = &mut *self.work;
-        let are_unasked = work.effects.locked.is_empty() && !work.catalog.is_private;
-        let has_yielded = work.tape.holds.take_if(|_| are_unasked && work.is_replayable).is_some();
-        self.origin
+        let work = &mut *self.executor.work;
+        let are_unasked =
+            work.attempt.effects.locked.is_empty() && !work.attempt.catalog.is_private;
+        let has_yielded =
+            work.tape.holds.take_if(|_| are_unasked && work.strategy.is_replayable).is_some();
+        self.executor
+            .origin
             .iter()
             .filter(|_| has_yielded)
             .for_each(|it| it.identity.activity.note_hold(None));
@@ -589,10 +549,10 @@ impl Executor<'_> {
     /// Gives up a draft's holds before it waits or runs again, unless it had some at its snapshot:
     /// it has kept nothing of what it read of those tables.
     pub(crate) fn release_late_holds(&mut self) {
-        let base = self.work.draft().base.clone();
-        if !base.holds().any(|&hold| self.is_mine(hold) && hold.stops_writers()) {
-            self.work.tape.holds = None;
-            self.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
+        let base = self.executor.work.draft().base.clone();
+        if !base.holds().any(|&hold| self.executor.is_mine(hold) && hold.stops_writers()) {
+            self.executor.work.tape.holds = None;
+            self.executor.origin.iter().for_each(|origin| origin.identity.activity.note_hold(None));
         }
     }
 }

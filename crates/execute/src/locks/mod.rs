@@ -15,5 +15,5 @@ pub mod hold;
 pub mod oversight;
 mod rows;
 mod tables;
-mod taking;
+pub(crate) mod taking;
 pub mod waiting;

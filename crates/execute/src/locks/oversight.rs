@@ -24,7 +24,8 @@ use parking_lot::Mutex;
 
 use crate::activity::{Activity, Waiter, waiter_for};
 use crate::deadline::Deadline;
-use crate::executor::{Executor, Principal};
+use crate::executor::Principal;
+use crate::locks::hold::Holding;
 use crate::{Canceller, Engine, Identity};
 
 /// How much longer the rest is than the hold.
@@ -116,7 +117,7 @@ impl Excuses {
     }
 }
 
-impl<'a> Executor<'a> {
+impl<'a> Holding<'_, 'a> {
     /// For a call of a `SECURITY DEFINER` routine that is about to begin. Each routine excuses one in a run,
     /// or else a loop of quick ones would do for a slow one.
     pub(crate) fn excuse_call(
@@ -124,25 +125,27 @@ impl<'a> Executor<'a> {
         routine: Oid,
         owner: Option<&str>,
     ) -> Option<impl Drop + use<'a>> {
-        let is_watched = self.engine.role().is_some() || self.is_overseen();
-        if !is_watched || !matches!(self.authority.principal, Principal::Session) {
+        let is_watched = self.executor.engine.role().is_some() || self.executor.is_overseen();
+        if !is_watched || !matches!(self.executor.authority.principal, Principal::Session) {
             return None;
         }
-        let (catalog, identity) = (self.catalog(), self.identity().ok()?);
-        let is_held =
-            |it: &&Arc<Table>| catalog.hold_on(it.tree).is_some_and(|it| self.is_mine(it));
+        let (catalog, identity) = (self.executor.catalog(), self.executor.identity().ok()?);
+        let is_held = |it: &&Arc<Table>| {
+            catalog.hold_on(it.storage_id()).is_some_and(|it| self.executor.is_mine(it))
+        };
         let could_hold =
             |table: &Arc<Table>| Title::of(catalog.rights_of_owner(owner), table) == Title::Full;
-        let is_earned = !self.is_overseen() || catalog.tables().filter(is_held).all(could_hold);
-        (is_earned && self.work.effects.excused_routines.insert(routine))
-            .then(|| identity.excuses.grant(self.engine.runtime()))?
+        let is_earned =
+            !self.executor.is_overseen() || catalog.tables().filter(is_held).all(could_hold);
+        (is_earned && self.executor.work.attempt.effects.excused_routines.insert(routine))
+            .then(|| identity.excuses.grant(self.executor.engine.runtime()))?
     }
 
     /// For the end of a draft that will hold these tables, in which none of its statements run.
     pub fn excuse_last_round(&self, trees: &[TreeId]) -> Option<impl Drop + use<'a>> {
-        let identity = self.identity().ok()?;
+        let identity = self.executor.identity().ok()?;
         (self.weakest_title(trees)? == Title::Inserter)
-            .then(|| identity.excuses.grant(self.engine.runtime()))?
+            .then(|| identity.excuses.grant(self.executor.engine.runtime()))?
     }
 }
 
@@ -203,13 +206,13 @@ impl Drop for Oversight {
         let (engine, (held, unexcused)) = (&self.case.engine, self.case.times());
         let counted = match self.terms() {
             _ if self.case.was_awaited.load(Ordering::Relaxed) => {
-                held.min(engine.settings().excused_hold_limit)
+                held.min(engine.settings().holds.excused_hold_limit)
             }
             // Every large upload ends with a hold, which needs no rest.
             Terms { title: Title::Inserter, stops_writers } => {
-                unexcused.min(engine.settings().lent_hold_limit) * u32::from(stops_writers)
+                unexcused.min(engine.settings().holds.lent_hold_limit) * u32::from(stops_writers)
             }
-            _ => held.min(engine.settings().lent_hold_limit),
+            _ => held.min(engine.settings().holds.lent_hold_limit),
         };
         engine.rests().add(self.role, engine.runtime().now(), counted * REST_PER_HOLD);
     }
@@ -221,7 +224,7 @@ async fn expel_when_awaited(
     (activity, deadline, session): (Arc<Activity>, Arc<Deadline>, Canceller),
 ) {
     let (runtime, settings) = (case.engine.runtime(), case.engine.settings());
-    let (limit, mut hindered) = (settings.lent_hold_limit, Duration::ZERO);
+    let (limit, mut hindered) = (settings.holds.lent_hold_limit, Duration::ZERO);
     loop {
         runtime.sleep(limit / LOOKS_PER_LIMIT).await;
         // Its role's other sessions can make even a trusted routine wait for as long as they like.
@@ -236,7 +239,9 @@ async fn expel_when_awaited(
         case.was_awaited.store(true, Ordering::Relaxed);
         let is_urgent = case.terms.title == Title::Lent
             || (case.terms.stops_writers && waiter == Waiter::Writer);
-        if (is_urgent && unexcused.max(hindered) >= limit) || held >= settings.excused_hold_limit {
+        if (is_urgent && unexcused.max(hindered) >= limit)
+            || held >= settings.holds.excused_hold_limit
+        {
             break;
         }
     }

@@ -1,31 +1,26 @@
 //! Locks on rows: those of changes, and those of `FOR UPDATE` and its kin.
 
 use conclave_locks::{Claim, Taken};
+use conclave_plan::catalog::Table;
+use conclave_plan::plan::{Expression, RowLock, Scan};
+use conclave_plan::stop::{Flow, Retry, Stop, fail};
 use conclave_syntax::ast::LockWait;
 use conclave_transaction::{
     Error, Intent, KEY_LENGTH_MAX, Lock, LockKind, LockMode, Note, Tenure, TreeId,
 };
 use conclave_value::Value;
 
-use crate::executor::{Executor, Frame};
-use conclave_plan::catalog::Table;
-use conclave_plan::plan::{Expression, RowLock, Scan};
-use conclave_plan::stop::{Flow, Stop, fail};
+use crate::executor::Frame;
+use crate::locks::taking::Locking;
 
 /// A draft's rows are compared with the latest so many at a time.
 const WAVE: usize = 256;
 
-impl Executor<'_> {
-    /// Whether another session could use the table.
-    #[inline]
-    pub fn needs_locks(&self, table: &Table) -> bool {
-        !self.work.is_fresh(table.tree) && !table.is_temporary()
-    }
-
+impl Locking<'_, '_> {
     #[inline]
     pub fn note_table_lock(&mut self, table: &Table, mode: LockMode) {
-        if self.needs_locks(table) {
-            self.note_lock(Lock::table(table.tree), mode);
+        if self.executor.needs_locks(table) {
+            self.note_lock(Lock::table(table.storage_id()), mode);
         }
     }
 
@@ -33,31 +28,41 @@ impl Executor<'_> {
     /// from then on, unless the statement returns its rows.
     #[inline]
     pub fn note_change(&mut self, table: &Table, lock: Lock, mode: LockMode, is_returned: bool) {
-        if !self.needs_locks(table) {
+        if !self.executor.needs_locks(table) {
             return;
         }
-        let is_shown = is_returned && self.depth == 0;
-        if self.work.configuration.defers_updates && lock.kind == LockKind::Row && !is_shown {
-            self.work.transaction.notes_mut().defer(Note { lock, mode, tenure: Tenure::Lasting });
+        let is_shown = is_returned && self.executor.depth == 0;
+        if self.executor.work.attempt.configuration.defers_updates
+            && lock.kind == LockKind::Row
+            && !is_shown
+        {
+            self.executor.work.transaction.notes_mut().defer(Note {
+                lock,
+                mode,
+                tenure: Tenure::Lasting,
+            });
         } else if is_shown || !self.is_beyond_row_locks() {
             self.note_lock(lock, mode);
         }
     }
 
     fn is_beyond_row_locks(&self) -> bool {
-        self.work.is_draft()
-            && self.work.transaction.notes().len() >= self.engine.settings().busy_entries_max
+        self.executor.work.is_draft()
+            && self.executor.work.transaction.notes().len()
+                >= self.executor.engine.settings().busy_entries_max
     }
 
     /// For the row that a new child refers to. A bulk change only waits for its holders.
     pub fn note_parent(&mut self, parent: &Table, key: &[u8], is_bulk: bool) {
-        if self.needs_locks(parent) {
-            self.note_lock(Lock::table(parent.tree), LockMode::RowShare);
-            let (lock, mode) = (Lock::row(parent.tree, key), LockMode::FOR_KEY_SHARE);
+        if self.executor.needs_locks(parent) {
+            self.note_lock(Lock::table(parent.storage_id()), LockMode::RowShare);
+            let (lock, mode) = (Lock::row(parent.tree_for(key), key), LockMode::FOR_KEY_SHARE);
             let tenure = if is_bulk { Tenure::Momentary } else { Tenure::Lasting };
             match self.is_beyond_row_locks() {
-                true => _ = self.work.draft().unlocked_parents.insert(parent.tree),
-                false => self.work.transaction.notes_mut().add(Note { lock, mode, tenure }),
+                true => _ = self.executor.work.draft().unlocked_parents.insert(parent.storage_id()),
+                false => {
+                    self.executor.work.transaction.notes_mut().add(Note { lock, mode, tenure })
+                }
             }
         }
     }
@@ -66,12 +71,13 @@ impl Executor<'_> {
     /// statement, and if a holder changes the row meanwhile, the whole transaction runs again.
     #[inline]
     pub fn locks_early(&self, scan: &Scan) -> bool {
-        let work = &*self.work;
-        work.is_interactive
+        let work = &*self.executor.work;
+        work.request.is_interactive
             && !work.answers.is_replaying()
             && !work.transaction.is_on_snapshot()
-            && (!work.configuration.defers_updates || (scan.is_locked && self.depth == 0))
-            && self.needs_locks(&scan.table)
+            && (!work.attempt.configuration.defers_updates
+                || (scan.is_locked && self.executor.depth == 0))
+            && self.executor.needs_locks(&scan.table)
             && !scan.filter.iter().any(Expression::has_task)
     }
 
@@ -92,19 +98,20 @@ impl Executor<'_> {
         let (mut row, mut key) = (vec![Value::Null; table.width()], Vec::new());
         request.columns().zip(values).for_each(|(at, value)| row[at] = value.clone());
         // An outer join may give a row of nulls.
-        if table.key_positions().any(|at| row[at].is_null()) || !self.needs_locks(table) {
+        if table.key_positions().any(|at| row[at].is_null()) || !self.executor.needs_locks(table) {
             return Ok(true);
         }
         table.encode_key(&row, &mut key);
         assert!(key.len() <= KEY_LENGTH_MAX, "a row that was found has a key that fits");
-        let lock = Lock::row(table.tree, &key);
+        let lock = Lock::row(table.tree_for(&key), &key);
         if *wait == LockWait::Wait {
             self.note_lock(lock, *mode);
             return Ok(true);
         }
-        let (statement, noted) = (self.work.statement, self.work.transaction.notes().len());
-        let was_free = !self.work.answers.is_replaying()
-            || self.work.locks.choices.was_taken(statement, &lock);
+        let (statement, noted) =
+            (self.executor.work.attempt.statement, self.executor.work.transaction.notes().len());
+        let was_free = !self.executor.work.answers.is_replaying()
+            || self.executor.work.locks.choices.was_taken(statement, &lock);
         let is_free = was_free && self.lock_now(lock.clone(), *mode, false).await?.is_some();
         if *wait == LockWait::NoWait && !is_free {
             fail!(
@@ -117,10 +124,10 @@ impl Executor<'_> {
         if *wait == LockWait::SkipLocked
             && !(is_free && self.is_as_found(table, &key, &row, frame).await?)
         {
-            self.work.transaction.notes_mut().truncate(noted);
+            self.executor.work.transaction.notes_mut().truncate(noted);
             return Ok(false);
         }
-        self.work.locks.choices.note_taken(statement, &lock);
+        self.executor.work.locks.choices.note_taken(statement, &lock);
         Ok(true)
     }
 
@@ -132,13 +139,14 @@ impl Executor<'_> {
         found: &[Value],
         frame: &Frame,
     ) -> Flow<bool> {
-        let (reads, mut row) = (self.work.transaction.mark_reads(), found.to_vec());
-        let value = self.get(table, table.tree, key, Intent::Write, frame.as_of).await?;
+        let (reads, mut row) = (self.executor.work.transaction.mark_reads(), found.to_vec());
+        let value =
+            self.executor.get(table, table.tree_for(key), key, Intent::Write, frame.as_of).await?;
         let is_there =
             value.map(|it| table.decode(key, it, |_| true, &mut row)).transpose()?.is_some();
         let is_same = is_there && row.iter().zip(found).all(|(now, then)| now.is_identical(then));
         if !is_same {
-            self.work.transaction.forget_reads_since(reads);
+            self.executor.work.transaction.forget_reads_since(reads);
         }
         Ok(is_same)
     }
@@ -146,33 +154,37 @@ impl Executor<'_> {
     /// A draft reads a snapshot, and must not pass off an old row as locked. In a table that it changes, its commit
     /// sees to that.
     pub(super) async fn require_latest_rows(&mut self) -> Flow<()> {
-        let targets = self.work.draft().targets.clone();
+        let targets = self.executor.work.draft().targets.clone();
         let is_compared = |it: &&Note| {
             it.lock.kind == LockKind::Row
                 && it.mode != LockMode::FOR_KEY_SHARE
                 && !targets.contains(&it.lock.tree)
         };
-        let pending = self.work.transaction.notes().pending().filter(is_compared);
+        let pending = self.executor.work.transaction.notes().pending().filter(is_compared);
         for wave in Vec::from_iter(pending.map(|it| it.lock.clone())).chunks(WAVE) {
             for same in wave.chunk_by(|a, b| a.tree == b.tree) {
                 let keys = Vec::from_iter(same.iter().map(|it| &it.key[..]));
-                self.work.transaction.read_ahead(same[0].tree, &keys).await?;
+                self.executor.work.transaction.read_ahead(same[0].tree, &keys).await?;
                 for (lock, latest) in same.iter().zip(self.latest_rows(same).await?) {
-                    let seen =
-                        self.work.transaction.get(lock.tree, &lock.key, Intent::Read).await?;
+                    let seen = self
+                        .executor
+                        .work
+                        .transaction
+                        .get(lock.tree, &lock.key, Intent::Read)
+                        .await?;
                     if seen != latest.as_deref() {
-                        return Err(Stop::Conflict);
+                        return Err(Stop::Retry(Retry::Conflict));
                     }
                 }
             }
-            self.pause().await?;
+            self.executor.pause().await?;
         }
         Ok(())
     }
 
     /// They are locked, so a conflict means that their table has changed as a whole.
     async fn latest_rows(&mut self, rows: &[Lock]) -> Result<Vec<Option<Vec<u8>>>, Error> {
-        let (mut transaction, mut values) = (self.engine.database().begin(), Vec::new());
+        let (mut transaction, mut values) = (self.executor.engine.database().begin(), Vec::new());
         for Lock { tree, key, .. } in rows {
             values.push(transaction.get(*tree, key, Intent::Read).await?.map(Vec::from));
         }

@@ -10,13 +10,13 @@ use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Flow, fail};
 use conclave_transaction::{Lock, LockMode};
 
-use crate::executor::Executor;
+use crate::locks::taking::Locking;
 
-impl Executor<'_> {
+impl Locking<'_, '_> {
     /// Waits for all who have an opposing lock, and keeps them out until the transaction ends.
     pub(crate) async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
-        if self.needs_locks(table) {
-            Box::pin(self.lock_now(Lock::table(table.tree), mode, true)).await?;
+        if self.executor.needs_locks(table) {
+            Box::pin(self.lock_now(Lock::table(table.storage_id()), mode, true)).await?;
         }
         Ok(())
     }
@@ -35,22 +35,23 @@ impl Executor<'_> {
             }
         }
         if mode >= LockMode::Share {
-            self.hold_locked_tables(tables, mode == LockMode::Share).await?;
+            self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;
         }
         Ok(())
     }
 
     async fn lock_table_or_fail(&mut self, table: &Table, mode: LockMode) -> Flow<()> {
-        if !self.needs_locks(table) {
+        if !self.executor.needs_locks(table) {
             return Ok(());
         }
-        let (lock, statement) = (Lock::table(table.tree), self.work.statement);
-        let was_free = !self.work.answers.is_replaying()
-            || self.work.locks.choices.was_taken(statement, &lock);
+        let (lock, statement) =
+            (Lock::table(table.storage_id()), self.executor.work.attempt.statement);
+        let was_free = !self.executor.work.answers.is_replaying()
+            || self.executor.work.locks.choices.was_taken(statement, &lock);
         if !was_free || self.lock_now(lock.clone(), mode, false).await?.is_none() {
             fail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{}\"", table.name);
         }
-        self.work.locks.choices.note_taken(statement, &lock);
+        self.executor.work.locks.choices.note_taken(statement, &lock);
         Ok(())
     }
 }

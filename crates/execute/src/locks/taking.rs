@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use conclave_locks::{Claim, Locker, Locks, Manner, Refusal, Taken};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_profile::Wait;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
@@ -10,21 +11,29 @@ use futures::FutureExt;
 
 use crate::activity::Blockage;
 use crate::executor::{Executor, interruptible};
-use conclave_plan::stop::{Flow, Stop};
 
 /// After so many attempts were lost for a draw under a noted lock, the next takes its locks first.
 const OVERTAKINGS_MAX: u32 = 6;
 
-impl Executor<'_> {
+/// Notes, takes and awaits locks for an executor's transaction.
+pub struct Locking<'e, 'a> {
+    pub(crate) executor: &'e mut Executor<'a>,
+}
+
+impl Locking<'_, '_> {
     #[inline]
     pub fn note_lock(&mut self, lock: Lock, mode: LockMode) {
-        self.work.transaction.notes_mut().add(Note { lock, mode, tenure: Tenure::Lasting });
+        self.executor.work.transaction.notes_mut().add(Note {
+            lock,
+            mode,
+            tenure: Tenure::Lasting,
+        });
     }
 
     /// Takes all the locks that have been noted, in their order.
     #[inline]
     pub async fn make_locks_real(&mut self) -> Flow<()> {
-        match self.work.transaction.notes().are_real() {
+        match self.executor.work.transaction.notes().are_real() {
             true => Ok(()),
             false => Box::pin(self.take_noted_locks(None)).await.map(drop),
         }
@@ -36,21 +45,22 @@ impl Executor<'_> {
             Tenure::Lasting => Claim::real(lock.clone(), *mode),
             _ => Claim::pass(lock.clone(), *mode),
         };
-        let mut claims = Vec::from_iter(self.work.transaction.notes().pending().map(claim));
+        let mut claims =
+            Vec::from_iter(self.executor.work.transaction.notes().pending().map(claim));
         if !claims.is_empty() {
             // What was read under them may have been validated before they were held.
-            self.work.transaction.rely_on_reads();
+            self.executor.work.transaction.rely_on_reads();
         }
         claims.extend(next);
         let taken = self.take(&claims, false).await?.expect("only a try is refused");
-        if self.work.is_draft() {
+        if self.executor.work.is_draft() {
             self.require_latest_rows().await?;
         }
-        let notes = self.work.transaction.notes_mut();
+        let notes = self.executor.work.transaction.notes_mut();
         notes.real = notes.len();
-        match self.engine.locks().end_watches(notes) {
+        match self.executor.engine.locks().end_watches(notes) {
             true => Ok(taken),
-            false => Err(self.work.transaction.note_overtaken().into()),
+            false => Err(self.executor.work.transaction.note_overtaken().into()),
         }
     }
 
@@ -62,7 +72,7 @@ impl Executor<'_> {
         waits: bool,
     ) -> Flow<Option<Taken>> {
         let mut taken = Some(Taken::Before);
-        let is_new = !self.work.answers.is_replaying();
+        let is_new = !self.executor.work.answers.is_replaying();
         if is_new {
             self.make_locks_real().await?;
             taken = self.take(&[Claim::real(lock.clone(), mode)], !waits).await?;
@@ -70,7 +80,7 @@ impl Executor<'_> {
         if taken.is_some() {
             self.note_lock(lock, mode);
         }
-        let notes = self.work.transaction.notes_mut();
+        let notes = self.executor.work.transaction.notes_mut();
         notes.real = if is_new { notes.len() } else { notes.real };
         Ok(taken)
     }
@@ -78,7 +88,7 @@ impl Executor<'_> {
     /// Must follow the last of the new steps. Whatever locks this leaves noted are checked as the transaction ends.
     #[inline]
     pub async fn secure_locks(&mut self, stays_open: bool, commits: bool) -> Flow<()> {
-        let work = &mut *self.work;
+        let work = &mut *self.executor.work;
         if commits {
             work.transaction.notes_mut().add_deferred(Tenure::Momentary);
         }
@@ -89,8 +99,8 @@ impl Executor<'_> {
 
     /// For a commit that others' locks may be in the way of. Passes keep those out until it is done.
     pub async fn take_passes(&mut self) -> Flow<()> {
-        self.engine.runtime().probe("sql: a commit queued for passes");
-        let pending = self.work.transaction.notes().pending();
+        self.executor.engine.runtime().probe("sql: a commit queued for passes");
+        let pending = self.executor.work.transaction.notes().pending();
         let passes = Vec::from_iter(pending.map(|it| Claim::pass(it.lock.clone(), it.mode)));
         self.take(&passes, false).await.map(drop)
     }
@@ -98,7 +108,7 @@ impl Executor<'_> {
     /// Must precede each draw from a sequence or the clock, which has to lie within the tenure of the locks so far.
     #[inline]
     pub async fn before_draw(&mut self) -> Flow<()> {
-        let (work, engine) = (&mut *self.work, self.engine);
+        let (work, engine) = (&mut *self.executor.work, self.executor.engine);
         work.transaction.notes_mut().add_deferred(Tenure::Lasting);
         if !Locks::needs_watch(work.transaction.notes_mut())
             || work.answers.is_replaying()
@@ -106,13 +116,13 @@ impl Executor<'_> {
         {
             return Ok(());
         }
-        let may_watch = !work.is_interactive
+        let may_watch = !work.request.is_interactive
             && !work.transaction.is_on_snapshot()
             && work.transaction.times_overtaken() < OVERTAKINGS_MAX;
         if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
             Box::pin(self.take_passes()).await?;
         }
-        if may_watch && engine.locks().watch(self.work.transaction.notes_mut()) {
+        if may_watch && engine.locks().watch(self.executor.work.transaction.notes_mut()) {
             return Ok(());
         }
         self.make_locks_real().await
@@ -120,23 +130,26 @@ impl Executor<'_> {
 
     /// For the transaction.
     pub(super) async fn take(&mut self, claims: &[Claim], only_tries: bool) -> Flow<Option<Taken>> {
-        let work = &mut *self.work;
+        let work = &mut *self.executor.work;
         if claims.iter().any(Claim::is_real) {
-            work.locks.pay_for(work.transaction.notes().len(), self.engine)?;
+            work.locks.pay_for(work.transaction.notes().len(), self.executor.engine)?;
             work.transaction.note_holding();
-            if !work.locks.has_asked_for_rows && self.engine.role().is_some() {
+            if !work.locks.has_asked_for_rows && self.executor.engine.role().is_some() {
                 Box::pin(self.rest_after_blocking(claims)).await?;
             }
         }
-        let work = &mut *self.work;
-        let locker = work.locks.make_locker(self.engine).clone();
-        let may_yield = !work.locks.are_told && work.is_replayable;
+        let work = &mut *self.executor.work;
+        let locker = work.locks.make_locker(self.executor.engine).clone();
+        let may_yield = !work.locks.are_told && work.strategy.is_replayable;
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let outcome = self.ask(&locker, claims, manner).await?;
-        let work = &mut *self.work;
-        if outcome == Err(Refusal::Deadlock) && work.is_replayable && work.locks.yield_untold() {
-            self.engine.runtime().probe("sql: let go of its locks in a deadlock");
-            return Err(Stop::Again);
+        let work = &mut *self.executor.work;
+        if outcome == Err(Refusal::Deadlock)
+            && work.strategy.is_replayable
+            && work.locks.yield_untold()
+        {
+            self.executor.engine.runtime().probe("sql: let go of its locks in a deadlock");
+            return Err(Stop::Retry(Retry::Again));
         }
         self.judge_outcome(outcome)
     }
@@ -146,7 +159,7 @@ impl Executor<'_> {
             Ok(taken) => Ok(Some(taken)),
             Err(Refusal::Taken) => Ok(None),
             Err(Refusal::Deadlock) => Err(self.deadlock()),
-            Err(Refusal::Dismissed) => Err(Stop::Dismissed),
+            Err(Refusal::Dismissed) => Err(Stop::Abort(Abort::Dismissed)),
             Err(Refusal::Unavailable) => Err(Error::Unavailable.into()),
         }
     }
@@ -161,19 +174,22 @@ impl Executor<'_> {
             return Ok(outcome);
         }
         // No page is kept from others meanwhile.
-        self.work.transaction.let_go();
-        let _waiting = self.work.transaction.stopwatch().wait(Wait::RowQueue);
-        let outcome = if self.origin.is_some() {
+        self.executor.work.transaction.let_go();
+        let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::RowQueue);
+        let outcome = if self.executor.origin.is_some() {
             let outcome = Box::pin(self.await_locks(locker, claims, manner)).await;
-            self.work.locks.note_release(locker.withdraw());
+            self.executor.work.locks.note_release(locker.withdraw());
             outcome?
         } else {
-            let wait =
-                self.engine.runtime().timeout(self.work.patience, locker.take(claims, manner));
-            wait.await.map_err(|_| Stop::Queued)?
+            let wait = self
+                .executor
+                .engine
+                .runtime()
+                .timeout(self.executor.work.request.patience, locker.take(claims, manner));
+            wait.await.map_err(|_| Stop::Retry(Retry::Queued))?
         };
         if locker.has_waited() {
-            self.work.transaction.note_wait_for_holder();
+            self.executor.work.transaction.note_wait_for_holder();
         }
         Ok(outcome.map(|_| Taken::Later))
     }
@@ -184,7 +200,7 @@ impl Executor<'_> {
         claims: &[Claim],
         mut manner: Manner,
     ) -> Flow<Result<Taken, Refusal>> {
-        let (engine, identity) = (self.engine, self.identity()?);
+        let (engine, identity) = (self.executor.engine, self.executor.identity()?);
         let _shown = claims.last().map(|it| identity.activity.wait(Blockage::Lock(it.lock.kind)));
         let mut wait = self.begin_waiting();
         if manner.only_tries {
@@ -193,15 +209,16 @@ impl Executor<'_> {
         let mut is_lost = false;
         let waiting = async {
             loop {
-                let (until, taking) = (wait.next_look(self), pin!(locker.take(claims, manner)));
+                let (until, taking) =
+                    (wait.next_look(self.executor), pin!(locker.take(claims, manner)));
                 if let Some(outcome) = interruptible(engine, identity, Some(until), taking).await {
-                    return if is_lost { Err(Stop::Conflict) } else { Ok(outcome) };
+                    return if is_lost { Err(Stop::Retry(Retry::Conflict)) } else { Ok(outcome) };
                 }
-                self.check_interrupts()?;
+                self.executor.check_interrupts()?;
                 if self.is_deadlocked(&mut wait).await? {
                     return Ok(Err(Refusal::Deadlock));
                 }
-                is_lost |= wait.is_in_cycle() && self.yield_holds();
+                is_lost |= wait.is_in_cycle() && self.executor.holding().yield_holds();
                 manner.jumps_queue = wait.may_jump_queue;
             }
         };

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error};
 use conclave_runtime::Instant;
 
 use crate::activity::{Cycle, find_cycle};
 use crate::executor::Executor;
+use crate::locks::taking::Locking;
 
 /// Longer than a waiter's polls, so that a wait which two checks have seen was real in between.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -36,12 +37,12 @@ impl Waiting {
     }
 }
 
-impl Executor<'_> {
+impl Locking<'_, '_> {
     pub(crate) fn begin_waiting(&self) -> Waiting {
-        let started = self.engine.runtime().now();
+        let started = self.executor.engine.runtime().now();
         Waiting {
             started,
-            deadline: self.lock_deadline(),
+            deadline: self.executor.lock_deadline(),
             next_check: started + CHECK_INTERVAL,
             suspected: None,
             may_jump_queue: false,
@@ -50,40 +51,43 @@ impl Executor<'_> {
 
     /// Sleeps for `pause`, unless the wait must end.
     pub(crate) async fn go_on_waiting(&mut self, wait: &mut Waiting, pause: Duration) -> Flow<()> {
-        if self.engine.runtime().now() >= wait.next_check {
-            self.work.locks.release_unnoted(self.work.transaction.notes());
+        if self.executor.engine.runtime().now() >= wait.next_check {
+            self.executor.work.locks.release_unnoted(self.executor.work.transaction.notes());
         }
         if self.is_deadlocked(wait).await? {
             return Err(self.deadlock());
         }
-        if wait.is_in_cycle() && self.work.is_replayable && self.work.locks.yield_untold() {
-            return Err(Stop::Again);
+        if wait.is_in_cycle()
+            && self.executor.work.strategy.is_replayable
+            && self.executor.work.locks.yield_untold()
+        {
+            return Err(Stop::Retry(Retry::Again));
         }
-        self.sleep(pause).await
+        self.executor.sleep(pause).await
     }
 
     pub(super) fn deadlock(&self) -> Stop {
-        self.engine.runtime().probe("sql: found a deadlock");
-        Stop::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected"))
+        self.executor.engine.runtime().probe("sql: found a deadlock");
+        Stop::Abort(Abort::Interrupted(error!(DEADLOCK_DETECTED, "deadlock detected")))
     }
 
     /// Fails if the wait must end for another reason.
     pub(super) async fn is_deadlocked(&mut self, wait: &mut Waiting) -> Flow<bool> {
-        let (engine, now) = (self.engine, self.engine.runtime().now());
-        if self.origin()?.client.has_gone() {
-            return Err(Stop::Disconnected);
+        let (engine, now) = (self.executor.engine, self.executor.engine.runtime().now());
+        if self.executor.origin()?.client.has_gone() {
+            return Err(Stop::Abort(Abort::Disconnected));
         }
-        if now - wait.started > engine.settings().hold_wait_limit
+        if now - wait.started > engine.settings().holds.hold_wait_limit
             || wait.deadline.is_some_and(|at| now >= at)
         {
-            return Err(self.lock_timeout());
+            return Err(self.executor.lock_timeout());
         }
         let is_due = now >= wait.next_check;
         self.release_unclaimed_locks(is_due).await?;
         if !is_due {
             return Ok(false);
         }
-        Box::pin(self.yield_bars()).await?;
+        Box::pin(self.executor.holding().yield_bars()).await?;
         let is_deadlocked = self.look_for_cycle(wait).await?;
         wait.next_check = engine.runtime().now() + CHECK_INTERVAL;
         Ok(is_deadlocked)
@@ -91,8 +95,8 @@ impl Executor<'_> {
 
     /// Returns whether there is one that has lasted, and that this session must break.
     async fn look_for_cycle(&mut self, wait: &mut Waiting) -> Flow<bool> {
-        let (engine, suspected) = (self.engine, wait.suspected.take());
-        let Some(cycle) = find_cycle(engine, self.identity()?.pid()).await else {
+        let (engine, suspected) = (self.executor.engine, wait.suspected.take());
+        let Some(cycle) = find_cycle(engine, self.executor.identity()?.pid()).await else {
             return Ok(false);
         };
         self.release_unlocked().await?;

@@ -51,9 +51,9 @@ fn may_plan(executor: &mut Executor, frame: &Frame) -> bool {
     // A statement that has been answered by rules must give its rows in the same order again.
     let work = &mut *executor.work;
     if !work.answers.is_replaying() {
-        work.first_planned_by_cost.get_or_insert(work.statement);
+        work.strategy.first_planned_by_cost.get_or_insert(work.attempt.statement);
     }
-    work.first_planned_by_cost.is_some_and(|first| first <= work.statement)
+    work.strategy.first_planned_by_cost.is_some_and(|first| first <= work.attempt.statement)
 }
 
 async fn open(
@@ -71,7 +71,7 @@ async fn open(
             shared.plans.lock().entry(address(node)).or_insert(plan).clone()
         }
     };
-    executor.note_plan(node, &plan);
+    executor.counting.note_plan(node, &plan);
     let cursor = gather(executor, &plan, &query.needed, frame).await?;
     Ok(AdaptiveState { cursor, by_cost: Some(plan) })
 }
@@ -81,7 +81,7 @@ async fn plan(executor: &mut Executor<'_>, query: &Adaptive, frame: &Frame) -> F
     engine.runtime().probe("sql: planned a query by cost");
     query.logical.visit(&mut |node| {
         if let Node::Scan(scan) = node {
-            tables.insert(scan.table.tree, scan.table.clone());
+            tables.insert(scan.table.storage_id(), scan.table.clone());
         }
     });
     let mut samples = HashMap::default();

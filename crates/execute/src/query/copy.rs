@@ -4,7 +4,7 @@ use std::mem::take;
 
 use conclave_plan::plan::CopyIn;
 use conclave_plan::protocol::CopyInput;
-use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
 use conclave_value::copy::CopyDecoder;
 use conclave_value::{Type, Value};
 
@@ -39,13 +39,14 @@ pub(super) async fn next_of_copy(
     frame: &mut Frame,
 ) -> Flow<bool> {
     let state = state!(cursor, Copy, {
-        if executor.work.tape.copy_data(executor.work.statement).is_spent {
-            return Err(Stop::Lost(not_serializable(
+        if executor.work.tape.copy_data(executor.work.attempt.statement).is_spent {
+            return Err(Stop::Abort(Abort::Lost(not_serializable(
                 "A table changed while the data was being loaded.",
-            )));
+            ))));
         }
         let decoder = CopyDecoder::new(copy.options.clone(), &copy.table, copy.columns.clone());
-        let spilled = executor.work.tape.copy_data(executor.work.statement).spilled.reader();
+        let spilled =
+            executor.work.tape.copy_data(executor.work.attempt.statement).spilled.reader();
         let may_have_numbers = |base: Type| {
             matches!(base, Type::Numeric | Type::Jsonb) || base.is_row() || base.element().is_some()
         };
@@ -82,7 +83,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
     if state.spilled.advance().await? {
         return Ok(state.decoder.push(state.spilled.record().payload)?);
     }
-    let statement = executor.work.statement;
+    let statement = executor.work.attempt.statement;
     let data = executor.work.tape.copy_data(statement);
     if let Some(chunk) =
         data.bytes.get(state.position..).and_then(|rest| rest.chunks(FEED_BYTES).next())
@@ -109,7 +110,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
         CopyInput::Data(_)
             if data.bytes.len() > executor.engine.settings().operator_memory_bytes =>
         {
-            return Err(Stop::TooLarge);
+            return Err(Stop::Retry(Retry::TooLarge));
         }
         CopyInput::Data(chunk) => data.bytes.extend_from_slice(&chunk),
         CopyInput::Done if data.spilled.memory_bytes() > 0 => {
@@ -117,7 +118,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
             set_aside(executor, None).await;
         }
         CopyInput::Done => data.is_complete = true,
-        CopyInput::Failed(error) => return Err(Stop::Interrupted(error)),
+        CopyInput::Failed(error) => return Err(Stop::Abort(Abort::Interrupted(error))),
     }
     Ok(())
 }
@@ -125,7 +126,7 @@ async fn feed(executor: &mut Executor<'_>, state: &mut CopyState) -> Flow<()> {
 /// Takes all the data so far, and `chunk`, out of memory. It is spent unless it is needed and there is room.
 /// After the last chunk nothing stays behind, since a transaction may have many copies.
 async fn set_aside(executor: &mut Executor<'_>, chunk: Option<&[u8]>) {
-    let (pool, statement) = (executor.pool(), executor.work.statement);
+    let (pool, statement) = (executor.pool(), executor.work.attempt.statement);
     let data = executor.work.tape.copy_data(statement);
     let (bytes, mut spools) = (take(&mut data.bytes), [take(&mut data.spilled)]);
     if std::mem::replace(&mut data.is_spent, true) || data.may_be_spent {

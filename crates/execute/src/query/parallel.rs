@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -28,10 +28,9 @@ use tokio::sync::mpsc;
 use super::rows::Replay;
 use super::{Cursor, group, hash_join, join, scan, window};
 use crate::Engine;
-use crate::activity::Meter;
-use crate::deadline::Deadline;
 use crate::executor::analysis::{Analysis, PlanCopy};
-use crate::executor::{Caller, Executor, Frame};
+use crate::executor::{Caller, Employer, Executor, Frame};
+use crate::lifetimes::Attempt;
 use crate::spill::{Pool, Record, Spool, pack};
 use crate::work::Work;
 
@@ -169,7 +168,8 @@ pub(super) async fn consume<S: Sink>(
     }
     let count = executor.engine.worker_count().min(parts.len());
     let (shared, mut parts) = (Arc::new(plan.clone()), parts.into_iter());
-    let (_copy, query) = (executor.note_copy(S::input(&shared), S::input(plan)), Arc::new(()));
+    let (_copy, query) =
+        (executor.counting.note_copy(S::input(&shared), S::input(plan)), Arc::new(()));
     let start = |number| {
         let share = parts.len() / (count - number);
         let own = Vec::from_iter(parts.by_ref().take(share));
@@ -198,32 +198,35 @@ struct Worker {
     caller: Caller,
     authority: crate::executor::Authority,
     analysis: Option<Arc<Analysis>>,
-    meter: Option<Arc<Meter>>,
-    /// While a worker gets on, no failure has blocked its request.
-    deadline: Option<Arc<Deadline>>,
-    /// Dropping a task does not end a call of a function in it, but the end of this does.
-    query: Weak<()>,
+    employer: Employer,
 }
 
 impl Worker {
     fn new(executor: &Executor, frame: &mut Frame, query: &Arc<()>) -> Self {
-        let Work { transaction, catalog, configuration, context, .. } = &*executor.work;
+        let Work { transaction, context, attempt: Attempt { catalog, configuration, .. }, .. } =
+            &*executor.work;
         let mut work =
             Work::new(transaction.fork(), catalog.clone(), configuration.clone(), context.now);
         work.context = context.clone();
-        let (engine, analysis) = (executor.engine.clone(), executor.analysis());
+        let (engine, analysis) = (executor.engine.clone(), executor.counting.analysis());
         let (meter, authority) = (executor.meter().cloned(), executor.authority.clone());
         let (caller, query) = (executor.caller, Arc::downgrade(query));
         let (frame, deadline) = (frame.fork(), executor.request_deadline().cloned());
-        Self { engine, work, frame, caller, authority, analysis, meter, deadline, query }
+        Self {
+            engine,
+            work,
+            frame,
+            caller,
+            authority,
+            analysis,
+            employer: Employer { meter, deadline, query },
+        }
     }
 
     fn executor(&mut self) -> (Executor<'_>, &mut Frame) {
         let mut executor = Executor::new(&self.engine, &mut self.work, None, self.caller);
-        (executor.query, executor.authority) = (Some(&self.query), self.authority.clone());
-        executor.worker_meter = self.meter.clone();
-        executor.worker_deadline = self.deadline.as_ref();
-        executor.analyze(self.analysis.clone());
+        (executor.employer, executor.authority) = (Some(&self.employer), self.authority.clone());
+        executor.counting.analyze(self.analysis.clone());
         (executor, &mut self.frame)
     }
 }
@@ -288,7 +291,7 @@ pub(super) async fn gather(
     let (senders, receivers): (Vec<_>, _) =
         parts.iter().map(|_| mpsc::channel(MESSAGES_MAX)).unzip();
     let parts = Arc::new(Mutex::new(VecDeque::from_iter(parts.into_iter().zip(senders))));
-    let (_copy, query) = (executor.note_copy(&shared, node), Arc::new(()));
+    let (_copy, query) = (executor.counting.note_copy(&shared, node), Arc::new(()));
     let start = |_| {
         let (node, slots, parts, pool) =
             (shared.clone(), slots.clone(), parts.clone(), pool.clone());

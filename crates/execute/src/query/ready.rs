@@ -29,7 +29,8 @@ impl Cursor {
 
     #[inline]
     pub(super) fn count(&self, has_row: bool, node: &Node, executor: &mut Executor<'_>) {
-        if let Some(counts) = executor.counts.as_mut().filter(|_| has_row && !self.is_second_hand())
+        if let Some(counts) =
+            executor.counting.0.as_mut().filter(|_| has_row && !self.is_second_hand())
         {
             *counts.rows.entry(address(node)).or_default() += 1;
         }

@@ -57,18 +57,18 @@ impl Returned {
     }
 }
 
-impl Executor<'_> {
+impl Frame {
     /// Runs one of the statement's preludes until it has returned so many rows, or has ended.
     pub(crate) async fn run_prelude(
         &mut self,
         position: usize,
         count: usize,
-        frame: &mut Frame,
+        executor: &mut Executor<'_>,
     ) -> Flow<()> {
         // No change reads its own rows, so nobody misses them meanwhile.
-        let mut returned = std::mem::take(&mut frame.preludes[position]);
-        let outcome = returned.fill(count, self, frame).await;
-        frame.preludes[position] = returned;
+        let mut returned = std::mem::take(&mut self.preludes[position]);
+        let outcome = returned.fill(count, executor, self).await;
+        self.preludes[position] = returned;
         outcome
     }
 }
@@ -79,7 +79,7 @@ pub(super) async fn read_returned(
     number: usize,
     frame: &mut Frame,
 ) -> Flow<bool> {
-    executor.run_prelude(position, number + 1, frame).await?;
+    frame.run_prelude(position, number + 1, executor).await?;
     let row = frame.preludes[position].rows.get(number).map(<[Value]>::to_vec);
     Ok(row.map(|row| frame.restore(slots.clone(), &row)).is_some())
 }

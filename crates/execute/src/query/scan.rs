@@ -173,7 +173,8 @@ pub(super) async fn next_of_scan(
 ) -> Flow<bool> {
     if matches!(cursor, Cursor::Fresh) && scan.is_point() {
         *cursor = Cursor::Done;
-        if scan.skips_locked || (scan.early_lock.is_some() && executor.locks_early(scan)) {
+        if scan.skips_locked || (scan.early_lock.is_some() && executor.locking().locks_early(scan))
+        {
             return Box::pin(find_point_to_lock(executor, scan, frame)).await;
         }
         return find_point(executor, scan, frame).await;
@@ -228,7 +229,7 @@ async fn find_point_to_lock(
         return Ok(false);
     }
     let Some(mode) = scan.early_lock else { return Ok(true) };
-    if !executor.lock_early(scan.table.tree, &key, mode).await? {
+    if !executor.locking().lock_early(scan.table.tree_for(&key), &key, mode).await? {
         return Ok(true);
     }
     executor.work.transaction.forget_reads_since(reads);
@@ -257,7 +258,7 @@ async fn read_row(
     frame: &mut Frame,
 ) -> Flow<bool> {
     let Some(value) =
-        executor.get(&scan.table, scan.table.tree, key, scan.intent, frame.as_of).await?
+        executor.get(&scan.table, scan.table.tree_for(key), key, scan.intent, frame.as_of).await?
     else {
         return Ok(false);
     };
@@ -582,10 +583,10 @@ async fn fetch_rows(
         keys.push(table.row_key_in(&table.indexes[index], key, value)?);
     }
     if transaction.is_on_snapshot() {
-        return Ok(Box::pin(transaction.read_ahead(table.tree, &keys)).await?);
+        return Ok(Box::pin(transaction.read_ahead(table.tree_of(Path::Primary), &keys)).await?);
     }
     let mut access_set = AccessSet::default();
-    keys.iter().for_each(|key| access_set.add_key(table.tree, key, scan.intent));
+    keys.iter().for_each(|key| access_set.add_key(table.tree_for(key), key, scan.intent));
     transaction.warm_runs(&access_set).await;
     Ok(transaction.prefetch(&access_set).await?)
 }

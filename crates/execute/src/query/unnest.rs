@@ -20,7 +20,7 @@ pub(super) async fn next(
             arrays.push(match &list.source {
                 ListSource::Array(array) => executor.value(array, frame).await?,
                 ListSource::Sequence(sequence) => {
-                    let place = executor.place_of(sequence).await?;
+                    let place = executor.drawing().place_of(sequence).await?;
                     Value::list([Value::list([
                         Value::Int(place.last),
                         Value::Int(0),

@@ -1,7 +1,7 @@
 //! What one run does outside its transaction, and when that takes effect (invariant 13).
 
 use conclave_plan::protocol::ChangeStage;
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Flow, Retry, Stop};
 
 use super::order::Order;
 use super::tape::Positions;
@@ -42,33 +42,37 @@ impl Work {
     /// For a transaction that stays open, and whose answers are about to leave.
     pub fn settle_locks(&mut self) {
         self.locks.settle(self.transaction.notes_mut());
-        self.locks.choices.writes =
-            self.effects.order.writes.filter(|_| !self.transaction.notes().has_deferred_rows());
-        self.locks.choices.writes_with_draws = self.effects.order.writes_with_draws;
+        self.locks.choices.writes = self
+            .attempt
+            .effects
+            .order
+            .writes
+            .filter(|_| !self.transaction.notes().has_deferred_rows());
+        self.locks.choices.writes_with_draws = self.attempt.effects.order.writes_with_draws;
     }
 
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
     pub fn end_replay(&mut self) -> Flow<()> {
         self.transaction.notes_mut().pass_over_undone();
         if !self.answers.is_replaying() {
-            self.locks.choices.forget_after(self.statement);
+            self.locks.choices.forget_after(self.attempt.statement);
         }
-        let (then, now) = (&self.locks.choices, &self.effects.order);
+        let (then, now) = (&self.locks.choices, &self.attempt.effects.order);
         let digests =
             [then.writes.zip(now.writes), then.writes_with_draws.zip(now.writes_with_draws)];
         if digests.iter().flatten().all(|(then, now)| then == now) {
             Ok(())
         } else {
-            Err(Stop::Diverged)
+            Err(Stop::Retry(Retry::Diverged))
         }
     }
 
     pub fn before_step(&self) -> BeforeStep {
         BeforeStep {
-            statement: self.statement + 1,
+            statement: self.attempt.statement + 1,
             positions: self.tape.draws.positions(),
-            drawn: self.drawn.clone(),
-            locks: self.effects.locks.clone(),
+            drawn: self.attempt.drawn.clone(),
+            locks: self.attempt.effects.locks.clone(),
             noted_locks: self.transaction.notes().len(),
         }
     }
@@ -76,11 +80,11 @@ impl Work {
     /// No later run will repeat the step, so this one goes on as if it had not begun.
     pub fn forget_step(&mut self, before: BeforeStep) {
         self.tape.forget_since(&before.positions, before.statement);
-        (self.drawn, self.effects.locks) = (before.drawn, before.locks);
-        self.effects.order.writes = None;
+        (self.attempt.drawn, self.attempt.effects.locks) = (before.drawn, before.locks);
+        self.attempt.effects.order.writes = None;
         self.tape.signals.forget_from(before.statement);
         self.transaction.notes_mut().truncate(before.noted_locks);
-        self.catalog.forget_unsettled_absences();
+        self.attempt.catalog.forget_unsettled_absences();
     }
 }
 
@@ -90,25 +94,27 @@ impl Executor<'_> {
     pub fn require_effects(&mut self) -> Flow<()> {
         self.work.tape.supplies.end_pauses();
         if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
-            return Err(Stop::Diverged);
+            return Err(Stop::Retry(Retry::Diverged));
         }
-        self.require_locks()
+        self.locking().require_locks()
     }
 
     pub fn has_effects_to_commit(&self) -> bool {
-        !self.work.drawn.own.is_empty() || !self.catalog().changes.is_empty()
+        !self.work.attempt.drawn.own.is_empty() || !self.catalog().changes.is_empty()
     }
 
     /// Makes them part of the commit. A draft's guards are left to the transaction that commits it.
     pub async fn commit_effects(&mut self) -> Flow<()> {
-        self.store_places()?;
+        self.drawing().store_places()?;
         if self.catalog().changes.is_empty() { Ok(()) } else { self.announce_changes().await }
     }
 
     /// Has the changes of schema in the audit log before they can be committed.
     async fn announce_changes(&mut self) -> Flow<()> {
-        let Origin { client, identity } = self.origin.as_mut().ok_or(Stop::Declined)?;
-        let log = async { identity.audit(&self.work.catalog, ChangeStage::Committing, *client) };
+        let Origin { client, identity } =
+            self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
+        let log =
+            async { identity.audit(&self.work.attempt.catalog, ChangeStage::Committing, *client) };
         self.engine.runtime().aside(log).await;
         Ok(())
     }

@@ -10,8 +10,8 @@ use conclave_types::codec;
 use conclave_value::{Value, timestamp_of};
 
 use crate::answers::Hasher;
-use crate::executor::Executor;
 use crate::replay::tape::Source;
+use crate::sequence::Drawing;
 use crate::work::Work;
 
 /// What one run has read of the schema, and written.
@@ -48,38 +48,47 @@ impl Order {
 impl Work {
     /// Must follow each row that is written, with its new values or else its old ones.
     pub(crate) fn note_row(&mut self, table: &Table, row: &[Value]) {
-        self.effects.sightings.note_row(row);
-        let may_be_checked = self.is_interactive || self.answers.is_replaying();
-        let writes = &mut self.effects.order.writes;
+        self.attempt.effects.sightings.note_row(row);
+        let may_be_checked = self.request.is_interactive || self.answers.is_replaying();
+        let writes = &mut self.attempt.effects.order.writes;
         // How a change of schema writes its rows depends on whether the run is a draft.
-        *writes = writes.filter(|_| may_be_checked && !self.catalog.is_private).map(|sum| {
-            // An opaque key differs from run to run, and nothing depends on it.
-            let values = row.iter().take(table.columns.len()).enumerate();
-            let values = Vec::from_iter(values.filter(|(_, value)| !value.is_null()));
-            let mut hasher = Hasher::default();
-            hasher.add(&codec::encode(&values));
-            sum.wrapping_add(u128::from_le_bytes(hasher.finish()) as u64)
-        });
+        *writes =
+            writes.filter(|_| may_be_checked && !self.attempt.catalog.is_private).map(|sum| {
+                // An opaque key differs from run to run, and nothing depends on it.
+                let values = row.iter().take(table.columns.len()).enumerate();
+                let values = Vec::from_iter(values.filter(|(_, value)| !value.is_null()));
+                let mut hasher = Hasher::default();
+                hasher.add(&codec::encode(&values));
+                sum.wrapping_add(u128::from_le_bytes(hasher.finish()) as u64)
+            });
     }
 
     /// The same for rows that are written in bulk.
     pub(crate) fn note_bulk(&mut self) {
-        self.effects.order.writes = None;
-        self.effects.sightings.note_bulk();
+        self.attempt.effects.order.writes = None;
+        self.attempt.effects.sightings.note_bulk();
     }
 }
 
-impl Executor<'_> {
+impl Drawing<'_, '_> {
     pub(crate) async fn read_clock(&mut self) -> Flow<i64> {
-        self.before_draw().await?;
-        self.work.effects.order.has_drawn = true;
-        self.work.tape.naps.note_clock();
-        self.work.note_clock_in_draft();
-        let repeated =
-            self.work.answers.is_replaying().then(|| self.work.tape.draws.repeat(Source::Clock));
+        self.executor.locking().before_draw().await?;
+        self.executor.work.attempt.effects.order.has_drawn = true;
+        self.executor.work.tape.naps.note_clock();
+        self.executor.work.note_clock_in_draft();
+        let repeated = self
+            .executor
+            .work
+            .answers
+            .is_replaying()
+            .then(|| self.executor.work.tape.draws.repeat(Source::Clock));
         Ok(repeated.flatten().unwrap_or_else(|| {
-            let now = timestamp_of(self.engine.runtime().wall_clock());
-            self.work.tape.record_anew(Source::Clock, self.work.statement, now)
+            let now = timestamp_of(self.executor.engine.runtime().wall_clock());
+            self.executor.work.tape.record_anew(
+                Source::Clock,
+                self.executor.work.attempt.statement,
+                now,
+            )
         }))
     }
 }

@@ -50,9 +50,9 @@ impl Work {
     pub(crate) fn sight(&mut self, now: Value) -> Value {
         let sights = &mut self.tape.sights;
         if self.answers.is_replaying() {
-            return sights.repeat(self.statement).unwrap_or(now);
-        } else if self.is_interactive {
-            sights.record(self.statement, &now);
+            return sights.repeat(self.attempt.statement).unwrap_or(now);
+        } else if self.request.is_interactive {
+            sights.record(self.attempt.statement, &now);
         }
         now
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_value::Value;
 
 use crate::activity::{Pid, Report, Signal, send_signal};
@@ -69,32 +69,32 @@ impl Signals {
     }
 }
 
-impl Executor<'_> {
-    pub(crate) async fn signal(&mut self, pid: Pid, signal: Signal) -> Flow<Value> {
-        self.identity()?;
-        let (key, signals) = ((self.work.statement, pid, signal), &mut self.work.tape.signals);
-        if let Some(sent) = signals.0.get_mut(&key).filter(|sent| sent.is_owed()) {
-            sent.repeated += 1;
-            return Ok(Value::Bool(true));
-        }
-        // The choice of the session may rest on reads.
-        self.work.transaction.confirm_midway().await?;
-        // A run that has yet to repeat some may only find again that this one has no session.
-        let is_repeating = self.work.tape.signals.is_any_owed() || self.work.answers.is_replaying();
-        let is_found = send_signal(self, pid, (!is_repeating).then_some(signal)).await?;
-        if is_found && is_repeating {
-            return Err(Stop::Diverged);
-        }
-        if is_found {
-            let signals = &mut self.work.tape.signals.0;
-            let survey = self.survey.as_ref().map(|(statement, _, it)| (*statement, it.clone()));
-            let new = Sent { times: 0, repeated: 0, turn: signals.len(), survey };
-            let sent = signals.entry(key).or_insert(new);
-            (sent.times, sent.repeated) = (sent.times + 1, sent.repeated + 1);
-        } else {
-            let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
-            self.notice(Severity::Warning, warning)?;
-        }
-        Ok(Value::Bool(is_found))
+pub(crate) async fn signal(executor: &mut Executor<'_>, pid: Pid, signal: Signal) -> Flow<Value> {
+    executor.identity()?;
+    let (key, signals) =
+        ((executor.work.attempt.statement, pid, signal), &mut executor.work.tape.signals);
+    if let Some(sent) = signals.0.get_mut(&key).filter(|sent| sent.is_owed()) {
+        sent.repeated += 1;
+        return Ok(Value::Bool(true));
     }
+    // The choice of the session may rest on reads.
+    executor.work.transaction.confirm_midway().await?;
+    // A run that has yet to repeat some may only find again that this one has no session.
+    let is_repeating =
+        executor.work.tape.signals.is_any_owed() || executor.work.answers.is_replaying();
+    let is_found = send_signal(executor, pid, (!is_repeating).then_some(signal)).await?;
+    if is_found && is_repeating {
+        return Err(Stop::Retry(Retry::Diverged));
+    }
+    if is_found {
+        let signals = &mut executor.work.tape.signals.0;
+        let survey = executor.survey.as_ref().map(|(statement, _, it)| (*statement, it.clone()));
+        let new = Sent { times: 0, repeated: 0, turn: signals.len(), survey };
+        let sent = signals.entry(key).or_insert(new);
+        (sent.times, sent.repeated) = (sent.times + 1, sent.repeated + 1);
+    } else {
+        let warning = error!(WARNING, "PID {} is not a PostgreSQL backend process", pid.0);
+        executor.notice(Severity::Warning, warning)?;
+    }
+    Ok(Value::Bool(is_found))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use conclave_plan::stop::{Flow, Stop, not_serializable};
+use conclave_plan::stop::{Abort, Flow, Stop, not_serializable};
 use conclave_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -20,10 +20,12 @@ pub struct Spending {
 
 impl Spending {
     /// Must precede every run but the first.
-    pub fn lose_run(&mut self) -> Flow<()> {
+    pub fn lose_attempt(&mut self) -> Flow<()> {
         self.lost_runs += 1;
         if self.lost_runs > LOST_MAX {
-            return Err(Stop::Lost(not_serializable("It met conflicts for too long.")));
+            return Err(Stop::Abort(Abort::Lost(not_serializable(
+                "It met conflicts for too long.",
+            ))));
         }
         Ok(())
     }

@@ -81,9 +81,9 @@ async fn analyze(
     rows: &mut RowStore,
 ) -> Flow<Outcome> {
     let (analysis, outer, runtime) =
-        (Arc::new(Analysis::default()), executor.analysis(), executor.engine.runtime());
+        (Arc::new(Analysis::default()), executor.counting.analysis(), executor.engine.runtime());
     let began = runtime.now();
-    executor.analyze(Some(analysis.clone()));
+    executor.counting.analyze(Some(analysis.clone()));
     let running = async {
         let (Body::Query(query), []) = (&plan.body, &plan.preludes[..]) else {
             return run(executor, plan, frame, &mut RowStore::default(), usize::MAX)
@@ -97,7 +97,7 @@ async fn analyze(
         Ok(())
     };
     let outcome = running.await;
-    executor.analyze(outer);
+    executor.counting.analyze(outer);
     outcome?;
     let time = format!("Execution Time: {:.3} ms", (runtime.now() - began).as_secs_f64() * 1e3);
     let time = executor.work.sight(Value::text(time));

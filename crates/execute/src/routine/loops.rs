@@ -97,7 +97,7 @@ impl Loop {
         executor.note_copied(bytes);
         let mut frame = Frame::new(&variables.slots[..plan.parameters.len()], plan.slot_count);
         executor.enter_cursor(&plan.uses, &mut frame)?;
-        let (plan, catalog) = (plan.clone(), executor.work.catalog.clone());
+        let (plan, catalog) = (plan.clone(), executor.work.attempt.catalog.clone());
         let empty = Self::over_rows(executor, start, &plan, RowStore::default(), None);
         let _tables = executor.in_use.begin_loop(&plan.uses);
         let rest = Unread {
@@ -172,10 +172,15 @@ impl Loop {
                 continue;
             }
             table.encode_key(values, &mut key);
-            let is_there =
-                executor.catalog().table(&table.name).is_ok_and(|it| it.tree == table.tree);
+            let is_there = executor
+                .catalog()
+                .table(&table.name)
+                .is_ok_and(|it| it.storage_id() == table.storage_id());
             let mut read = async |as_of| -> Flow<_> {
-                Ok(executor.get(table, table.tree, &key, Intent::Read, as_of).await?.map(Vec::from))
+                Ok(executor
+                    .get(table, table.tree_for(&key), &key, Intent::Read, as_of)
+                    .await?
+                    .map(Vec::from))
             };
             if !is_there || read(None).await? != read(Some(*opened)).await? {
                 unsupported!(

@@ -30,12 +30,14 @@ impl CallersPath {
         }
         let user = user_schema(executor, source)?.map(str::to_owned);
         let work = &mut *executor.work;
-        if routine.search_path.is_none() && user.as_deref() == work.configuration.user_schema() {
+        if routine.search_path.is_none()
+            && user.as_deref() == work.attempt.configuration.user_schema()
+        {
             return Ok(None);
         }
-        let (current, lasting) = (work.configuration.clone(), work.lasting.clone());
+        let (current, lasting) = (work.attempt.configuration.clone(), work.attempt.lasting.clone());
         let text = routine.search_path.as_deref().unwrap_or(current.search_path());
-        let temporary = work.catalog.temporary_schema();
+        let temporary = work.attempt.catalog.temporary_schema();
         let inner = Arc::new(current.with_search_path(
             text,
             temporary,
@@ -53,24 +55,25 @@ impl CallersPath {
     /// What else the routine has set stays. So does a path that it has set for the session, or any
     /// if it has none of its own.
     pub fn restore(&self, work: &mut Work) {
-        if Arc::ptr_eq(&work.configuration, &self.inner) {
+        if Arc::ptr_eq(&work.attempt.configuration, &self.inner) {
             return work.configure(self.current.clone(), self.lasting.clone());
         }
         let (before, lasting) =
-            (self.lasting.as_ref().unwrap_or(&self.current), work.lasting.take());
-        if !self.is_pinned && !work.configuration.has_search_path_of(&self.inner) {
-            let current = work.configuration.with_user_of(&self.current);
+            (self.lasting.as_ref().unwrap_or(&self.current), work.attempt.lasting.take());
+        if !self.is_pinned && !work.attempt.configuration.has_search_path_of(&self.inner) {
+            let current = work.attempt.configuration.with_user_of(&self.current);
             return work.configure(Arc::new(current), lasting);
         }
         let owner = lasting.as_ref().filter(|it| !it.has_search_path_of(before));
-        let current = work.configuration.with_search_path_of(owner.unwrap_or(&self.current));
+        let current =
+            work.attempt.configuration.with_search_path_of(owner.unwrap_or(&self.current));
         work.configure(Arc::new(current), lasting);
     }
 }
 
 /// What `$user` stands for within a routine that has its owner's rights or a path of its own.
 fn user_schema<'s>(executor: &'s Executor, source: &'s Source) -> Flow<Option<&'s str>> {
-    let (routine, configuration) = (&source.routine, &executor.work.configuration);
+    let (routine, configuration) = (&source.routine, &executor.work.attempt.configuration);
     let (catalog, administrator) = (executor.catalog(), &*executor.engine.settings().administrator);
     let schema = if routine.security_definer {
         let rights = catalog.rights_of_owner(source.owner.as_deref());

@@ -13,7 +13,7 @@ use conclave_plan::routine::{
     Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Source, Target,
     Targets, compile,
 };
-use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
+use conclave_plan::stop::{Abort, Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
 use conclave_value::{Collation, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 use futures::future::BoxFuture;
@@ -62,7 +62,9 @@ impl Activation {
         let marks = self.guards.iter().map(|(_, mark)| mark.memory_bytes(None));
         // The message is in `SQLERRM` too.
         let errors = self.caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
-        self.charge.resize(marks.chain(errors).sum(), engine).map_err(Stop::Lost)
+        self.charge
+            .resize(marks.chain(errors).sum(), engine)
+            .map_err(|error| Stop::Abort(Abort::Lost(error)))
     }
 
     /// Whether a procedure that this instruction calls could not commit in PostgreSQL.
@@ -141,7 +143,8 @@ pub fn call_for_rows<'s>(
         let Some((program, frame)) = prepared else { return Ok(None) };
         let may_pause = call.is_selected && program.source.routine.may_pause();
         let activation = Activation { may_pause, ..Activation::default() };
-        let (callee, rollbacks) = ((call.routine, call.collation), executor.work.effects.rollbacks);
+        let (callee, rollbacks) =
+            ((call.routine, call.collation), executor.work.attempt.effects.rollbacks);
         let paused = Box::new(Paused { callee, program, frame, activation, rollbacks });
         paused.resume(executor, caller, rows).await
     })
@@ -158,7 +161,7 @@ impl Paused {
         Box::pin(async move {
             let Self { callee, program, frame, activation, rollbacks } = &mut *self;
             // The point as of which it reads may be gone.
-            if *rollbacks != executor.work.effects.rollbacks {
+            if *rollbacks != executor.work.attempt.effects.rollbacks {
                 unsupported!("reading on in the rows of this function after ROLLBACK TO");
             }
             enter(executor, *callee, program, (frame, activation), caller, rows).await?;
@@ -175,7 +178,7 @@ async fn prepare(
     caller: &mut Frame,
 ) -> Flow<Option<(Arc<Program>, Frame)>> {
     let (mut program, changes) =
-        (executor.program_in(executor.catalog(), id)?, executor.work.catalog_changes);
+        (executor.program_in(executor.catalog(), id)?, executor.work.attempt.catalog_changes);
     let mut frame = Frame::new(&[], program.slot_count);
     for (slot, argument) in arguments.iter().enumerate() {
         frame.slots[slot] = match argument.copy(&caller.slots) {
@@ -183,7 +186,7 @@ async fn prepare(
             None => executor.value(argument, caller).await?,
         };
     }
-    if changes != executor.work.catalog_changes {
+    if changes != executor.work.attempt.catalog_changes {
         program = executor.program_in(executor.catalog(), id)?;
     }
     let routine = &program.source.routine;
@@ -211,12 +214,12 @@ async fn enter(
     if !routine.volatile
         && executor.as_of.is_none()
         && !program.callees.is_empty()
-        && executor.may_write(&[id])
+        && executor.reach().may_write(&[id])
     {
         executor.as_of = Some(executor.work.transaction.savepoint());
     }
     let owner = routine.security_definer.then(|| program.source.owner.as_deref());
-    let _excuse = owner.and_then(|owner| executor.excuse_call(routine.oid, owner));
+    let _excuse = owner.and_then(|owner| executor.holding().excuse_call(routine.oid, owner));
     let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
     let outer = own.map(|own| replace(&mut executor.authority.principal, own));
     executor.open_statements += usize::from(caller.reads_tables);
@@ -306,7 +309,7 @@ impl Interpreter<'_, '_> {
         if depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
-        let mut catalog_changes = self.executor.work.catalog_changes;
+        let mut catalog_changes = self.executor.work.attempt.catalog_changes;
         frame.slots.resize(program.slot_count, Value::Null);
         while self.activation.position < program.instructions.len()
             && (!self.activation.pauses || rows.is_empty())
@@ -337,7 +340,8 @@ impl Interpreter<'_, '_> {
                 }
                 Err(stop) => return Err(stop),
             }
-            if replace(&mut catalog_changes, self.executor.work.catalog_changes) != catalog_changes
+            if replace(&mut catalog_changes, self.executor.work.attempt.catalog_changes)
+                != catalog_changes
                 && !program.is_for(self.executor.catalog())
             {
                 let Activation { position, reshaping, .. } = &*self.activation;
@@ -548,7 +552,7 @@ impl Interpreter<'_, '_> {
     ) -> Flow<usize> {
         let start = self.activation.position;
         let is_lazy = self.activation.may_pause;
-        if (returned.is_none() || is_lazy) && self.executor.loop_could_tell(plan, program) {
+        if (returned.is_none() || is_lazy) && self.executor.reach().loop_could_tell(plan, program) {
             let cursor = Loop::over_cursor(self.executor, start, plan, frame, is_lazy)?;
             self.activation.loops.push(cursor);
             self.activation.pauses = is_lazy;
@@ -582,7 +586,7 @@ impl Interpreter<'_, '_> {
             .any(|it| it.covers(error.state));
         (is_of_row || error.is_raised)
             && !plan.writes()
-            && !self.executor.may_write(&plan.uses.routines)
+            && !self.executor.reach().may_write(&plan.uses.routines)
     }
 
     /// Stores a loop's next row, if it has one.

@@ -7,15 +7,15 @@
 
 use std::sync::Arc;
 
+use conclave_plan::catalog::Sequence;
+use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_runtime::Bug;
 use conclave_sequences::{Block, Pause, Version};
 use conclave_transaction::{Lock, LockMode, TreeId};
 
 use super::{definition_of, stop_for};
-use crate::executor::Executor;
 use crate::replay::tape::{Position, Source};
-use conclave_plan::catalog::Sequence;
-use conclave_plan::stop::{Flow, Stop};
+use crate::sequence::Drawing;
 
 const BLOCK_LENGTH_MAX: u64 = 1 << 13;
 /// A block of a guessed length is this part of what the statement has drawn. That bounds the gaps.
@@ -102,56 +102,58 @@ impl Supplies {
     }
 }
 
-impl Executor<'_> {
+impl Drawing<'_, '_> {
     /// Changes whenever the run may have learnt what others have done.
     fn knowledge(&self) -> usize {
-        self.work.transaction.read_volume() + self.work.effects.waits
+        self.executor.work.transaction.read_volume() + self.executor.work.attempt.effects.waits
     }
 
     /// No value is shown or committed while another transaction is altering the sequence.
     pub(super) fn note_use_of(&mut self, sequence: &Sequence) {
-        self.note_lock(Lock::table(sequence.tree), LockMode::RowExclusive);
+        self.executor.locking().note_lock(Lock::table(sequence.tree), LockMode::RowExclusive);
     }
 
     /// Whether the run is still repeating what has had an effect outside: an answer, or a `setval` of the sequence.
     pub(super) fn must_repeat(&self, sequence: &Sequence) -> bool {
-        self.work.answers.is_replaying()
-            || self.work.tape.draws.has_more(Source::Setting(sequence.id))
+        self.executor.work.answers.is_replaying()
+            || self.executor.work.tape.draws.has_more(Source::Setting(sequence.id))
     }
 
     pub(super) async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.note_use_of(sequence);
-        self.before_draw().await?;
-        self.work.effects.order.has_drawn = true;
+        self.executor.locking().before_draw().await?;
+        self.executor.work.attempt.effects.order.has_drawn = true;
         let source = Source::Sequence(sequence.tree);
-        if self.must_repeat(sequence) || self.engine.runtime().planted(Bug::RerunsKeepOldDraws) {
-            if let Some(value) = self.work.tape.draws.repeat(source) {
+        if self.must_repeat(sequence)
+            || self.executor.engine.runtime().planted(Bug::RerunsKeepOldDraws)
+        {
+            if let Some(value) = self.executor.work.tape.draws.repeat(source) {
                 return Ok(value);
-            } else if self.work.tape.draws.has_more(Source::Setting(sequence.id)) {
-                return Err(Stop::Diverged);
+            } else if self.executor.work.tape.draws.has_more(Source::Setting(sequence.id)) {
+                return Err(Stop::Retry(Retry::Diverged));
             }
         }
         let knowledge = Some(self.knowledge());
-        let supply = self.work.tape.supplies.of(sequence);
+        let supply = self.executor.work.tape.supplies.of(sequence);
         if supply.streak.knowledge != knowledge {
             let is_first = std::mem::replace(&mut supply.streak.knowledge, knowledge).is_none();
             supply.streak.length = 0;
             supply.streak.is_wary |= supply.block.left > 0;
-            if supply.block.left > 0 || self.work.tape.draws.has_more(source) {
+            if supply.block.left > 0 || self.executor.work.tape.draws.has_more(source) {
                 Box::pin(self.drop_stale_values(sequence)).await?;
             }
-            if is_first && self.work.transaction.is_on_snapshot() {
+            if is_first && self.executor.work.transaction.is_on_snapshot() {
                 Box::pin(self.require_current(sequence)).await?;
             }
         }
         let value = self.take_value(sequence).await?;
         // The sequence must not have been replaced, nor this instance evicted, by the time of the draw.
-        self.work.transaction.rely_on_membership();
+        self.executor.work.transaction.rely_on_membership();
         Ok(value)
     }
 
     async fn take_value(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
-        let (source, tape) = (Source::Sequence(sequence.tree), &mut self.work.tape);
+        let (source, tape) = (Source::Sequence(sequence.tree), &mut self.executor.work.tape);
         let rows_ahead = tape.supplies.rows_ahead;
         let supply = tape.supplies.of(sequence);
         let count = supply.streak.advance(rows_ahead);
@@ -159,7 +161,8 @@ impl Executor<'_> {
             return Ok(value);
         }
         if supply.block.left == 0 {
-            let (sequences, definition) = (self.engine.sequences(), definition_of(sequence));
+            let (sequences, definition) =
+                (self.executor.engine.sequences(), definition_of(sequence));
             let pause = supply.pause.as_deref();
             let at_once = (count == 1 && pause.is_none()).then(|| sequences.try_draw(&definition));
             let block = match at_once.flatten() {
@@ -179,28 +182,29 @@ impl Executor<'_> {
     /// Leaves only those of an earlier run's values that are as good as new. Taking them leaves no gap.
     async fn drop_stale_values(&mut self, sequence: &Arc<Sequence>) -> Flow<()> {
         let is_latest = self.give_back(sequence).await?;
-        let (source, tape) = (Source::Sequence(sequence.tree), &mut self.work.tape);
+        let (source, tape) = (Source::Sequence(sequence.tree), &mut self.executor.work.tape);
         let position = tape.draws.position(source);
         if !is_latest || position < tape.supplies.of(sequence).unbroken_from {
-            tape.forget_from((source, position), self.work.statement);
+            tape.forget_from((source, position), self.executor.work.attempt.statement);
         }
         Ok(())
     }
 
     /// Empties the block. Returns whether nobody else has used the sequence since that was drawn.
     async fn give_back(&mut self, sequence: &Arc<Sequence>) -> Flow<bool> {
-        let Supply { block, pause, .. } = self.work.tape.supplies.of(sequence);
+        let Supply { block, pause, .. } = self.executor.work.tape.supplies.of(sequence);
         let (unused, definition) = (*block, definition_of(sequence));
         (block.last, block.left) = (unused.last_taken(), 0);
-        let answer = self.engine.sequences().give_back(&definition, unused, pause.as_deref()).await;
+        let answer =
+            self.executor.engine.sequences().give_back(&definition, unused, pause.as_deref()).await;
         let version = answer.map_err(|error| stop_for(sequence, error))?;
         Ok(version.map(|version| block.version = version).is_some())
     }
 
     /// Has the sequence stand at the run's last value, if nobody has drawn since.
     pub(super) async fn end_block(&mut self, sequence: &Arc<Sequence>) -> Flow<()> {
-        if self.work.tape.supplies.of(sequence).block.left > 0 {
-            self.engine.runtime().probe("sql: gave back the rest of a block of values");
+        if self.executor.work.tape.supplies.of(sequence).block.left > 0 {
+            self.executor.engine.runtime().probe("sql: gave back the rest of a block of values");
             Box::pin(self.give_back(sequence)).await?;
         }
         Ok(())
@@ -209,8 +213,8 @@ impl Executor<'_> {
     /// Must follow each step, however it has ended.
     #[inline]
     pub async fn end_draws(&mut self) {
-        self.work.effects.order.end_step();
-        let supplies = &mut self.work.tape.supplies.all;
+        self.executor.work.attempt.effects.order.end_step();
+        let supplies = &mut self.executor.work.tape.supplies.all;
         supplies.iter_mut().for_each(|supply| supply.streak = Streak::default());
         if supplies.iter().any(|supply| supply.block.left > 0) {
             Box::pin(self.end_blocks()).await;
@@ -218,8 +222,8 @@ impl Executor<'_> {
     }
 
     async fn end_blocks(&mut self) {
-        for index in 0..self.work.tape.supplies.all.len() {
-            let sequence = self.work.tape.supplies.all[index].sequence.clone();
+        for index in 0..self.executor.work.tape.supplies.all.len() {
+            let sequence = self.executor.work.tape.supplies.all[index].sequence.clone();
             // A failure only leaves a gap.
             drop(self.end_block(&sequence).await);
         }
@@ -228,13 +232,13 @@ impl Executor<'_> {
     /// A sequence that has been replaced overlaps its successor. A commit would notice the change of schema,
     /// but nothing checks a run on a snapshot that only reads, or whose answers leave before it commits.
     pub(super) async fn require_current(&mut self, sequence: &Sequence) -> Flow<()> {
-        if !self.work.transaction.is_on_snapshot() {
+        if !self.executor.work.transaction.is_on_snapshot() {
             return Ok(());
         }
-        self.make_locks_real().await?;
-        let catalog = self.engine.current_catalog().await?;
+        self.executor.locking().make_locks_real().await?;
+        let catalog = self.executor.engine.current_catalog().await?;
         let is_current =
             catalog.sequence_by_id(sequence.id).is_some_and(|it| it.tree == sequence.tree);
-        if is_current { Ok(()) } else { Err(Stop::Conflict) }
+        if is_current { Ok(()) } else { Err(Stop::Retry(Retry::Conflict)) }
     }
 }

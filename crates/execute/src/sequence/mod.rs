@@ -15,6 +15,8 @@ mod set;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use conclave_plan::catalog::{Object, Sequence, SequenceId, parse_name, spell_fully};
+use conclave_plan::stop::{Flow, Retry, Stop, error};
 use conclave_sequences::{Definition, Error as SequenceError, Place};
 use conclave_syntax::ast::Privilege;
 use conclave_transaction::{Error, LockMode, TreeId};
@@ -24,8 +26,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::draw::Supplies;
 pub(crate) use self::set::Sightings;
 use crate::executor::Executor;
-use conclave_plan::catalog::{Object, Sequence, SequenceId, parse_name, spell_fully};
-use conclave_plan::stop::{Flow, Stop, error};
 
 /// What `currval` and `lastval` answer from.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ fn stop_for(sequence: &Sequence, error: SequenceError) -> Stop {
             ))
         }
         // The run's catalog is out of date.
-        SequenceError::Dropped => Stop::Conflict,
+        SequenceError::Dropped => Stop::Retry(Retry::Conflict),
         SequenceError::Unavailable => Error::Unavailable.into(),
         SequenceError::Unknown => Error::Unknown.into(),
         SequenceError::NoSpace => Error::NoSpace.into(),
@@ -105,15 +105,25 @@ fn stop_for(sequence: &Sequence, error: SequenceError) -> Stop {
     }
 }
 
-impl Executor<'_> {
+/// Uses sequences and the clock for an executor's transaction.
+pub struct Drawing<'e, 'a> {
+    pub(crate) executor: &'e mut Executor<'a>,
+}
+
+impl Drawing<'_, '_> {
     /// The role needs one of the `privileges`.
     pub(crate) fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
-        let sequence = self.catalog().sequence(&self.catalog().resolve(&parse_name(text)))?.clone();
+        let sequence = self
+            .executor
+            .catalog()
+            .sequence(&self.executor.catalog().resolve(&parse_name(text)))?
+            .clone();
         self.authorize_any(&sequence, privileges).map(|()| sequence)
     }
 
     fn authorize_any(&self, sequence: &Arc<Sequence>, privileges: &[Privilege]) -> Flow<()> {
-        let allows = |&privilege| self.authorize(&Object::Sequence(sequence.clone()), privilege);
+        let allows =
+            |&privilege| self.executor.authorize(&Object::Sequence(sequence.clone()), privilege);
         privileges.iter().map(allows).reduce(Result::or).unwrap_or(Ok(()))
     }
 
@@ -121,42 +131,42 @@ impl Executor<'_> {
         let privileges: &[_] =
             if naming == Naming::Identity { &[] } else { &[Privilege::Usage, Privilege::Update] };
         let sequence = self.sequence(name, privileges)?;
-        self.refuse_if_read_only("nextval()")?;
-        self.work.note_sequence_in_draft(sequence.tree);
-        let value = match self.work.drawn.own.get_mut(&sequence.tree) {
+        self.executor.refuse_if_read_only("nextval()")?;
+        self.executor.work.note_sequence_in_draft(sequence.tree);
+        let value = match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree) {
             Some((_, place)) => {
                 place.draw(&definition_of(&sequence)).map_err(|it| stop_for(&sequence, it))?
             }
             None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
             None => {
-                self.work.effects.sightings.forget(sequence.id);
+                self.executor.work.attempt.effects.sightings.forget(sequence.id);
                 self.draw_shared(&sequence).await?
             }
         };
-        self.work.drawn.note(sequence.id, value);
-        self.work.drawn.latest = Some(sequence.id);
+        self.executor.work.attempt.drawn.note(sequence.id, value);
+        self.executor.work.attempt.drawn.latest = Some(sequence.id);
         Ok(value)
     }
 
     /// Must precede a statement's own use of a shared sequence. In PostgreSQL a transaction has locked what
     /// it has altered. So its client may count on nobody's drawing, as when it hands the place to another sequence.
     async fn lock_what_was_altered(&mut self, sequence: &Sequence) -> Flow<()> {
-        if !self.catalog().is_private {
+        if !self.executor.catalog().is_private {
             return Ok(());
         }
-        let shared = self.engine.latest_catalog();
+        let shared = self.executor.engine.latest_catalog();
         let Some(known) = shared.sequence_by_id(sequence.id) else { return Ok(()) };
-        let altered = BTreeSet::from_iter(self.catalog().names_changed_since(&shared));
+        let altered = BTreeSet::from_iter(self.executor.catalog().names_changed_since(&shared));
         let is_altered = altered.contains(&*known.name);
         let tables = Vec::from_iter(shared.dependents(&known.name).filter_map(|user| match user {
             Object::Table(table) if altered.contains(&*table.name) => Some(table.clone()),
             _ => None,
         }));
         for table in &tables {
-            self.lock_table(table, LockMode::ShareRowExclusive).await?;
+            self.executor.locking().lock_table(table, LockMode::ShareRowExclusive).await?;
         }
-        if !tables.is_empty() && self.work.is_replayable {
-            Box::pin(self.hold(&tables)).await?;
+        if !tables.is_empty() && self.executor.work.strategy.is_replayable {
+            Box::pin(self.executor.holding().hold(&tables)).await?;
         }
         if is_altered {
             Box::pin(self.lock_sequence(sequence)).await?;
@@ -166,8 +176,10 @@ impl Executor<'_> {
 
     /// Looks at what this transaction has drawn, and then at what its session had.
     fn recall<T>(&self, find: impl Fn(&Drawn) -> Option<T>) -> Flow<Option<T>> {
-        match find(&self.work.drawn) {
-            None if !self.work.drawn.forgets_earlier => Ok(find(&self.identity()?.drawn)),
+        match find(&self.executor.work.attempt.drawn) {
+            None if !self.executor.work.attempt.drawn.forgets_earlier => {
+                Ok(find(&self.executor.identity()?.drawn))
+            }
             found => Ok(found),
         }
     }
@@ -181,23 +193,28 @@ impl Executor<'_> {
             )
         };
         let sequence = match name {
-            Some(name) => self.catalog().sequence(&self.catalog().resolve(&parse_name(name)))?,
+            Some(name) => self
+                .executor
+                .catalog()
+                .sequence(&self.executor.catalog().resolve(&parse_name(name)))?,
             None => {
                 let latest = self.recall(|drawn| drawn.latest)?;
-                latest.and_then(|id| self.catalog().sequence_by_id(id)).ok_or_else(undefined)?
+                latest
+                    .and_then(|id| self.executor.catalog().sequence_by_id(id))
+                    .ok_or_else(undefined)?
             }
         };
         self.authorize_any(sequence, &[Privilege::Usage, Privilege::Select])?;
         let (id, tree) = (sequence.id, sequence.tree);
-        self.work.note_sequence_in_draft(tree);
+        self.executor.work.note_sequence_in_draft(tree);
         Ok(self.recall(|drawn| drawn.value_of(id))?.ok_or_else(undefined)?)
     }
+}
 
-    pub(crate) fn serial_sequence(&self, table: &str, column: &str) -> Flow<Value> {
-        let table = self.catalog().table(&self.catalog().resolve(&parse_name(table)))?;
-        let owner = Some((table.name.clone(), table.column(column)?));
-        let mut dependents = self.catalog().dependents(&table.name);
-        let owned = dependents.find(|it| matches!(it, Object::Sequence(it) if it.owner == owner));
-        Ok(owned.map_or(Value::Null, |sequence| Value::text(spell_fully(sequence.name()))))
-    }
+pub(crate) fn serial_sequence(executor: &Executor, table: &str, column: &str) -> Flow<Value> {
+    let table = executor.catalog().table(&executor.catalog().resolve(&parse_name(table)))?;
+    let owner = Some((table.name.clone(), table.column(column)?));
+    let mut dependents = executor.catalog().dependents(&table.name);
+    let owned = dependents.find(|it| matches!(it, Object::Sequence(it) if it.owner == owner));
+    Ok(owned.map_or(Value::Null, |sequence| Value::text(spell_fully(sequence.name()))))
 }

@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
+use conclave_plan::catalog::{Object, Sequence};
+use conclave_plan::stop::{Flow, fail};
 use conclave_sequences::Place;
 use conclave_transaction::{Allowance, Lock, LockMode};
 
-use crate::executor::Executor;
-use conclave_plan::catalog::{Object, Sequence};
-use conclave_plan::stop::{Flow, fail};
+use crate::sequence::Drawing;
 
-impl Executor<'_> {
+impl Drawing<'_, '_> {
     /// Puts a new sequence in the catalog.
     pub(crate) async fn create_sequence(&mut self, sequence: Sequence, first: i64) -> Flow<()> {
         let place = Place { last: first, is_called: false };
@@ -35,11 +35,12 @@ impl Executor<'_> {
         let has_same_limits = (old.minimum, old.maximum) == (new.minimum, new.maximum);
         if (old.increment, old.cycle) == (new.increment, new.cycle) && (is_wider || has_same_limits)
         {
-            return self.work.put_object(Object::Sequence(Arc::new(new))).await;
+            return self.executor.work.put_object(Object::Sequence(Arc::new(new))).await;
         }
         self.lock_sequence(old).await?;
         // Only a lock that the client knows of is sure to have lasted since an earlier run's look.
-        let is_known = self.work.answers.is_replaying() || self.work.is_fresh(old.tree);
+        let is_known =
+            self.executor.work.answers.is_replaying() || self.executor.work.is_fresh(old.tree);
         let place = if is_known { self.place_of(old).await? } else { self.look_anew(old).await? };
         if !(new.minimum..=new.maximum).contains(&place.last) {
             fail!(
@@ -53,8 +54,8 @@ impl Executor<'_> {
 
     pub(super) async fn set_privately(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
         // In a draft, a table that was filled from it and has yet to catch up must notice.
-        let is_draft = self.work.is_draft();
-        match self.work.drawn.own.get_mut(&sequence.tree).filter(|_| !is_draft) {
+        let is_draft = self.executor.work.is_draft();
+        match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree).filter(|_| !is_draft) {
             Some((_, own)) => *own = place,
             None => self.replace_sequence(sequence, place).await?,
         }
@@ -63,18 +64,22 @@ impl Executor<'_> {
 
     /// Has others wait to draw, until the transaction ends.
     pub(crate) async fn lock_sequence(&mut self, sequence: &Sequence) -> Flow<()> {
-        if self.work.is_fresh(sequence.tree) {
+        if self.executor.work.is_fresh(sequence.tree) {
             return Ok(());
         }
-        Box::pin(self.lock_now(Lock::table(sequence.tree), LockMode::ShareRowExclusive, true))
-            .await?;
+        Box::pin(self.executor.locking().lock_now(
+            Lock::table(sequence.tree),
+            LockMode::ShareRowExclusive,
+            true,
+        ))
+        .await?;
         self.require_current(sequence).await
     }
 
     async fn replace_sequence(&mut self, sequence: &Sequence, place: Place) -> Flow<()> {
-        self.work.expect_writes();
+        self.executor.work.expect_writes();
         self.lock_sequence(sequence).await?;
-        self.work.transaction.drop_tree(sequence.tree)?;
+        self.executor.work.transaction.drop_tree(sequence.tree)?;
         self.put_sequence(sequence.clone(), place, Allowance::Reserve).await
     }
 
@@ -87,17 +92,17 @@ impl Executor<'_> {
         // A kept load knows the sequence by its tree, so a later run may use that only for the same.
         let Sequence { name, increment, minimum, maximum, cycle, .. } = &sequence;
         let purpose = format!("sequence {name} {:?}", (increment, minimum, maximum, cycle));
-        let tree = self.empty_tree(&purpose, allowance).await?;
-        self.work.drawn.own.insert(tree, (sequence.id, place));
+        let tree = self.executor.empty_tree(&purpose, allowance).await?;
+        self.executor.work.attempt.drawn.own.insert(tree, (sequence.id, place));
         let sequence = Sequence { tree, first: place.last.into(), ..sequence };
-        self.work.put_object(Object::Sequence(Arc::new(sequence))).await
+        self.executor.work.put_object(Object::Sequence(Arc::new(sequence))).await
     }
 
     /// Writes their places, just before the commit.
     pub fn store_places(&mut self) -> Flow<()> {
-        let work = &mut *self.work;
-        for (&tree, &(id, place)) in &work.drawn.own {
-            let current = work.catalog.sequence_by_id(id).filter(|it| it.tree == tree);
+        let work = &mut *self.executor.work;
+        for (&tree, &(id, place)) in &work.attempt.drawn.own {
+            let current = work.attempt.catalog.sequence_by_id(id).filter(|it| it.tree == tree);
             if current.is_some_and(|it| place.is_called || it.first != place.last.into()) {
                 place.write(&mut work.transaction, tree)?;
             }

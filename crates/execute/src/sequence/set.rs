@@ -11,17 +11,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use conclave_plan::catalog::{Sequence, SequenceId};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail, not_serializable};
 use conclave_runtime::Instant;
 use conclave_sequences::Place;
 use conclave_syntax::ast::Privilege;
 use conclave_value::Value;
 
 use super::{definition_of, stop_for};
-use crate::executor::Executor;
 use crate::replay::tape::{Draws, Position, Source};
+use crate::sequence::Drawing;
 use crate::work::Work;
-use conclave_plan::catalog::{Sequence, SequenceId};
-use conclave_plan::stop::{Flow, Stop, fail, not_serializable};
 
 /// A pause may last this long, and twice what the lost run took between its two calls.
 const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
@@ -81,20 +81,27 @@ fn repeat_place(draws: &mut Draws, source: Source) -> Option<Place> {
 impl Work {
     /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
-        let draws = self.effects.sightings.0.iter().filter(|it| it.is_draw());
-        self.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
+        let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw());
+        self.attempt.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
     }
 }
 
-impl Executor<'_> {
+impl Drawing<'_, '_> {
     fn track_of(&self, source: Source) -> (Source, Position) {
-        (source, self.work.tape.draws.position(source))
+        (source, self.executor.work.tape.draws.position(source))
     }
 
     fn note_sighting(&mut self, id: SequenceId, place: Place, track: (Source, Position)) {
-        let (statement, at) = (self.work.statement, self.engine.runtime().now());
-        self.work.effects.sightings.forget(id);
-        self.work.effects.sightings.0.push(Sighting { id, place, track, statement, at });
+        let (statement, at) =
+            (self.executor.work.attempt.statement, self.executor.engine.runtime().now());
+        self.executor.work.attempt.effects.sightings.forget(id);
+        self.executor.work.attempt.effects.sightings.0.push(Sighting {
+            id,
+            place,
+            track,
+            statement,
+            at,
+        });
     }
 
     pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
@@ -107,15 +114,16 @@ impl Executor<'_> {
 
     /// What `last_value` and `is_called` show. A replay sees what its client was shown.
     pub(crate) async fn place_of(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
-        self.work.note_sequence_in_draft(sequence.tree);
-        if let Some(&(_, place)) = self.work.drawn.own.get(&sequence.tree) {
+        self.executor.work.note_sequence_in_draft(sequence.tree);
+        if let Some(&(_, place)) = self.executor.work.attempt.drawn.own.get(&sequence.tree) {
             return Ok(place);
         }
         self.lock_what_was_altered(sequence).await?;
-        self.before_draw().await?;
+        self.executor.locking().before_draw().await?;
         let track @ (source, _) = self.track_of(Source::Place(sequence.tree));
-        let repeated =
-            self.must_repeat(sequence).then(|| repeat_place(&mut self.work.tape.draws, source));
+        let repeated = self
+            .must_repeat(sequence)
+            .then(|| repeat_place(&mut self.executor.work.tape.draws, source));
         let place = match repeated.flatten() {
             Some(place) => place,
             None => self.look_anew(sequence).await?,
@@ -127,7 +135,11 @@ impl Executor<'_> {
     pub(super) async fn look_anew(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         let place = Box::pin(self.look_at_latest(sequence)).await?;
         for part in [place.last, place.is_called.into()] {
-            self.work.tape.record_anew(Source::Place(sequence.tree), self.work.statement, part);
+            self.executor.work.tape.record_anew(
+                Source::Place(sequence.tree),
+                self.executor.work.attempt.statement,
+                part,
+            );
         }
         Ok(place)
     }
@@ -136,34 +148,44 @@ impl Executor<'_> {
     /// taken for that of rows which have been emptied out with it.
     async fn look_at_latest(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         let look = self.look_at(sequence).await;
-        if !matches!(look, Err(Stop::Conflict)) || !self.work.configuration.is_read_only {
+        if !matches!(look, Err(Stop::Retry(Retry::Conflict)))
+            || !self.executor.work.attempt.configuration.is_read_only
+        {
             return look;
         }
-        let current = self.engine.current_catalog().await?;
-        let [then, now] = [self.catalog(), &current].map(|catalog| {
-            sequence.owner.as_ref().and_then(|(table, _)| Some(catalog.table(table).ok()?.tree))
+        let current = self.executor.engine.current_catalog().await?;
+        let [then, now] = [self.executor.catalog(), &current].map(|catalog| {
+            sequence
+                .owner
+                .as_ref()
+                .and_then(|(table, _)| Some(catalog.table(table).ok()?.storage_id()))
         });
         match current.sequence_by_id(sequence.id) {
             Some(latest) if then == now => self.look_at(latest).await,
-            _ => Err(Stop::Conflict),
+            _ => Err(Stop::Retry(Retry::Conflict)),
         }
     }
 
     /// Asks the master.
     async fn look_at(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         self.end_block(sequence).await?;
-        let (supplies, definition) = (&mut self.work.tape.supplies, definition_of(sequence));
-        let look =
-            self.engine.sequences().look(&definition, supplies.pause_of(sequence.tree)).await;
+        let (supplies, definition) =
+            (&mut self.executor.work.tape.supplies, definition_of(sequence));
+        let look = self
+            .executor
+            .engine
+            .sequences()
+            .look(&definition, supplies.pause_of(sequence.tree))
+            .await;
         let (place, version) = look.map_err(|error| stop_for(sequence, error))?;
         supplies.note_look(sequence, version);
-        self.work.transaction.rely_on_membership();
+        self.executor.work.transaction.rely_on_membership();
         Ok(place)
     }
 
     pub(crate) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
         let sequence = self.sequence(name, &[Privilege::Update])?;
-        self.refuse_if_read_only("setval()")?;
+        self.executor.refuse_if_read_only("setval()")?;
         let Sequence { name, minimum, maximum, id, tree, .. } = &*sequence;
         let admits = |it: &Arc<Sequence>| (it.minimum..=it.maximum).contains(&value);
         if !admits(&sequence) {
@@ -172,19 +194,19 @@ impl Executor<'_> {
                 "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
             );
         }
-        self.work.note_sequence_in_draft(*tree);
+        self.executor.work.note_sequence_in_draft(*tree);
         let place = Place { last: value, is_called };
         // A place beyond the limits that others know goes with the `ALTER SEQUENCE` which has widened them.
-        let is_private = self.work.drawn.own.contains_key(tree)
-            || (self.catalog().is_private
-                && !self.engine.latest_catalog().sequence_by_id(*id).is_some_and(admits));
+        let is_private = self.executor.work.attempt.drawn.own.contains_key(tree)
+            || (self.executor.catalog().is_private
+                && !self.executor.engine.latest_catalog().sequence_by_id(*id).is_some_and(admits));
         if is_private {
             self.set_privately(&sequence, place).await?;
         } else {
             self.set_shared(&sequence, place).await?;
         }
         if is_called {
-            self.work.drawn.note(*id, value);
+            self.executor.work.attempt.drawn.note(*id, value);
         }
         Ok(value)
     }
@@ -193,43 +215,56 @@ impl Executor<'_> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
-        let sighting =
-            self.work.effects.sightings.0.iter().find(|it| it.id == sequence.id).copied();
-        self.work.effects.sightings.forget(sequence.id);
-        if self.work.tape.draws.repeat_exactly(source, &arguments) {
-            self.engine.runtime().probe("sql: skipped a setval that an earlier run had made");
+        let sighting = self
+            .executor
+            .work
+            .attempt
+            .effects
+            .sightings
+            .0
+            .iter()
+            .find(|it| it.id == sequence.id)
+            .copied();
+        self.executor.work.attempt.effects.sightings.forget(sequence.id);
+        if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
+            self.executor
+                .engine
+                .runtime()
+                .probe("sql: skipped a setval that an earlier run had made");
             return Ok(());
         }
         let (track, superseded) = (self.track_of(source), self.superseded_setting(source)?);
         // Only its origin knows of all the runs of a transaction.
-        self.identity()?;
+        self.executor.identity()?;
         self.end_block(sequence).await?;
         self.confirm_before_setting(sequence, place).await?;
         let definition = definition_of(sequence);
         let unused = match (superseded, sighting) {
-            (Some(_), Some(seen)) if seen.is_draw() => return Err(Stop::Diverged),
+            (Some(_), Some(seen)) if seen.is_draw() => return Err(Stop::Retry(Retry::Diverged)),
             (Some(old), _) if old.has_given(&definition, place.next(&definition)) => {
                 Some(old.next(&definition))
             }
             (Some(_), _) => Some(place.next(&definition)),
-            (None, Some(seen)) => seen.first_unused(sequence, place, self.work.statement),
+            (None, Some(seen)) => {
+                seen.first_unused(sequence, place, self.executor.work.attempt.statement)
+            }
             (None, None) => self.first_unused_by_session(sequence, place)?,
         };
-        let pause = self.work.tape.supplies.pause_of(sequence.tree);
-        let now = self.engine.runtime().now();
-        let is_set = self.engine.sequences().set(&definition, place, unused, pause).await;
+        let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
+        let now = self.executor.engine.runtime().now();
+        let is_set = self.executor.engine.sequences().set(&definition, place, unused, pause).await;
         match is_set.map_err(|error| stop_for(sequence, error))? {
-            false if superseded.is_some() => return Err(Stop::Diverged),
+            false if superseded.is_some() => return Err(Stop::Retry(Retry::Diverged)),
             false => return Err(self.lose_reservation(sequence, sighting, now)),
             true => {}
         }
-        let tape = &mut self.work.tape;
+        let tape = &mut self.executor.work.tape;
         tape.supplies.set_pause(sequence, None);
-        tape.forget_from(track, self.work.statement);
+        tape.forget_from(track, self.executor.work.attempt.statement);
         arguments.into_iter().for_each(|value| _ = tape.draws.record(source, value));
         // An earlier run's values, and the loads made of them, are from before the call.
         let drawn = Source::Sequence(sequence.tree);
-        tape.forget_from((drawn, tape.draws.position(drawn)), self.work.statement);
+        tape.forget_from((drawn, tape.draws.position(drawn)), self.executor.work.attempt.statement);
         if superseded.is_none() {
             tape.spending.note_progress();
         }
@@ -239,15 +274,15 @@ impl Executor<'_> {
     /// For a call that no earlier run has made just so: the place that such a run gave instead. A migration that
     /// sets a sequence by the rows of a busy table would never commit, if it could not mend that.
     fn superseded_setting(&mut self, source: Source) -> Flow<Option<Place>> {
-        let draws = &mut self.work.tape.draws;
+        let draws = &mut self.executor.work.tape.draws;
         if draws.is_full(source) {
             fail!(PROGRAM_LIMIT_EXCEEDED, "too many calls of setval() in one transaction");
         }
         let old = repeat_place(draws, source);
         let is_out_of_turn =
             if old.is_some() { draws.has_more(source) } else { draws.owes_a_setting() };
-        if is_out_of_turn || self.work.answers.is_replaying() {
-            Err(Stop::Diverged)
+        if is_out_of_turn || self.executor.work.answers.is_replaying() {
+            Err(Stop::Retry(Retry::Diverged))
         } else {
             Ok(old)
         }
@@ -256,26 +291,26 @@ impl Executor<'_> {
     /// Whether it is called at all may rest on reads, and on rows that the client takes to be locked.
     async fn confirm_before_setting(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
         self.note_use_of(sequence);
-        self.make_locks_real().await?;
+        self.executor.locking().make_locks_real().await?;
         self.require_current(sequence).await?;
         // A place that is worked out from an old snapshot would go back over all that others have drawn since.
         let definition = definition_of(sequence);
-        if self.work.draft.as_ref().is_some_and(|it| !it.holds_first)
+        if self.executor.work.draft.as_ref().is_some_and(|it| !it.holds_first)
             && self.look_at(sequence).await?.has_given(&definition, place.next(&definition))
         {
-            self.work.transaction.require_current_reads().await?;
+            self.executor.work.transaction.require_current_reads().await?;
         }
-        self.work.transaction.rely_on_reads();
-        Ok(self.work.transaction.confirm_midway().await?)
+        self.executor.work.transaction.rely_on_reads();
+        Ok(self.executor.work.transaction.confirm_midway().await?)
     }
 
     /// For a session that reserves values in two transactions, under an advisory lock.
     fn first_unused_by_session(&self, sequence: &Sequence, place: Place) -> Flow<Option<i128>> {
-        let (session, definition) = (self.identity()?, definition_of(sequence));
+        let (session, definition) = (self.executor.identity()?, definition_of(sequence));
         let is_last = |last: &i64| {
             !session.locks.is_empty()
                 && session.drawn.locked.get(&sequence.id) == Some(last)
-                && self.work.drawn.value_of(sequence.id).is_none()
+                && self.executor.work.attempt.drawn.value_of(sequence.id).is_none()
         };
         let seen = session.drawn.value_of(sequence.id).filter(is_last).map(Place::after);
         let goes_on = |seen: &Place| !seen.has_given(&definition, place.next(&definition));
@@ -288,15 +323,15 @@ impl Executor<'_> {
         sighting: Option<Sighting>,
         called_at: Instant,
     ) -> Stop {
-        self.engine.runtime().probe("sql: others drew what a setval was to reserve");
+        self.executor.engine.runtime().probe("sql: others drew what a setval was to reserve");
         let Some(sighting) = sighting else {
             let detail = "The sequence has given later values than the session's last. Draw again.";
-            return Stop::Lost(not_serializable(detail));
+            return Stop::Abort(Abort::Lost(not_serializable(detail)));
         };
         let length = PAUSE_ALLOWANCE + 2 * (called_at - sighting.at);
-        let pause = self.engine.sequences().pause(&definition_of(sequence), length);
-        self.work.tape.supplies.set_pause(sequence, Some(pause));
-        self.work.tape.forget_from(sighting.track, sighting.statement);
-        Stop::Conflict
+        let pause = self.executor.engine.sequences().pause(&definition_of(sequence), length);
+        self.executor.work.tape.supplies.set_pause(sequence, Some(pause));
+        self.executor.work.tape.forget_from(sighting.track, sighting.statement);
+        Stop::Retry(Retry::Conflict)
     }
 }

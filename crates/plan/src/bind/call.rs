@@ -253,7 +253,7 @@ impl Binder<'_> {
             && arguments[0].base() == Type::Unknown
             && let Some(Value::Text(name)) = arguments[0].as_constant()
         {
-            self.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
+            self.stored.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
             self.trace(|trace| trace.note_conversion(&arguments[0], Type::RegClass));
         }
         let is_stored = builtin == Builtin::NextValue && self.is_in_view;
@@ -323,10 +323,10 @@ impl Binder<'_> {
         };
         match task {
             Task::Identity | Task::Builtin(NextValue | StoredNextValue) => {
-                self.uses.sequences.push(sequence())
+                self.uses.sequences.drawn.push(sequence())
             }
             Task::Builtin(CurrentValue | LastValue | SequencePlace) => {
-                self.uses.recalled.push(sequence())
+                self.uses.sequences.recalled.push(sequence())
             }
             Task::Builtin(Clock) => self.uses.reads_clock = true,
             Task::Builtin(Random | RandomUuid | CurrentSetting | CurrentUser) => {}

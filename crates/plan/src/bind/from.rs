@@ -36,7 +36,7 @@ impl Binder<'_> {
         is_limited: bool,
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<(T, Vec<Slot>)> {
-        let (first, is_top) = (self.common_tables.len(), self.depth == 0);
+        let (first, is_top) = (self.common_tables.len(), self.size.depth == 0);
         self.descend(QUERY_DEPTH, |binder| {
             for table in with.iter().flat_map(|with| &with.tables) {
                 let name = table.name.clone();
@@ -262,7 +262,10 @@ impl Binder<'_> {
                 self.view(view)
             }
             Object::Sequence(sequence) => {
-                self.uses.recalled.push(Some(ast::unqualified(&sequence.name).to_owned()));
+                self.uses
+                    .sequences
+                    .recalled
+                    .push(Some(ast::unqualified(&sequence.name).to_owned()));
                 let columns = [
                     ("last_value", Type::Int8),
                     ("log_cnt", Type::Int8),
@@ -347,7 +350,7 @@ impl Binder<'_> {
             CommonSource::Query { query, scope_count, is_recursive, sharing } => {
                 let mut later = self.common_tables.split_off(position);
                 let mut inner = self.scopes.split_off(scope_count);
-                let (start, before) = (self.start(), self.relation_count);
+                let (start, before) = (self.start(), self.size.relation_count);
                 let (mut query, names) = if is_recursive {
                     self.recursive_query(&query, &later)?
                 } else {
@@ -356,7 +359,8 @@ impl Binder<'_> {
                 if self.must_spool(&query, sharing, start) {
                     let source = self.spool(query, start, sharing.is_limited)?;
                     query = self.read_spool(&source);
-                    let (names, relation_count) = (names.clone(), self.relation_count - before);
+                    let (names, relation_count) =
+                        (names.clone(), self.size.relation_count - before);
                     later[0].source = CommonSource::Spooled { source, names, relation_count };
                 }
                 self.common_tables.append(&mut later);
@@ -498,7 +502,7 @@ impl Binder<'_> {
         earlier: &[&Names],
         locking: Option<&ast::Locking>,
     ) -> Result<(Node, Names)> {
-        let (relation_count, part_count) = (self.relation_count, self.part_count);
+        let (relation_count, part_count) = (self.size.relation_count, self.size.part_count);
         let mut correlated = Vec::new();
         let mut side = |binder: &mut Self, node, names: &mut Names, start| -> Result<Node> {
             if join.kind != JoinKind::Full {
@@ -545,8 +549,9 @@ impl Binder<'_> {
                 if !is_lateral && locking.is_none() && self.volatile_count == volatile_count =>
             {
                 // Each side is read twice, and so counts twice.
-                (relation_count..self.relation_count).try_for_each(|_| self.count_relation())?;
-                self.count_parts(self.part_count - part_count)?;
+                (relation_count..self.size.relation_count)
+                    .try_for_each(|_| self.count_relation())?;
+                self.count_parts(self.size.part_count - part_count)?;
                 let (node, names) = self.full_join(left, right, conditions, names, merges);
                 Ok((node.renewing(correlated.into_iter()), names))
             }

@@ -10,7 +10,6 @@ mod locks;
 mod modify;
 mod parts;
 mod query;
-mod recursion;
 mod scalar;
 mod scope;
 mod spool;
@@ -67,23 +66,35 @@ pub struct Binder<'a> {
     is_in_view: bool,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
-    /// The literals of stored text whose meaning could depend on the time or the time zone.
-    moments: Vec<Expression>,
+    stored: StoredText,
     /// See `Template::read_at`.
     read_at: Option<&'a Moment>,
-    /// The sequences that stored text names.
-    sequences: Vec<String>,
     /// Notes what the names and literals of stored text come to, if anyone asks.
     trace: Option<Box<Trace>>,
     /// Set until the outermost query of a loop is reached; and then see [`Plan::locked`].
     is_loop: bool,
     locked: Vec<Arc<Table>>,
     locks: Locks,
-    depth: usize,
-    relation_count: usize,
-    part_count: usize,
+    size: Size,
     /// For the constants that it computes.
     ration: Ration,
+}
+
+/// What binding a stored text has found in it.
+#[derive(Default)]
+struct StoredText {
+    /// The literals of stored text whose meaning could depend on the time or the time zone.
+    pub moments: Vec<Expression>,
+    /// The sequences that stored text names.
+    pub sequences: Vec<String>,
+}
+
+/// Of the statement so far. Each has a limit.
+#[derive(Default)]
+struct Size {
+    pub depth: usize,
+    pub relation_count: usize,
+    pub part_count: usize,
 }
 
 /// Binds a client's statement. `parameters` has one type for each, which may be unknown.
@@ -205,16 +216,13 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             is_in_view: false,
             view_owner: None,
-            moments: Vec::new(),
+            stored: StoredText::default(),
             read_at: None,
-            sequences: Vec::new(),
             trace: None,
             is_loop: false,
             locked: Vec::new(),
             locks: Locks::default(),
-            depth: 0,
-            relation_count: 0,
-            part_count: 0,
+            size: Size::default(),
             ration: Ration::new(effort::FOLDING_FUEL),
         }
     }
@@ -260,7 +268,11 @@ impl<'a> Binder<'a> {
         }
         let main = if let Body::Modify(modify) = &plan.body { Some(&**modify) } else { None };
         self.uses.rereads = self.preludes.iter().map(Arc::as_ref).chain(main).any(|modify| {
-            let uses = self.uses.tables.iter().filter(|table| table.tree == modify.table.tree);
+            let uses = self
+                .uses
+                .tables
+                .iter()
+                .filter(|table| table.storage_id() == modify.table.storage_id());
             uses.count() > 1
                 || !self.uses.routines.is_empty()
                 || modify.table.has_enabled_triggers()
@@ -300,11 +312,11 @@ impl<'a> Binder<'a> {
     /// PostgreSQL reads a stored literal once, when it is defined. We keep the text and always read
     /// it in the default context, which is the same only if its definer's `context` agrees.
     pub fn require_lasting(&self, context: &Context) -> Result<()> {
-        self.sequences.iter().try_for_each(|name| self.catalog.sequence(name).map(drop))?;
+        self.stored.sequences.iter().try_for_each(|name| self.catalog.sequence(name).map(drop))?;
         let differs = |moment: &Expression| {
             moment.evaluate(&[], context) != moment.evaluate(&[], &Context::default())
         };
-        if self.moments.iter().any(differs) {
+        if self.stored.moments.iter().any(differs) {
             return Err(SqlError::unsupported(
                 "storing a literal that depends on the time or the time zone",
             )
@@ -439,22 +451,22 @@ impl<'a> Binder<'a> {
 
     /// Runs `bind` one level deeper.
     fn descend<T>(&mut self, cost: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.depth += cost;
+        self.size.depth += cost;
         self.count_parts(1)?;
-        if self.depth > DEPTH_MAX {
+        if self.size.depth > DEPTH_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
         }
-        self.uses.nesting = self.uses.nesting.max(self.depth + 2 * self.relation_count);
+        self.uses.nesting = self.uses.nesting.max(self.size.depth + 2 * self.size.relation_count);
         let bound = bind(self)?;
-        self.depth -= cost;
+        self.size.depth -= cost;
         Ok(bound)
     }
 
     /// Whatever makes more of a plan than its text spells out must call this, before it goes on.
     fn count_parts(&mut self, count: usize) -> Result<()> {
-        self.part_count += count;
+        self.size.part_count += count;
         fuel::burn(count * effort::BINDING_FUEL)?;
-        if self.part_count > PARTS_MAX {
+        if self.size.part_count > PARTS_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {PARTS_MAX} expressions");
         }
         Ok(())
@@ -466,13 +478,13 @@ impl<'a> Binder<'a> {
 
     /// What has been bound so far, and what a plan keeps of the variables.
     pub fn memory_bytes(&self) -> usize {
-        self.part_count * PART_BYTES + size_of_val(&self.parameters[..])
+        self.size.part_count * PART_BYTES + size_of_val(&self.parameters[..])
     }
 
     fn count_relation(&mut self) -> Result<()> {
-        self.relation_count += 1;
+        self.size.relation_count += 1;
         self.uses.nesting += 2;
-        if self.relation_count > RELATIONS_MAX {
+        if self.size.relation_count > RELATIONS_MAX {
             fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {RELATIONS_MAX} parts");
         }
         Ok(())
@@ -481,18 +493,18 @@ impl<'a> Binder<'a> {
     /// Stored text reads with its owner's rights, but calls routines with its user's.
     fn need(&mut self, object: Object, privilege: Privilege) {
         if !self.is_in_view {
-            self.uses.needs.extend(self.catalog.usage_for(object.name()));
+            self.uses.rights.needs.extend(self.catalog.usage_for(object.name()));
         }
         if !self.is_in_view || privilege == Privilege::Execute {
-            self.uses.needs.push((object, privilege));
+            self.uses.rights.needs.push((object, privilege));
         } else if !self
             .catalog
             .rights_of_owner(self.view_owner.as_deref())
             .cover(&object, privilege)
         {
-            self.uses.forbidden.get_or_insert(object);
+            self.uses.rights.forbidden.get_or_insert(object);
         } else if let Some(owner) = &self.view_owner {
-            self.uses.lent.push((owner.clone(), (object, privilege)));
+            self.uses.rights.lent.push((owner.clone(), (object, privilege)));
         }
     }
 }

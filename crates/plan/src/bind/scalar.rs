@@ -270,7 +270,7 @@ impl Binder<'_> {
         Ok(Some(match self.fold(&converted) {
             Some(Ok(folded)) if cast.is_immutable() => folded,
             Some(Ok(folded)) if is_literal && self.is_in_view => {
-                self.moments.push(converted);
+                self.stored.moments.push(converted);
                 folded
             }
             Some(Ok(_)) if is_literal => self.moment(converted),
@@ -395,7 +395,7 @@ impl Binder<'_> {
             self.ration.run(|| fold(expression))??
         };
         let constant = folded.as_ref().ok().and_then(Expression::as_constant);
-        self.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
+        self.size.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
         Some(folded)
     }
 

@@ -75,7 +75,7 @@ impl Catalog {
             Some(Object::Table(table)) => table,
             _ => named.indexed.as_ref()?,
         };
-        let hold = self.contents.holds.get(&table.tree.into())?;
+        let hold = self.contents.holds.get(&table.storage_id().into())?;
         Absence::of(key).filter(|_| hold.excludes == Exclusion::Readers)
     }
 

@@ -24,7 +24,7 @@ use crate::stop::{error, fail};
 pub struct Table {
     pub oid: Oid,
     pub name: String,
-    pub tree: TreeId,
+    tree: TreeId,
     /// A column keeps its position for ever, even once dropped.
     pub columns: Vec<Column>,
     /// The primary key's columns, and its name. Both are empty if there is none.
@@ -238,6 +238,27 @@ pub fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<u8>) {
 }
 
 impl Table {
+    /// One that has no columns and no tree yet.
+    pub fn new(name: String, on_commit: OnCommit) -> Self {
+        Self {
+            on_commit,
+            oid: NEW_OID,
+            key_oid: NEW_OID,
+            triggers: Vec::new(),
+            generated: Vec::new(),
+            name,
+            tree: Self::NO_TREE,
+            columns: Vec::new(),
+            key: Vec::new(),
+            key_name: String::new(),
+            stored: Vec::new(),
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            grants: Grants::default(),
+        }
+    }
+
     pub fn has_enabled_triggers(&self) -> bool {
         self.triggers.iter().any(|trigger| trigger.is_enabled)
     }
@@ -429,6 +450,20 @@ impl Table {
         }
     }
 
+    /// Names the table together with its present rows, for holds, locks and statistics. Emptying or rewriting the
+    /// table gives it another. Rows are found by [`Self::tree_for`] or [`Self::tree_of`] instead.
+    #[inline]
+    pub fn storage_id(&self) -> TreeId {
+        self.tree
+    }
+
+    /// Where the row with this primary key belongs. All the rows of a table share one tree.
+    #[inline]
+    pub fn tree_for(&self, _key: &[u8]) -> TreeId {
+        self.tree
+    }
+
+    /// For a scan, or for many keys at once.
     pub fn tree_of(&self, path: Path) -> TreeId {
         match path {
             Path::Primary => self.tree,

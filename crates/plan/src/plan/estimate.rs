@@ -132,7 +132,7 @@ impl Sizes {
     }
 
     pub(super) fn row_count(&self, table: &Table) -> f64 {
-        self.samples[&table.tree].row_count
+        self.samples[&table.storage_id()].row_count
     }
 
     pub(super) fn cuts(&self, scan: &Scan) -> Vec<Vec<u8>> {
@@ -143,7 +143,7 @@ impl Sizes {
             && !scan.access.expressions().any(|it| it.reads(|slot| self.written.contains(&slot)));
         let is_large = scan.estimate.is_some_and(|it| it.cost - cost::SEEK >= self.parallel_rows);
         if is_one_range && is_large {
-            self.samples[&scan.table.tree].cuts.clone()
+            self.samples[&scan.table.storage_id()].cuts.clone()
         } else {
             Vec::new()
         }
@@ -187,7 +187,7 @@ impl Sizes {
 
     /// The share of a table's rows that meet all the conditions.
     fn fraction<'e>(&self, scan: &Scan, conditions: impl Iterator<Item = &'e Expression>) -> f64 {
-        let sample = &self.samples[&scan.table.tree];
+        let sample = &self.samples[&scan.table.storage_id()];
         let (mut meets, mut guessed) = (None::<Vec<bool>>, 1.0);
         let (mut pinned, mut joined) = (Vec::new(), Vec::new());
         for condition in conditions {
@@ -253,7 +253,7 @@ impl Sizes {
 
     /// How many combinations of values these columns have, and whether that is one for each row.
     fn distinct_columns(&self, table: &Table, columns: &[usize]) -> (f64, bool) {
-        let sample = &self.samples[&table.tree];
+        let sample = &self.samples[&table.storage_id()];
         let covers = |path| table.columns_of(path).iter().all(|column| columns.contains(column));
         if !columns.is_empty() && table.unique_paths().any(covers) {
             return (sample.row_count, true);

@@ -91,12 +91,7 @@ pub struct Plan {
 /// What a statement uses of the catalog.
 #[derive(Clone, Default)]
 pub struct Uses {
-    /// What a role must have been granted.
-    pub needs: Vec<Need>,
-    /// What a view reads that its owner may not.
-    pub forbidden: Option<Object>,
-    /// What views read by the grants of their owners, unless that is the administrator.
-    pub lent: Vec<(String, Need)>,
+    pub rights: NeededRights,
     /// Once for each time that it is read or changed, through views too.
     pub tables: Vec<Arc<Table>>,
     pub routines: Vec<RoutineId>,
@@ -124,10 +119,7 @@ pub struct Uses {
     pub moments: Vec<Expression>,
     /// It calls `clock_timestamp`.
     pub reads_clock: bool,
-    /// The sequences that it draws from, once for each place. One without a name may be any.
-    pub sequences: Vec<Option<String>>,
-    /// Those whose latest values it asks for, in the same way.
-    pub recalled: Vec<Option<String>>,
+    pub sequences: UsedSequences,
     /// It sets a sequence or a setting, takes an advisory lock, signals or sleeps.
     pub acts: bool,
     /// It changes a table that it, or a routine that it calls, may read afterwards; or its triggers may.
@@ -136,9 +128,27 @@ pub struct Uses {
     pub nesting: usize,
 }
 
+#[derive(Clone, Default)]
+pub struct UsedSequences {
+    /// The sequences that it draws from, once for each place. One without a name may be any.
+    pub drawn: Vec<Option<String>>,
+    /// Those whose latest values it asks for, in the same way.
+    pub recalled: Vec<Option<String>>,
+}
+
+#[derive(Clone, Default)]
+pub struct NeededRights {
+    /// What a role must have been granted.
+    pub needs: Vec<Need>,
+    /// What a view reads that its owner may not.
+    pub forbidden: Option<Object>,
+    /// What views read by the grants of their owners, unless that is the administrator.
+    pub lent: Vec<(String, Need)>,
+}
+
 impl Uses {
     pub fn is_empty(&self) -> bool {
-        self.needs.is_empty() && !self.has_subqueries
+        self.rights.needs.is_empty() && !self.has_subqueries
     }
 
     pub fn has_moments(&self) -> bool {
@@ -151,12 +161,12 @@ impl Uses {
 
     /// Whether it matters when it runs, even if it reads the same rows.
     pub fn involves_session(&self) -> bool {
-        self.reads_session || self.has_effects || !self.sequences.is_empty()
+        self.reads_session || self.has_effects || !self.sequences.drawn.is_empty()
     }
 
     /// Whether it may draw from one sequence in two places.
     pub fn draws_twice(&self) -> bool {
-        let drawn = &self.sequences;
+        let drawn = &self.sequences.drawn;
         conclave_types::HashSet::from_iter(drawn).len() < drawn.len()
             || (drawn.len() > 1 && drawn.contains(&None))
     }
@@ -164,25 +174,25 @@ impl Uses {
     /// Whether one of its calls may tell that another has been made.
     pub fn minds_own_order(&self) -> bool {
         let is_drawn = |name: &Option<String>| {
-            self.sequences.iter().any(|it| it == name || it.is_none() || name.is_none())
+            self.sequences.drawn.iter().any(|it| it == name || it.is_none() || name.is_none())
         };
-        self.acts || self.recalled.iter().any(is_drawn)
+        self.acts || self.sequences.recalled.iter().any(is_drawn)
     }
 
     /// The same, for the calls of whatever runs beside it.
     pub fn minds_order(&self) -> bool {
-        self.heeds_others() || !self.sequences.is_empty()
+        self.heeds_others() || !self.sequences.drawn.is_empty()
     }
 
     /// Whether more rests on that order than which call gets which value of a sequence.
     pub fn heeds_others(&self) -> bool {
-        self.acts || !self.recalled.is_empty()
+        self.acts || !self.sequences.recalled.is_empty()
     }
 
     pub fn add(&mut self, other: Self) {
-        self.needs.extend(other.needs);
-        self.lent.extend(other.lent);
-        self.forbidden = self.forbidden.take().or(other.forbidden);
+        self.rights.needs.extend(other.rights.needs);
+        self.rights.lent.extend(other.rights.lent);
+        self.rights.forbidden = self.rights.forbidden.take().or(other.rights.forbidden);
         self.tables.extend(other.tables);
         self.routines.extend(other.routines);
         self.nesting = self.nesting.max(other.nesting);
@@ -192,8 +202,8 @@ impl Uses {
         self.has_effects |= other.has_effects;
         self.may_set_path |= other.may_set_path;
         self.reads_session |= other.reads_session;
-        self.sequences.extend(other.sequences);
-        self.recalled.extend(other.recalled);
+        self.sequences.drawn.extend(other.sequences.drawn);
+        self.sequences.recalled.extend(other.sequences.recalled);
         self.acts |= other.acts;
         self.moments.extend(other.moments);
         self.reads_clock |= other.reads_clock;

@@ -63,7 +63,8 @@ impl Modify {
 
     /// Whether another part of its statement changes the same table.
     pub fn shares_table(&self, plan: &Plan) -> bool {
-        plan.modifications().filter(|it| it.table.tree == self.table.tree).count() > 1
+        plan.modifications().filter(|it| it.table.storage_id() == self.table.storage_id()).count()
+            > 1
     }
 
     pub fn before_image<'f>(&self, slots: &'f [Value]) -> &'f [Value] {
@@ -90,8 +91,9 @@ impl Modify {
     /// Whether another part of its statement may change the rows that it finds or makes. An insert touches
     /// only keys that are free, and every reader has the rows as they were when the statement began.
     pub fn may_lose_its_rows(&self, plan: &Plan) -> bool {
-        let is_rival =
-            |other: &&Self| other.table.tree == self.table.tree && !std::ptr::eq(*other, self);
+        let is_rival = |other: &&Self| {
+            other.table.storage_id() == self.table.storage_id() && !std::ptr::eq(*other, self)
+        };
         let mut rivals = plan.modifications().filter(is_rival);
         rivals.any(|other| other.is_upsert() || !(self.is_insert() || other.is_insert()))
     }

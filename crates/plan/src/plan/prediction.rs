@@ -89,7 +89,7 @@ impl Plan {
                 &*fresh
             }
         };
-        if !rights.cover_all(needs) || self.uses.forbidden.is_some() {
+        if !rights.cover_all(needs) || self.uses.rights.forbidden.is_some() {
             return false;
         }
         let ration = Ration::new(effort::PREDICTING_FUEL);
@@ -173,7 +173,7 @@ impl Walk<'_> {
 
     fn need(&mut self, uses: &Uses) {
         if !self.is_lent {
-            self.needs.extend_from_slice(&uses.needs);
+            self.needs.extend_from_slice(&uses.rights.needs);
         }
     }
 

@@ -9,7 +9,7 @@ use conclave_types::HashMap;
 use conclave_value::{Value, key};
 use parking_lot::Mutex;
 
-use crate::catalog::Table;
+use crate::catalog::{Path, Table};
 use crate::stop::Flow;
 
 const STRETCHES: usize = 128;
@@ -43,17 +43,17 @@ impl Samples {
     ) -> Flow<Arc<Sample>> {
         let is_good =
             |sample: &&Arc<Sample>| now < sample.expires_at && Arc::ptr_eq(&sample.table, table);
-        if let Some(sample) = self.0.lock().get(&table.tree).filter(is_good) {
+        if let Some(sample) = self.0.lock().get(&table.storage_id()).filter(is_good) {
             return Ok(sample.clone());
         }
-        let read = database.sample(table.tree, STRETCHES).await?;
+        let read = database.sample(table.tree_of(Path::Primary), STRETCHES).await?;
         let sample = Arc::new(Sample::new(table, read.row_count, &read.stretches, now));
         let mut all = self.0.lock();
         all.retain(|_, other| now < other.expires_at);
         if all.len() >= SAMPLES_MAX {
             all.clear();
         }
-        all.insert(table.tree, sample.clone());
+        all.insert(table.storage_id(), sample.clone());
         Ok(sample)
     }
 }

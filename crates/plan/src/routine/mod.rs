@@ -254,7 +254,7 @@ impl Routine {
 
 impl Program {
     pub fn may_use(&self, table: &Table) -> bool {
-        self.is_dynamic || self.tables.iter().any(|it| it.tree == table.tree)
+        self.is_dynamic || self.tables.iter().any(|it| it.storage_id() == table.storage_id())
     }
 
     /// The catalog by which its callees find names, if that is not its caller's.

@@ -8,11 +8,12 @@ use std::time::Duration;
 use conclave_execute::Engine;
 use conclave_execute::answers::Answers;
 use conclave_execute::executor::Interrupts;
+use conclave_execute::lifetimes::Attempt;
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_profile::Stopwatch;
 use conclave_routing::{Forwarded, RequestId};
 use conclave_runtime::{Bug, Instant};
@@ -25,7 +26,7 @@ use super::message::{Call, Message, Reference, Reply, Request};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
 use crate::server::Server;
-use crate::step::{Arguments, Prepared, Run, Step};
+use crate::step::{Arguments, Execute, Prepared, Step};
 
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
 /// origin finds the outcome in its log.
@@ -57,10 +58,10 @@ impl ForwardedRequest {
             return Ok(());
         } else if catalog.version < self.version {
             // It has stayed open here since before the origin's version.
-            return Err(Stop::Conflict);
+            return Err(Stop::Retry(Retry::Conflict));
         }
         let is_same = |step: &Step| match step {
-            Step::Run(run) if run.prepared.statement.planned().is_some() => {
+            Step::Execute(run) if run.prepared.statement.planned().is_some() => {
                 let plan = Interrupts::Nothing.run(|| run.prepared.statement.plan(catalog));
                 matches!(plan, Ok(Ok(plan)) if plan.is_unchanged_since(self.version, catalog))
             }
@@ -68,7 +69,7 @@ impl ForwardedRequest {
         };
         let agrees = !self.describes_others && steps.iter().all(is_same);
         if !agrees && !engine.runtime().planted(Bug::HubTrustsOldPlans) {
-            return Err(Stop::Declined);
+            return Err(Stop::Retry(Retry::Declined));
         }
         engine.runtime().probe("sql: a hub took work that was planned by an older catalog");
         Ok(())
@@ -85,13 +86,13 @@ impl ForwardedRequest {
 }
 
 fn answered(work: &Work) -> Vec<u8> {
-    let version = work.catalog.version;
+    let version = work.attempt.catalog.version;
     let mut reply = Vec::with_capacity(work.answers.held().len() + 8);
     codec::encode_into(
         &Reply::Answered {
             version,
             answers: work.answers.held(),
-            drawn: Cow::Borrowed(&work.drawn),
+            drawn: Cow::Borrowed(&work.attempt.drawn),
         },
         &mut reply,
     );
@@ -149,12 +150,12 @@ async fn run_request(
     script.work.transaction.time_with(forwarded.stopwatch.clone());
     let mut access_set = AccessSet::default();
     if name.is_none()
-        && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.catalog.version)
+        && matches!(&script.site, Site::Forwarded(forwarded) if forwarded.version == script.work.attempt.catalog.version)
     {
         script.predict(engine, 0, &mut access_set);
     }
     let outcome = match script.is_still_queued(engine).await {
-        true => Err(Stop::Queued),
+        true => Err(Stop::Retry(Retry::Queued)),
         false => until(engine, deadline, pin!(script.run(engine, None, &access_set))).await,
     };
     let was_blocked =
@@ -170,8 +171,10 @@ async fn run_request(
             Box::pin(script.pause(engine)).await
         }
         Ok((_, None)) => script.decline(),
-        Err(Stop::Queued) => script.put_off(engine),
-        Err(stop @ Stop::Dismissed) => return Some(codec::encode(&Reply::Lost(stop.into_error()))),
+        Err(Stop::Retry(Retry::Queued)) => script.put_off(engine),
+        Err(stop @ Stop::Abort(Abort::Dismissed)) => {
+            return Some(codec::encode(&Reply::Lost(stop.into_error())));
+        }
         Err(stop) => match stop.into_error() {
             // That this instance cannot serve does not mean that the origin cannot.
             error if error.state == SqlState::CANNOT_CONNECT_NOW && !was_blocked() => {
@@ -214,7 +217,9 @@ impl Script {
     /// Goes on with a wait that was put off. A replay would ask for other locks first, and lose its place.
     async fn is_still_queued(&mut self, engine: &Engine) -> bool {
         let Some(locker) = self.work.locks.locker() else { return false };
-        Box::pin(engine.runtime().timeout(self.work.patience, locker.verdict())).await.is_err()
+        Box::pin(engine.runtime().timeout(self.work.request.patience, locker.verdict()))
+            .await
+            .is_err()
     }
 
     /// The reply for a remote session whose new steps have all been answered.
@@ -226,7 +231,7 @@ impl Script {
             engine.runtime().probe("sql: a hub handed locks to their origin");
         }
         let is_awaited = self.work.transaction.is_awaited();
-        let Work { answers, drawn, tape, locks, .. } = &mut self.work;
+        let Work { answers, tape, locks, attempt: Attempt { drawn, .. }, .. } = &mut self.work;
         let (drawn, draws) = (Cow::Borrowed(drawn), Cow::Borrowed(&tape.draws));
         let reply = codec::encode(&Reply::Paused {
             version,
@@ -283,10 +288,10 @@ fn receive(
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
         (work.answers, work.tape.draws) =
             (Answers::owing(request.given), request.draws.into_owned());
-        (work.locks, work.is_interactive) = (locks, is_interactive);
+        (work.locks, work.request.is_interactive) = (locks, is_interactive);
         Script::forwarded(work, steps, request.answered)
     };
-    (script.work.is_interactive, script.work.patience) =
+    (script.work.request.is_interactive, script.work.request.patience) =
         (is_interactive, Duration::from_millis(request.patience.into()));
     let locks = &mut script.work.locks;
     (locks.principal, locks.choices) = (name.map(|it| it.1), request.choices.into_owned());
@@ -310,9 +315,15 @@ fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
                 Interrupts::Nothing.run(add).ok()?.ok()?
             }
         };
-        let run =
-            Run::simple(Prepared::new(statement), Arguments::Values(call.arguments.into_owned()));
-        steps.push(Step::Run(Run { formats: call.formats.into_owned(), sent: call.sent, ..run }));
+        let run = Execute::simple(
+            Prepared::new(statement),
+            Arguments::Values(call.arguments.into_owned()),
+        );
+        steps.push(Step::Execute(Execute {
+            formats: call.formats.into_owned(),
+            sent: call.sent,
+            ..run
+        }));
     }
     Some(steps)
 }

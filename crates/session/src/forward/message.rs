@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use conclave_execute::answers::{Hash, Seal};
+use conclave_execute::answers::{Digest, Hash};
 use conclave_execute::locks::held::LockChoices;
 use conclave_execute::replay::tape::Draws;
 use conclave_execute::sequence::Drawn;
@@ -63,7 +63,7 @@ pub(super) struct Request<'a> {
     pub path: conclave_plan::catalog::SearchPath,
     pub draws: Cow<'a, Draws>,
     /// The answers that have left, and how many of the calls gave them.
-    pub given: Option<Seal>,
+    pub given: Option<Digest>,
     pub answered: usize,
     /// What the origin has read from the runs.
     #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]

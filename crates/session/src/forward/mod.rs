@@ -4,7 +4,7 @@
 //! decoded. It prepares and describes them itself. Both sides go by the same schema version, which
 //! the hub reads as part of the transaction; if it finds another, it declines. The hub also
 //! declines whatever needs the session or takes long, and then nothing has happened and the origin
-//! runs the transaction itself. An interactive transaction is sent together with the seal of the
+//! runs the transaction itself. An interactive transaction is sent together with the digest of the
 //! answers that it has to give again: at its commit, or as soon as it meets a hot row (`remote`).
 
 mod batch;

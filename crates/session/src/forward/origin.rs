@@ -10,7 +10,7 @@ use conclave_execute::executor::{Origin, interruptible, timed_out};
 use conclave_execute::{Engine, Identity};
 use conclave_locks::Grants;
 use conclave_plan::protocol::Response;
-use conclave_plan::stop::{Flow, Stop};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
 use conclave_value::TimeZone;
@@ -48,7 +48,7 @@ fn time_left_for_hub(identity: &Identity, engine: &Engine) -> Flow<u16> {
 /// to heed a cancellation, such as a drain's: later its outcome would be unknown again.
 pub(super) fn go_on_queueing(identity: &Identity, engine: &Engine) -> Flow<()> {
     identity.deadline.renew(engine.runtime().now());
-    identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Lost(reason)))
+    identity.canceller.reason().map_or(Ok(()), |reason| Err(Stop::Abort(Abort::Lost(reason))))
 }
 
 /// Work that stayed on a draining hub would take the hot pages back from its heir, and in the end wait until
@@ -111,10 +111,10 @@ impl Script {
         let (runtime, mut hubs, mut with_texts) = (engine.runtime(), 1, false);
         let (deadlines, identity) = (self.deadlines(runtime), origin.identity);
         // A whole transaction has done so on its way here.
-        if self.first > 0 || self.work.is_interactive {
+        if self.first > 0 || self.work.request.is_interactive {
             self.work.transaction.look_ahead(access_set).await;
         }
-        if !self.work.is_interactive {
+        if !self.work.request.is_interactive {
             assert!(self.phase != Phase::Behind || self.first == 0, "it has no writes to commit");
             self.phase = Phase::InDoubt;
         }
@@ -131,7 +131,7 @@ impl Script {
                 return Ok(None);
             }
             let reply = match self.send(engine, identity, hub, &request, deadlines).await {
-                Err(Stop::Conflict) => {
+                Err(Stop::Retry(Retry::Conflict)) => {
                     let Some(next) = self.next_hub(engine, access_set, hubs)? else {
                         return Ok(None);
                     };
@@ -144,7 +144,7 @@ impl Script {
                 Reply::Answered { version, answers, drawn } => {
                     engine.hear_of_schema(version);
                     self.note_ended_on_hub(engine);
-                    self.work.drawn = drawn.into_owned();
+                    self.work.attempt.drawn = drawn.into_owned();
                     return Ok(Some(self.merge(answers)));
                 }
                 Reply::Paused { version, answers, drawn, draws, choices, grants, is_awaited } => {
@@ -152,7 +152,7 @@ impl Script {
                     if !self.accept(engine, grants, is_awaited) {
                         continue;
                     }
-                    (self.work.drawn, self.work.tape.draws, self.work.locks.choices) =
+                    (self.work.attempt.drawn, self.work.tape.draws, self.work.locks.choices) =
                         (drawn.into_owned(), draws.into_owned(), choices.into_owned());
                     self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
@@ -162,7 +162,7 @@ impl Script {
                 Reply::Queued => return Ok(None),
                 Reply::Lost(error) => {
                     self.site.remote().into_iter().for_each(|remote| remote.is_over = true);
-                    return Err(Stop::Lost(error));
+                    return Err(Stop::Abort(Abort::Lost(error)));
                 }
                 // A remote session that began again for want of a text would have to repeat its answers.
                 Reply::Unacquainted if !with_texts => with_texts = true,
@@ -212,7 +212,7 @@ impl Script {
         deadlines.require_time_to_queue(engine.runtime())?;
         go_on_queueing(origin.identity, engine)?;
         if origin.client.has_gone() {
-            return Err(Stop::Disconnected);
+            return Err(Stop::Abort(Abort::Disconnected));
         }
         // With a number it keeps its place there from now on.
         let number = self.work.locks.make_locker(engine).number();
@@ -233,14 +233,16 @@ impl Script {
         request: &[u8],
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
-        if !self.work.is_interactive {
+        if !self.work.request.is_interactive {
             return Ok(forward_commit(engine, (&mut self.work, identity), hub, request).await?);
         }
         let reply = engine.router().forward(&mut self.work.transaction, hub, request);
         match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
             Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
             Some(reply) => Ok(reply?),
-            None => Err(Stop::Lost(identity.canceller.reason().unwrap_or_else(timed_out))),
+            None => {
+                Err(Stop::Abort(Abort::Lost(identity.canceller.reason().unwrap_or_else(timed_out))))
+            }
         }
     }
 
@@ -262,7 +264,7 @@ impl Script {
     }
 
     fn stay(&mut self, engine: &Engine, hub: Member, identity: &Identity) -> Option<Stay> {
-        if !self.work.is_interactive
+        if !self.work.request.is_interactive
             && self.work.locks.locker().is_none()
             && identity.locks.is_empty()
         {
@@ -273,7 +275,8 @@ impl Script {
             self.site.set_remote(RemoteSession::new(engine, hub, number));
         }
         let known = self.site.remote().map_or(0, |remote| remote.steps_there);
-        let (is_interactive, has_locks) = (self.work.is_interactive, self.work.locks.are_told);
+        let (is_interactive, has_locks) =
+            (self.work.request.is_interactive, self.work.locks.are_told);
         Some(Stay { number, known, is_interactive, has_locks })
     }
 
@@ -284,7 +287,7 @@ impl Script {
         with_texts: bool,
     ) -> Vec<u8> {
         let calls = self.steps[stay.map_or(0, |stay| stay.known)..].iter().filter_map(|step| {
-            let Step::Run(run) = step else { return None };
+            let Step::Execute(run) = step else { return None };
             let statement = &run.prepared.statement;
             Some(Call {
                 statement: match with_texts {
@@ -304,7 +307,7 @@ impl Script {
             choices: Cow::Borrowed(&work.locks.choices),
             stay,
             time_left,
-            version: work.catalog.version,
+            version: work.attempt.catalog.version,
             describes_others: self.describes_others(),
             findings: work.transaction.findings(),
             now: work.context.now,
@@ -331,7 +334,7 @@ impl Script {
         for (position, step) in self.steps[self.first..].iter().enumerate() {
             if step.is_framing() {
                 let framing = step
-                    .frame(&self.work.catalog, &self.work.context)
+                    .frame(&self.work.attempt.catalog, &self.work.context)
                     .expect("it was predicted with this catalog");
                 framing
                     .for_each(|response| self.work.answers.put_encoded(&codec::encode(&response)));
@@ -352,14 +355,14 @@ impl Script {
         // Deferred triggers may have had something to say after the last statement.
         responses.for_each(|(_, bytes)| self.work.answers.put_encoded(bytes));
         self.block.is_explicit = self.is_explicit_after(usize::MAX);
-        (if self.work.is_interactive { Ending::Stays } else { Ending::Committed }, None)
+        (if self.work.request.is_interactive { Ending::Stays } else { Ending::Committed }, None)
     }
 
     /// Whether a new step plans a statement other than the next one that runs.
     fn describes_others(&self) -> bool {
         let mut next = None;
         self.new_steps().iter().rev().any(|step| {
-            if let Step::Run(run) = step {
+            if let Step::Execute(run) = step {
                 next = Some(run.prepared.statement.fingerprint);
             }
             step.to_be_planned().is_some_and(|it| Some(it.statement.fingerprint) != next)

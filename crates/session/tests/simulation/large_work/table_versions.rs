@@ -211,7 +211,8 @@ async fn hub_and_origin(world: &World) -> (Cluster<Engine>, Connection, Connecti
         b.run(TOUCH).await;
         world.sleep(Duration::from_millis(2)).await;
     }
-    let is_hub = cluster.next_life(1).await.layers.router().other_hub().is_none();
+    let first = cluster.next_life(1).await.layers;
+    let is_hub = first.router().owners() == [first.database().me()];
     if is_hub { (cluster, a, b) } else { (cluster, b, a) }
 }
 

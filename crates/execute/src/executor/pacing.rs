@@ -1,0 +1,207 @@
+//! Has long work yield its thread, and notice that it is no longer wanted (invariant 8).
+
+use std::future::{pending, ready};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::stop::{Abort, Flow, Stop, error, not_serving};
+use conclave_profile::Wait;
+use conclave_runtime::Instant;
+use conclave_value::{SqlError, fuel};
+use futures::future::Either;
+
+use super::{Executor, MostlyReady};
+use crate::activity::Blockage;
+use crate::deadline::Deadline;
+use crate::{Engine, Identity};
+
+/// Rows or instructions between two pauses: some hundreds of microseconds.
+const TICKS_PER_PAUSE: u32 = 2048;
+/// So many rows can be fetched, one by one, from the busiest of disks within a request's deadline.
+const TICKS_OF_SHORT_REQUEST: u32 = 128;
+/// In bytes: see [`Effort`].
+pub(crate) const EFFORT_PER_PAUSE: usize = 4 << 20;
+/// A routine that runs on stale reads may never end, so they are checked this often.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Copying so many bytes takes as long as a tick may.
+const BYTES_PER_TICK: usize = 1024;
+
+/// How much an executor has done since it last looked up.
+#[derive(Default)]
+pub(super) struct Pacing {
+    ticks: u32,
+    pub effort_since_tick: usize,
+    pub made_since_tick: usize,
+    pub effort_since_pause: usize,
+    pub effort_since_weighing: usize,
+    checked_at: Option<Instant>,
+}
+
+impl<'a> Executor<'a> {
+    /// Every loop calls this for each turn, so that none keeps its thread or outlives its welcome.
+    #[inline]
+    pub fn tick(&mut self) -> MostlyReady<'_, ()> {
+        self.note_copied(fuel::take());
+        self.pacing.ticks = self.pacing.ticks.wrapping_add(1);
+        (self.pacing.effort_since_tick, self.pacing.made_since_tick) = (0, 0);
+        if self.pacing.ticks == TICKS_OF_SHORT_REQUEST {
+            self.lift_deadline();
+        }
+        match self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
+            true => Either::Right(Box::pin(self.pause())),
+            false => Either::Left(ready(Ok(()))),
+        }
+    }
+
+    /// The same, unless there would be more to do than to count.
+    #[inline]
+    pub(crate) fn try_tick(&mut self) -> bool {
+        self.note_copied(fuel::take());
+        let ticks = self.pacing.ticks.wrapping_add(1);
+        let is_plain = !ticks.is_multiple_of(TICKS_PER_PAUSE) && ticks != TICKS_OF_SHORT_REQUEST;
+        if is_plain {
+            (self.pacing.ticks, self.pacing.effort_since_tick, self.pacing.made_since_tick) =
+                (ticks, 0, 0);
+        }
+        is_plain
+    }
+
+    /// Brings the next pause nearer.
+    #[inline]
+    pub(crate) fn note_copied(&mut self, bytes: usize) {
+        if bytes >= BYTES_PER_TICK {
+            let left = !self.pacing.ticks % TICKS_PER_PAUSE;
+            let was_short = self.pacing.ticks < TICKS_OF_SHORT_REQUEST;
+            self.pacing.ticks += (bytes / BYTES_PER_TICK).min(left as usize) as u32;
+            if was_short && self.pacing.ticks >= TICKS_OF_SHORT_REQUEST {
+                self.lift_deadline();
+            }
+        }
+    }
+
+    pub(crate) fn lift_deadline(&self) {
+        self.origin.iter().for_each(|origin| origin.identity.deadline.lift());
+    }
+
+    /// That of the request which this runs, or runs a part of.
+    pub(crate) fn request_deadline(&self) -> Option<&'a Arc<Deadline>> {
+        self.origin
+            .as_ref()
+            .map(|origin| &origin.identity.deadline)
+            .or_else(|| self.employer?.deadline.as_ref())
+    }
+
+    /// For a scan that gets on, though it may have no rows to tick for.
+    pub(crate) fn note_long_read(&self) -> Flow<()> {
+        self.lift_deadline();
+        self.request_deadline().inspect(|deadline| deadline.note_progress());
+        self.check_interrupts()
+    }
+
+    pub async fn pause(&mut self) -> Flow<()> {
+        self.request_deadline().inspect(|deadline| deadline.note_progress());
+        self.look_around().await
+    }
+
+    /// The same, for one that only waits.
+    async fn look_around(&mut self) -> Flow<()> {
+        self.pacing.effort_since_pause = 0;
+        if self.is_worker() {
+            self.engine.runtime().yield_now().await;
+            return Ok(());
+        }
+        // Only the origin can notice a cancellation.
+        self.identity()?.deadline.lift();
+        self.draft_if_long()?;
+        self.work.weigh(self.engine, self.depth + self.work.nesting)?;
+        let (runtime, database) = (self.engine.runtime(), self.engine.database());
+        let waiting = self.work.transaction.stopwatch().wait(Wait::ProcessorQueue);
+        runtime.yield_now().await;
+        drop(waiting);
+        self.check_interrupts()?;
+        if !database.is_member(database.me()).await? {
+            return Err(Stop::Abort(Abort::Lost(not_serving())));
+        }
+        let now = runtime.now();
+        if self.depth > 0
+            && now.duration_since(*self.pacing.checked_at.get_or_insert(now)) > RECHECK_INTERVAL
+        {
+            self.pacing.checked_at = Some(now);
+            self.work.transaction.confirm_midway().await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_interrupts(&self) -> Flow<()> {
+        let reason = self.origin.as_ref().and_then(|it| it.identity.canceller.reason());
+        if reason.is_some() || self.deadline.is_some_and(|at| self.engine.runtime().now() >= at) {
+            return Err(Stop::Abort(Abort::Interrupted(reason.unwrap_or_else(timed_out))));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn sleep(&mut self, span: Duration) -> Flow<()> {
+        let runtime = self.engine.runtime();
+        let (end, _waiting) =
+            (runtime.now() + span, self.identity()?.activity.wait(Blockage::Sleep));
+        while runtime.now() < end {
+            let deadline = self.next_look().min(end);
+            interruptible(self.engine, self.identity()?, Some(deadline), pending::<()>()).await;
+            self.pause().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for workers, but not past an interruption or an eviction. What they have read then
+    /// counts as this transaction's.
+    pub(crate) async fn await_workers<F: Future>(&mut self, future: F) -> Flow<F::Output> {
+        let mut future = pin!(future);
+        let output = loop {
+            if self.is_worker() {
+                break future.await;
+            }
+            let identity = self.identity()?;
+            identity.deadline.lift();
+            match interruptible(self.engine, identity, Some(self.next_look()), &mut future).await {
+                Some(output) => break output,
+                None => self.look_around().await?,
+            }
+        };
+        self.origin.iter().for_each(|origin| origin.identity.deadline.note_progress());
+        if self.work.transaction.is_on_snapshot() {
+            self.work.transaction.adopt_reads();
+        }
+        Ok(output)
+    }
+
+    /// When a wait must next be broken off, to see whether it still makes sense.
+    pub(crate) fn next_look(&self) -> Instant {
+        let soon = self.engine.runtime().now() + Duration::from_millis(200);
+        self.deadline.map_or(soon, |deadline| deadline.min(soon))
+    }
+}
+
+pub fn timed_out() -> SqlError {
+    error!(QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
+/// Runs `future`, unless the client cancels or the deadline passes first.
+pub async fn interruptible<F: Future>(
+    engine: &Engine,
+    identity: &Identity,
+    deadline: Option<Instant>,
+    future: F,
+) -> Option<F::Output> {
+    let wait = pin!(async {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = identity.canceller.cancelled() => None,
+        }
+    });
+    match deadline {
+        Some(deadline) => engine.runtime().timeout_at(deadline, wait).await.ok().flatten(),
+        None => wait.await,
+    }
+}

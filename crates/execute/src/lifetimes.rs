@@ -1,0 +1,113 @@
+//! The parts of a transaction's [`crate::work::Work`], by how long each lasts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_plan::catalog::{Catalog, Table};
+use conclave_plan::configuration::{Configuration, Isolation};
+use conclave_transaction::{FreshTree, TreeId};
+use smallvec::SmallVec;
+
+use crate::executor::{Deferred, HeldCursors, Portal};
+use crate::large::draft::Space;
+use crate::replay::effects::Effects;
+use crate::sequence::Drawn;
+
+/// The steps that the client has sent last, and awaits answers to.
+#[derive(Default)]
+pub struct Request {
+    /// Its client will see answers before it has said all that the transaction is to do.
+    pub is_interactive: bool,
+    /// How long it may wait for a row, if it is another instance's.
+    pub patience: Duration,
+    pub answered_steps: usize,
+    /// The client has been asked for the data of a `COPY`.
+    pub has_copied: bool,
+}
+
+/// How the next attempt is to be made: what the earlier ones have taught.
+pub struct Strategy {
+    pub expects_writes: bool,
+    pub wants_snapshot: bool,
+    /// Its first attempt is likely to take microseconds. Repeating that after the rare change of schema costs less
+    /// than noting what it uses.
+    pub is_brief: bool,
+    /// The statements from this one on are planned by cost, if they are on a snapshot.
+    pub first_planned_by_cost: Option<u32>,
+    /// It was too large, so even middling changes are made in bulk.
+    pub prefers_loads: bool,
+    /// What its patches have found.
+    pub space: Space,
+    /// Its earlier steps are dropped once they take too much memory.
+    pub is_replayable: bool,
+    /// Tables that a draft would read, and that its plans do not name.
+    pub subjects: Vec<Arc<Table>>,
+}
+
+/// One try of the transaction, from its first step. A retry replaces it.
+pub struct Attempt {
+    /// Only a guess, until `Work::read_catalog` has been called.
+    pub catalog: Arc<Catalog>,
+    pub(crate) is_catalog_read: bool,
+    /// Counts the times that `catalog` was replaced, which makes plans void.
+    pub catalog_changes: u32,
+    pub configuration: Arc<Configuration>,
+    /// The same without `SET LOCAL`, if they differ: what the session keeps after a commit.
+    pub lasting: Option<Arc<Configuration>>,
+    /// Which of the latest steps is running, and how many of them have been answered for good.
+    pub step: usize,
+    /// It has run a statement or set a savepoint, so it can no longer cease to be read-only, nor ask
+    /// for another isolation level.
+    pub is_mode_fixed: bool,
+    pub(crate) isolation: Isolation,
+    /// Counts the client's statements.
+    pub statement: u32,
+    /// The tables that have buffered writes, by the trees of their rows.
+    pub written: SmallVec<[TreeId; 4]>,
+    /// The trees that nobody else can see yet.
+    pub fresh: Vec<FreshTree>,
+    pub portals: Vec<Portal>,
+    pub drawn: Drawn,
+    pub effects: Effects,
+    pub deferred: Deferred,
+    /// The session's cursors that outlive transactions, if this one has changed them.
+    pub held_cursors: Option<HeldCursors>,
+}
+
+impl Default for Strategy {
+    fn default() -> Self {
+        Self {
+            expects_writes: false,
+            wants_snapshot: false,
+            is_brief: false,
+            first_planned_by_cost: None,
+            prefers_loads: false,
+            space: Space::Ample,
+            is_replayable: true,
+            subjects: Vec::new(),
+        }
+    }
+}
+
+impl Attempt {
+    pub(crate) fn new(catalog: Arc<Catalog>, configuration: Arc<Configuration>) -> Self {
+        Self {
+            catalog,
+            is_catalog_read: false,
+            catalog_changes: 0,
+            isolation: configuration.default_isolation,
+            configuration,
+            lasting: None,
+            step: 0,
+            is_mode_fixed: false,
+            statement: 0,
+            written: SmallVec::new(),
+            fresh: Vec::new(),
+            portals: Vec::new(),
+            drawn: Drawn::default(),
+            effects: Effects::default(),
+            deferred: Deferred::default(),
+            held_cursors: None,
+        }
+    }
+}
