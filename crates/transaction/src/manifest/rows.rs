@@ -49,10 +49,7 @@ impl ManifestRows<'_> {
         if header == Header::default() {
             return Ok(runs);
         }
-        let mut reader = self.0.database.begin_aged(self.0.age);
-        reader.memory = Share::OF_SYSTEM;
-        // Or a long scan would ask to be run again on a snapshot.
-        reader.expect_writes();
+        let mut reader = self.unvalidated_reader();
         let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Read);
         loop {
             let rows = reader.scan(&mut cursor, usize::MAX).await?;
@@ -71,18 +68,44 @@ impl ManifestRows<'_> {
         }
     }
 
-    /// It steps from header to header, and reads the runs only of those that have changed.
+    /// It reads the runs only of those that have changed.
+    ///
+    /// A manifest that is removed leaves empty leaves, perhaps more than the cache holds. So the gaps
+    /// between headers are not validated, but searched again afterwards.
     pub(super) async fn read_all(&mut self) -> Result<BTreeMap<TreeId, Arc<Manifest>>> {
-        let (mut all, mut rest) = (BTreeMap::new(), KeyRange::new(b"m", &end_of_prefix(b"m")));
-        loop {
-            let mut cursor =
-                Cursor::over(TreeId::MANIFESTS, rest.clone(), Direction::Forward, Intent::Read);
-            let rows = self.0.scan(&mut cursor, 1).await?;
-            let Some((key, _)) = rows.get(0) else { return Ok(all) };
-            let tree = format::tree_of(key)?;
+        let (trees, mut all) = (self.listed_trees().await?, BTreeMap::new());
+        for &tree in &trees {
             all.insert(tree, self.read(tree).await?);
+        }
+        // Even the answer that there is none must come from a member.
+        self.header(TreeId::MANIFESTS).await?;
+        self.0.confirm().await?;
+        if self.listed_trees().await? == trees { Ok(all) } else { Err(Error::Conflict) }
+    }
+
+    /// It steps from header to header.
+    async fn listed_trees(&self) -> Result<Vec<TreeId>> {
+        let (mut trees, mut rest) = (Vec::new(), KeyRange::new(b"m", &end_of_prefix(b"m")));
+        while let Some(key) = self.first_key(rest.clone()).await? {
+            let tree = format::tree_of(&key)?;
+            trees.push(tree);
             rest.low = end_of_prefix(&header_key(tree));
         }
+        Ok(trees)
+    }
+
+    async fn first_key(&self, range: KeyRange) -> Result<Option<Vec<u8>>> {
+        let mut cursor = Cursor::over(TreeId::MANIFESTS, range, Direction::Forward, Intent::Read);
+        let rows = self.unvalidated_reader().scan(&mut cursor, 1).await?;
+        Ok(rows.get(0).map(|(key, _)| key.to_vec()))
+    }
+
+    fn unvalidated_reader(&self) -> Transaction {
+        let mut reader = self.0.database.begin_aged(self.0.age);
+        reader.memory = Share::OF_SYSTEM;
+        // Or a long scan would ask to be run again on a snapshot.
+        reader.expect_writes();
+        reader
     }
 
     pub(super) async fn edit(
@@ -141,7 +164,10 @@ impl ManifestRows<'_> {
     /// The header goes first, and with it the whole manifest. Returns whether nothing was left.
     pub(super) async fn remove_some(&mut self, tree: TreeId) -> Result<bool> {
         let key = header_key(tree);
-        let mut cursor = Cursor::prefix(TreeId::MANIFESTS, &key, Direction::Forward, Intent::Write);
+        let end = end_of_prefix(&key);
+        let Some(first) = self.first_key(KeyRange::new(&key, &end)).await? else { return Ok(true) };
+        let rest = KeyRange::new(&first, &end);
+        let mut cursor = Cursor::over(TreeId::MANIFESTS, rest, Direction::Forward, Intent::Write);
         let rows = self.0.scan(&mut cursor, ROWS_REMOVED_AT_ONCE).await?;
         for (key, _) in rows.iter() {
             self.0.delete(TreeId::MANIFESTS, key)?;
