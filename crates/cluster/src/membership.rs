@@ -217,6 +217,11 @@ impl Membership {
         self.agent().know(|knowledge| knowledge.data_lane_clear_for(disk))
     }
 
+    /// Whether such a trial is under way, and gets its answers from `disk` within a second.
+    pub fn data_lane_works(&self, disk: DiskId) -> bool {
+        self.agent().know(|knowledge| knowledge.data_lane_works(disk))
+    }
+
     /// For the history: this member took `took` to recover what those evicted in `epoch` left.
     pub fn note_recovery(&self, epoch: Epoch, took: Duration) {
         let timing = Timing { fencing: None, recovery: Some(took) };

@@ -88,9 +88,25 @@ impl Quorum {
         let moved = self.those(|seat| seat.moved > since.epoch) | self.vanished(since);
         self.in_any_history(deny, since, |have, online| match moved {
             0 => self.is_met(have, online),
-            // Nothing tells which groups those seats were in.
-            _ => self.groups_of(online & !have & !moved) <= 1 && are_many(have, online),
+            _ => self.may_have_been_met(have, online, moved, since),
         })
+    }
+
+    /// [`Self::is_met`], whichever groups the seats that have `moved` were in. All that is known is that three or
+    /// more seats always span three groups.
+    fn may_have_been_met(
+        &self,
+        have: SeatSet,
+        online: SeatSet,
+        moved: SeatSet,
+        since: Seating,
+    ) -> bool {
+        let most_groups = |set: SeatSet| self.groups_of(set & !moved) + (set & moved).count_ones();
+        let all = self.those(|_| true) | moved;
+        let spanned = COPIES.min(since.seats.min(self.seating().seats).into());
+        self.groups_of(online & !have & !moved) <= 1
+            && are_many(have, online)
+            && most_groups(have | all & !online) >= spanned
     }
 
     /// The same for a write that waits for every seat that is online.

@@ -229,6 +229,10 @@ impl Knowledge {
         trial.map(|trial| trial.clear_for(self.now)).unwrap_or_default()
     }
 
+    pub fn data_lane_works(&self, disk: DiskId) -> bool {
+        self.disks.get(&disk).is_some_and(|watch| self.data_lane(watch).works())
+    }
+
     pub(super) fn data_lane(&self, watch: &DiskWatch) -> Lane {
         let allowance = Some(ROUND_TRIPS * self.expected_allowance(watch))
             .filter(|it| !it.is_zero() && !self.blocks_pass_the_queue());

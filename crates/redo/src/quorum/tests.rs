@@ -117,6 +117,17 @@ fn a_moved_seat_and_one_more_fault_stop_nothing_on_five_groups() {
 }
 
 #[test]
+fn nor_does_a_moved_seat_alone_on_any_layout() {
+    for groups in LAYOUTS {
+        for moved in (0..groups.len()).map(|seat| 1 << seat) {
+            let view = quorum(groups, all(groups), 0, moved);
+            let stops = view.may_have_been_durable(all(groups) & !moved, before(groups));
+            assert!(!stops, "{groups:?}, {moved:b}");
+        }
+    }
+}
+
+#[test]
 fn each_shortcut_hides_a_write() {
     for bug in SHORTCUTS {
         assert!(can_be_silent(FIVE_GROUPS, FIVE_GROUPS, 0, Some(bug)), "{bug:?}");

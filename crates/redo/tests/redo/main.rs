@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod liar;
 mod lies;
+mod moves;
 mod scene;
 mod slow;
 mod space;

@@ -158,9 +158,12 @@ impl Disks {
         }
     }
 
+    /// If the way to the disk is at fault, all members together find out whether it goes, or this member.
     pub fn report_lagging(&self, disk: DiskId) {
         let Ok(routes) = self.routes() else { return };
-        if let Some(client) = routes.client(disk) {
+        self.membership.doubt_data_lanes();
+        if let Some(client) = routes.client(disk).filter(|_| self.membership.data_lane_works(disk))
+        {
             self.complain(&routes, disk, Change::DiskFailed { disk, boot: client.boot() });
         }
     }
