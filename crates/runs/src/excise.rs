@@ -40,6 +40,7 @@ impl Levels {
                 all.extend(left);
             }
         }
+        self.store.require_two_copies(&all).await?;
         Ok(Excision { range: range.clone(), edit, remnants: all })
     }
 

@@ -26,6 +26,7 @@ impl Compaction {
             dropped += self.merge_part(part, &prefixer, (&pace, purpose), &mut outputs).await?;
         }
         self.require_balance(&outputs, dropped)?;
+        self.levels.store.require_two_copies(&outputs).await?;
         Ok(outputs)
     }
 

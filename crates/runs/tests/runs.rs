@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_runs::{Edit, Error, Levels, Listed, Pace, Prefixer, Settings, Store};
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug, simulate};
+use conclave_simulator::{Probe, World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
 use conclave_types::{Direction, KeyRange};
 
@@ -340,5 +340,32 @@ fn golden_bytes_of_a_run() {
         let sums = Vec::from_iter(bytes.chunks(4096).map(|block| crc32c::crc32c(&block[..4092])));
         assert_eq!(bytes[..16], [174, 0, 0, 0, 0, 0, 0, 0, 213, 2, 0, 0, 190, 5, 0, 0]);
         assert_eq!(sums, [3041711684, 80031725, 2972674979, 1592026070, 4086411046]);
+    });
+}
+
+#[test]
+fn a_merge_gives_no_runs_that_have_lost_a_disk_while_they_were_written() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut tree) = start(&world, Settings::default()).await;
+        let compaction = loop {
+            let row = |key: u16| (key.to_be_bytes().to_vec(), Some(vec![7; 100]));
+            tree.flush((0..1000).map(row).collect()).await;
+            let next = tree.levels.next_compaction(&BTreeSet::new());
+            match next.as_ref().map(|it| it.as_move()) {
+                Some(Some(edit)) => tree.apply(&edit).await,
+                Some(None) => break next.unwrap(),
+                None => {}
+            }
+        };
+        let mut disk = Some(cluster.disk(4));
+        world.observe(move |_, Probe(name)| {
+            disk.take_if(|_| *name == "runs: a write began").inspect(|disk| disk.kill());
+        });
+        let merge =
+            || compaction.merge(prefixer(), Pace::new(1 << 20), conclave_runs::Purpose::Merging);
+        assert!(merge().await.is_err(), "rows that had two copies have one");
+        assert!(!cluster.disk(4).is_alive());
+        tree.apply(&compaction.edit(&merge().await.unwrap())).await;
+        tree.compare(&world).await;
     });
 }

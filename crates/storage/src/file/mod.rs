@@ -24,7 +24,7 @@ use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{BlockFormat, Error, Placement};
+use crate::{BlockFormat, Error, Placement, Room};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -141,6 +141,18 @@ impl File {
     /// member has extended the file takes a moment to arrive; I/O does not depend on it.
     pub fn size(&self) -> u64 {
         self.cached.map().map_or(0, |map| map.size)
+    }
+
+    /// Fails unless two disks that are online have each extent. It is for a file that is to replace others.
+    pub async fn require_whole_pairs(&self) -> Result<(), Error> {
+        let view = self.node.disks.catch_up().await?;
+        let map = self.cached.map().ok_or_else(|| self.not_found())?;
+        let lone =
+            map.extents().filter(|all| all.iter().filter(|it| view.is_online(it.disk)).count() < 2);
+        match lone.count() as u64 * self.node.root.extent_size {
+            0 => Ok(()),
+            needed => Err(Error::NoSpace { needed, place: Room::WholePairs, free: 0 }),
+        }
     }
 
     /// Asks the control node for the size.
