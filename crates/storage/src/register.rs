@@ -15,7 +15,7 @@ use conclave_types::{BLOCK_SIZE, Epoch};
 use smallvec::SmallVec;
 
 use crate::metadata::sums;
-use crate::{BlockFormat, FileMap};
+use crate::{BlockFormat, FileMap, MISSED};
 
 /// The most that a device is trusted to write whole or not at all.
 pub(crate) const SECTOR_BYTES: usize = 512;
@@ -191,6 +191,8 @@ impl<'a> Register<'a> {
                     wanted.extend(sector[..4].iter().map(|byte| !byte));
                     wanted.extend_from_slice(&sector[4..]);
                 }
+                // It may be read aright another time, and would then be old.
+                None if is_suspect => wanted.extend_from_slice(&MISSED[..SECTOR_BYTES]),
                 _ => wanted.extend_from_slice(sector),
             }
         }

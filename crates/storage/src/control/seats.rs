@@ -69,7 +69,14 @@ impl Control {
         // A disk that is rolled back to before the copying must not pass for one that has it.
         node.stamps.raise().await?;
         node.runtime.probe("storage: step seat filled");
-        if node.ask_all(view, MemberRequest::SeatMayMove).await?.iter().any(|it| *it != Some(true))
+        // A member that has yet to open its logs knows of nothing to wait for. One that has asks about all.
+        let is_unwatched = node.before_a_seat_moves.lock().is_none();
+        if is_unwatched && self.list().iter().any(|file| file.is_ring())
+            || node
+                .ask_all(view, MemberRequest::SeatMayMove)
+                .await?
+                .iter()
+                .any(|it| *it != Some(true))
         {
             return Err(Obstacle::Sealing.into());
         }
@@ -80,7 +87,7 @@ impl Control {
 
     /// Puts the metadata, or else one more file of the vote disks, on just these `holders`, which include
     /// the vote disks of `view`. Returns false if all are there.
-    async fn give_copies_to(&self, holders: &BTreeSet<DiskId>, view: &View) -> Result<bool, Error> {
+    async fn give_copies_to(&self, holders: &BTreeSet<DiskId>, view: &View) -> Result<bool, Halt> {
         // Until then a member may count on the word of a seat that has moved.
         self.node.disks.await_adoption(view.epoch).await?;
         let (changing, geometry) = (self.changing.lock().await, self.geometry()?);
@@ -100,10 +107,17 @@ impl Control {
         let Some(file) = files.first() else { return Ok(false) };
         let extents = replan(&file.extents)?;
         self.zero(extents.runs_beyond(&file.extents)).await?;
+        // No resync would make up for zeros that a ring has missed.
+        let (now, old) = (self.node.disks.view()?, file.extents.disks());
+        let has_left = |disk: &&DiskId| now.disks[disk].since != view.disks[disk].since;
+        if let Some(&disk) = holders.difference(&old).find(has_left) {
+            return Err(Obstacle::Away(disk).into());
+        }
         self.commit(Record::Reseat { file: file.id, extents }).await?;
         drop(changing);
         self.node.runtime.probe("storage: step file reseated");
-        self.finish_move().await.map(|()| true)
+        self.finish_move().await?;
+        Ok(true)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use conclave_cluster::DiskState;
 use conclave_runtime::{Bug, Watched};
-use conclave_simulator::{catch_bug, simulate};
+use conclave_simulator::{Probe, catch_bug, simulate};
 use conclave_storage::{Edition, Heard, Obstacle, Options, PARTS, Reshape};
 use conclave_types::DiskId;
 
@@ -117,6 +117,28 @@ fn a_single_sound_copy_is_believed_by_no_reader_resync_or_move() {
 }
 
 #[test]
+fn a_bad_sector_that_has_missed_a_write_does_not_heal_into_a_second_witness() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::on_five(&world).await;
+        let mut spoilt = Bytes::new();
+        while_away(&scene.cluster, 5, async {
+            scene.write(2).await;
+            scene.go_back(1);
+            (2..=4).for_each(|disk| scene.rot(disk));
+            scene.cluster.drive(5).spoil_sector(scene.offsets[4]);
+            spoilt = scene.held(5);
+        })
+        .await;
+        assert!(world.probe_count("storage: a bad sector was read round") > 0);
+        // Unless it has been written, it may be read aright another time.
+        if scene.held(5) == spoilt {
+            scene.go_back(5);
+        }
+        assert_eq!(scene.read().await, None, "a write is lost");
+    });
+}
+
+#[test]
 fn each_shortcut_with_registers_is_caught() {
     for (failure, expected) in [
         (catch_bug(Bug::RegisterSkipsAVoteDisk, 0..5, one_liar_and_three_rotten_disks), "is lost"),
@@ -162,12 +184,64 @@ async fn seat_of(ring: &File, disk: u16) -> Option<u64> {
     block.map(|block| value_of(&block))
 }
 
+/// Stands in for the owners of the rings.
+async fn let_seats_move(cluster: &Cluster) {
+    for node in 1..=2 {
+        cluster.group(node).await.before_a_seat_moves(|| Box::pin(async {}));
+    }
+}
+
+/// If it has had the seat before, what it then held would deny the blocks that have been written since.
+#[test]
+fn a_new_seat_has_blank_rings_although_its_disk_was_away_for_the_zeros() {
+    simulate(0..2, |world| async move {
+        let shape = Shape { disk_capacity: CAPACITY, ..one_pair() };
+        let cluster = Cluster::start(&world, shape, testing::settings()).await;
+        let group = cluster.group(1).await;
+        let ring = group.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
+        let_seats_move(&cluster).await;
+        let mut order = replace(1, 11);
+        cluster.start_disk(11);
+        let (drive, mut server) = (cluster.drive(11), Some(cluster.disk(11)));
+        world.observe(move |_, Probe(name)| {
+            if let Some(server) = server.take_if(|_| *name == "storage: step metadata moved") {
+                server.kill();
+            }
+        });
+        let remove = order.remove.take();
+        cluster.carry_out(&order).await;
+        drive.poke(RESERVED_BYTES, &block_of(9).repeat(1024));
+        cluster.begin(&Reshape { remove, ..Reshape::default() }).await;
+        until_state(&cluster, 11, DiskState::Offline, PATIENCE).await;
+        cluster.disk(11).revive();
+        world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
+        assert_eq!(seat_of(&ring, 11).await, Some(0));
+    });
+}
+
+/// As at a cold start, where the control node goes on with a move before any log has been looked at.
+#[test]
+fn no_seat_moves_while_there_is_a_ring_and_nobody_to_ask_about_it() {
+    simulate(0..2, |world| async move {
+        let cluster = Cluster::with_five_votes(&world).await;
+        cluster.group(1).await.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
+        cluster.start_disk(11);
+        cluster.begin(&replace(2, 11)).await;
+        world.sleep(PATIENCE).await;
+        assert!(world.probe_count("storage: step seat filled") > 0);
+        assert!(cluster.whole().await.has_online_seat(DiskId(2)), "a copy of the ring is gone");
+        let_seats_move(&cluster).await;
+        world.within(PATIENCE, cluster.carry_out(&Reshape::default())).await;
+    });
+}
+
 #[test]
 fn no_resync_move_or_check_copies_a_block_of_a_ring() {
     simulate(0..2, |world| async move {
         let scene = Scene::on_five(&world).await;
         let (cluster, group) = (&scene.cluster, scene.cluster.group(1).await);
         let ring = group.create("ring", 8 * BLOCK, Options::ring()).await.unwrap();
+        let_seats_move(cluster).await;
         let write =
             |disk: u16| ring.write_seat(DiskId(disk), 0, block_of(disk.into()), Priority::Redo);
         for disk in 1..=5 {
