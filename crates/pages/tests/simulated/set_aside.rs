@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use conclave_cluster::testing::disk_address;
-use conclave_cluster::{DiskWait, Need};
+use conclave_cluster::{DiskWait, MissingDisks, Need};
 use conclave_disk::RESERVED_BYTES;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{DATA_FILE, Error, PageId, WITNESS_FILE};
@@ -343,6 +343,28 @@ fn the_wait_for_a_sheet_names_its_disk_and_ends_when_that_is_given_up() {
         assert_eq!(change(rig, 1, PAGE).await, Err(Error::Corrupt(PAGE)));
         trust_damaged_marks(rig).await;
         assert_eq!(change(rig, 1, PAGE).await, Err(Error::Unavailable));
+    });
+}
+
+#[test]
+fn a_disk_that_was_given_up_on_an_earlier_occasion_is_waited_for() {
+    simulate(0..2, |world| async move {
+        let scene = Scene::prepare(&world, 3).await;
+        let (rig, away) = (&scene.rig, DiskId(scene.others[0]));
+        let word =
+            MissingDisks { epoch: rig.life(1).membership.view().epoch, disks: [away].into() };
+        scene.restart_disk(away.0).await;
+        change(rig, 1, PAGE.next()).await.unwrap();
+        scene.rot();
+        scene.stop_the_others().await;
+        rig.cluster.nodes().iter().for_each(Process::kill);
+        for node in 1..=3 {
+            rig.cluster.restart_with(node, |settings| settings.given_up_disks = Some(word.clone()));
+        }
+        world.sleep(20 * SECOND).await;
+        world.heal_and_demand(PATIENCE, rig.settled()).await;
+        assert_eq!(change(rig, 1, PAGE).await, Ok(()));
+        rig.verify_on(1).await;
     });
 }
 
