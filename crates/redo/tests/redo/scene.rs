@@ -162,6 +162,13 @@ impl Scene {
         life.layers.group.reshape(order).await.unwrap();
         let is_gone = || !life.membership.view().disks.contains_key(&DiskId(old));
         self.cluster.world.until(PATIENCE, is_gone).await;
+        // The seat may have gone to another disk first, and move again.
+        let end_of_moves = async {
+            while life.layers.group.status().await.unwrap().rebalancing.is_some() {
+                self.cluster.world.sleep(SECOND / 100).await;
+            }
+        };
+        self.cluster.world.within(PATIENCE, end_of_moves).await;
         self.look_up_ring().await;
     }
 
