@@ -222,7 +222,6 @@ impl Work {
         Ok(())
     }
 
-    /// Every transaction is serializable, so this decides only what it may ask for later.
     pub fn ask_for_isolation(&mut self, isolation: Isolation) -> Flow<()> {
         if self.attempt.is_mode_fixed
             && isolation.or_serializable() != self.attempt.isolation.or_serializable()
@@ -234,6 +233,40 @@ impl Work {
         }
         self.attempt.isolation = isolation;
         Ok(())
+    }
+
+    pub fn is_read_committed(&self) -> bool {
+        self.attempt.configuration.gives_read_committed(self.attempt.isolation)
+    }
+
+    /// Adds a hint to a failure that the level which it has asked for would have spared it.
+    pub fn explained(&self, error: conclave_value::SqlError) -> conclave_value::SqlError {
+        let is_overruled = !self.attempt.isolation.or_serializable().has_one_snapshot()
+            && !self.is_read_committed();
+        match is_overruled && error.state == conclave_value::SqlState::SERIALIZATION_FAILURE {
+            true => error.with_hint(
+                "The transaction might succeed if retried. It was serializable: READ COMMITTED needs \
+                 ALTER ROLE ... SET default_transaction_isolation.",
+            ),
+            false => error,
+        }
+    }
+
+    /// A parameter's name and value.
+    pub fn show<'a>(&'a self, name: &'a str) -> conclave_value::Result<(&'a str, &'a str)> {
+        match self.attempt.configuration.show(name)? {
+            (name @ "transaction_isolation", _) if self.is_read_committed() => {
+                Ok((name, "read committed"))
+            }
+            shown => Ok(shown),
+        }
+    }
+
+    /// For a transaction below that has begun anew.
+    pub(crate) fn forget_catalog(&mut self, engine: &Engine) {
+        (self.attempt.catalog, self.attempt.is_catalog_read) = (engine.latest_catalog(), false);
+        self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
+        self.follow_path();
     }
 
     pub(crate) fn has_asked_for_one_snapshot(&self) -> bool {

@@ -18,7 +18,8 @@ use crate::slots::{Slots, slot_of};
 
 pub(crate) struct Check(pub Weak<Shared>);
 
-/// Only one of those who insert a key commits, and what opposes the weak locks on a table is never just noted.
+/// Only one of those who insert a key commits, unless it deletes the row again, and then it takes the key before it
+/// draws. What opposes the weak locks on a table is never just noted.
 fn orders_draws(note: &Note) -> bool {
     matches!(note.lock.kind, LockKind::Row | LockKind::Advisory)
 }

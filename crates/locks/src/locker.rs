@@ -66,6 +66,10 @@ enum Next {
 }
 
 impl Grants {
+    pub fn has_rows(&self) -> bool {
+        self.0.iter().flat_map(|it| &it.2).any(|claim| claim.lock.is_of_row_or_key())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -209,7 +213,7 @@ impl Locker {
             let (claims, terms) = (claims.clone(), terms.clone());
             let message =
                 Message::Acquire { owner, request: number, claims, terms, manner, waited };
-            self.shared.masters.send(master.member, first.domain(), master.term, message);
+            self.shared.send(master.member, first.domain(), master.term, message);
         }
         let ledger = self.ledger(state);
         terms.iter().for_each(|it| ledger.note_domain(it.0));
@@ -349,7 +353,7 @@ impl Locker {
                     state.masters.get(&domain).filter(|it| it.member != self.shared.me)
                 {
                     let message = Message::Dismiss(self.owner.session);
-                    self.shared.masters.send(it.member, domain, it.term, message);
+                    self.shared.send(it.member, domain, it.term, message);
                 }
             }
         });

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use conclave_masters::{Kind, Masters, Mastership, Service, Term};
+use conclave_pages::{Clock, Reading};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
 use conclave_types::{HashMap, HashSet, Member};
@@ -109,6 +110,15 @@ impl Locks {
 }
 
 impl Shared {
+    /// The clock goes along, so that a lock's next holder commits after its last in every snapshot.
+    pub fn send(&self, to: Member, domain: Domain, term: Term, message: Message) {
+        self.masters.send(to, domain, term, (self.clock().reading(), message));
+    }
+
+    fn clock(&self) -> &Clock {
+        self.database.forest().pages().clock()
+    }
+
     /// Changes the state, and then carries out what the table has left to do.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let state = &mut *self.state.lock();
@@ -121,7 +131,7 @@ impl Shared {
         for Reply { owner, request, domain, verdict } in effects.replies.drain(..) {
             if owner.keeper != self.me {
                 let message = Message::Verdict { locker: owner.number, request, verdict };
-                self.masters.send(owner.keeper, domain, state.masters[&domain].term, message);
+                self.send(owner.keeper, domain, state.masters[&domain].term, message);
             } else if let Some(ledger) = state.ledgers.get_mut(&owner.number) {
                 ledger.hear(request, verdict);
             }
@@ -197,7 +207,7 @@ impl Shared {
     ) -> oneshot::Receiver<()> {
         let (number, (sender, receipt)) = (state.new_number(), oneshot::channel());
         state.receipts.insert(number, (domain, sender));
-        self.masters.send(master.member, domain, master.term, message(number));
+        self.send(master.member, domain, master.term, message(number));
         receipt
     }
 
@@ -233,7 +243,7 @@ impl Shared {
         if owner.keeper == self.me {
             self.hear_of_holding(domain, owner, blockade);
         } else if let Some(master) = self.state.lock().masters.get(&domain) {
-            self.masters.send(owner.keeper, domain, master.term, Message::Holding(owner, blockade));
+            self.send(owner.keeper, domain, master.term, Message::Holding(owner, blockade));
         }
     }
 
@@ -269,8 +279,8 @@ fn holdings_in(state: &State, domain: Domain) -> Vec<(Owner, Vec<Claim>)> {
 impl Service for Shared {
     const KIND: Kind = Kind::Locks;
     type Domain = Domain;
-    type Report = Vec<(Owner, Vec<Claim>)>;
-    type Message = Message;
+    type Report = (Reading, Vec<(Owner, Vec<Claim>)>);
+    type Message = (Reading, Message);
 
     fn adopt(&self, domain: Domain, Mastership { term, master }: Mastership) -> Self::Report {
         self.change(|state| {
@@ -291,11 +301,12 @@ impl Service for Shared {
             for ledger in state.ledgers.values_mut() {
                 ledger.ask_again_in(domain);
             }
-            holdings_in(state, domain)
+            (self.clock().reading(), holdings_in(state, domain))
         })
     }
 
     fn serve(&self, domain: Domain, term: Term, reports: Vec<(Member, Self::Report)>) {
+        reports.iter().for_each(|(_, (reading, _))| self.clock().observe(*reading));
         self.change(|state| {
             let master = state.masters.get_mut(&domain).filter(|master| master.term == term);
             master.expect("invariant 2: a term is adopted before it is served").serves_here = true;
@@ -303,7 +314,7 @@ impl Service for Shared {
             let of_others = reports.into_iter().filter(|it| it.0 != self.me && !forgets);
             // This member sends itself no releases, so its own report may be out of date.
             let own = holdings_in(state, domain);
-            for (owner, claims) in of_others.flat_map(|it| it.1).chain(own) {
+            for (owner, claims) in of_others.flat_map(|(_, (_, holdings))| holdings).chain(own) {
                 for claim in &claims {
                     self.runtime.probe("locks: restored a lock from its holder");
                     state.table.restore(owner, claim);
@@ -316,9 +327,9 @@ impl Service for Shared {
         });
     }
 
-    fn receive(&self, from: Member, domain: Domain, term: Term, message: Message) {
-        let acknowledge =
-            |receipt| self.masters.send(from, domain, term, Message::Receipt(receipt));
+    fn receive(&self, from: Member, domain: Domain, term: Term, (reading, message): Self::Message) {
+        self.clock().observe(reading);
+        let acknowledge = |receipt| self.send(from, domain, term, Message::Receipt(receipt));
         match message {
             Message::Acquire { owner, request, claims, terms, manner, waited } => {
                 self.change(|state| {

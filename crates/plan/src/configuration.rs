@@ -44,7 +44,7 @@ const OF_ADMINISTRATORS: &[&str] = &["lock_blocking_budget", "lock_blocking_grac
 
 const LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
 
-/// An isolation level that a client has asked for. Every transaction is serializable all the same.
+/// An isolation level that a client has asked for. Asking is not enough to get a weaker one than serializable.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Isolation(Option<u8>);
 
@@ -172,6 +172,8 @@ pub struct Configuration {
     pub is_for_maintenance: bool,
     /// What a transaction counts as having asked for, until it asks.
     pub default_isolation: Isolation,
+    /// An administrator has made `READ COMMITTED` the default, so a transaction that asks for it gets it.
+    may_read_committed: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -253,8 +255,16 @@ impl Configuration {
         if matches!(name, "role" | "transaction_isolation" | "transaction_read_only") {
             unsupported!("a stored default for the parameter {name}");
         }
+        if name == "default_transaction_isolation" {
+            self.may_read_committed =
+                Isolation::named(value).is_some_and(|it| !it.has_one_snapshot());
+        }
         let is_administrator = user.is_administrator || OF_ADMINISTRATORS.contains(&name);
         self.set(name, value, &User { is_administrator, ..user.clone() })
+    }
+
+    pub fn gives_read_committed(&self, asked_for: Isolation) -> bool {
+        self.may_read_committed && !asked_for.or_serializable().has_one_snapshot()
     }
 
     pub fn spelling(name: &str) -> &str {
@@ -485,7 +495,9 @@ impl Configuration {
                 if name == "default_transaction_isolation" {
                     self.default_isolation = Isolation::named(value).ok_or_else(invalid)?;
                 }
-                default.to_owned()
+                let is_weaker = name == "default_transaction_isolation"
+                    && self.gives_read_committed(self.default_isolation);
+                if is_weaker { "read committed" } else { default }.to_owned()
             }
             Kind::Overruled(_) => return Err(invalid()),
             Kind::Free if name.starts_with("plpgsql.") && !value.is_empty() => {

@@ -108,6 +108,16 @@ impl Block {
         self.savepoints.last().inspect(|(_, mark, _)| work.unlock_since(mark));
     }
 
+    pub fn savepoint_count(&self) -> usize {
+        self.savepoints.len()
+    }
+
+    /// For steps that are run again. Before them it had not failed, and had so many savepoints.
+    pub fn reopen(&mut self, savepoints: usize) {
+        self.savepoints.truncate(savepoints);
+        (self.is_failed, self.verdict) = (false, None);
+    }
+
     pub fn has_savepoints(&self) -> bool {
         !self.savepoints.is_empty()
     }
@@ -391,8 +401,9 @@ fn show(name: Option<&str>, run: &Execute, executor: &mut Executor) -> Flow<()> 
         executor.work.attempt.configuration.clone(),
         fields_of(&run.prepared.statement).unwrap_or_default(),
     );
-    let rows: Vec<Vec<&str>> = match name {
-        Some(name) => vec![vec![configuration.show(name)?.1]],
+    let value = name.map(|name| executor.work.show(name).map(|it| it.1.to_owned())).transpose()?;
+    let rows: Vec<Vec<&str>> = match &value {
+        Some(value) => vec![vec![value]],
         None => configuration.all().map(|(name, value)| vec![name, value, ""]).collect(),
     };
     if run.sent.describes() {

@@ -23,6 +23,7 @@ mod command;
 mod deposit;
 mod forward;
 mod names;
+mod read_committed;
 mod remote;
 mod respond;
 mod script;
@@ -447,7 +448,7 @@ impl Session {
             }
             Err(Stop::Abort(Abort::Disconnected)) => return Err(Disconnected),
             Err(stop) => {
-                let error = script.work.redacted(stop.into_error());
+                let error = script.work.explained(script.work.redacted(stop.into_error()));
                 is_refusal = blames_a_failure(&error);
                 self.was_blocked = is_refusal
                     && engine.runtime().now() - began >= engine.settings().request_limit / 2;

@@ -184,7 +184,11 @@ impl Script {
         if self.work.request.is_interactive {
             engine.runtime().hurry();
         }
+        // Moving takes a replay, which would have to read the same again.
+        let stays =
+            self.work.is_read_committed() && (self.work.request.is_interactive || self.first > 0);
         let may_go_remote = match self.site {
+            Site::Local(_) if stays => false,
             Site::Local(_) => {
                 self.work.request.is_interactive
                     && engine.router().other_owner_of(access_set).is_some()
@@ -208,6 +212,7 @@ impl Script {
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.request.is_interactive && !rolls_back && !self.block.is_failed;
         if will_commit
+            && !stays
             && (self.first == 0 || self.work.transaction.has_writes())
             && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
         {
@@ -349,7 +354,7 @@ impl Script {
         let mut was_too_old = false;
         loop {
             let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
-            let outcome = self.attempt(engine, origin.as_mut(), start, access_set).await;
+            let outcome = self.attempt_at_level(engine, origin.as_mut(), start, access_set).await;
             was_too_old |= self.work.transaction.is_snapshot_too_old() && !self.work.is_draft();
             let was_draft = self.work.is_draft();
             let was_on_snapshot = self.work.transaction.is_on_snapshot();
@@ -534,7 +539,7 @@ impl Script {
         Ok(())
     }
 
-    async fn attempt(
+    pub(crate) async fn attempt(
         &mut self,
         engine: &Engine,
         mut origin: Option<&mut Origin<'_>>,

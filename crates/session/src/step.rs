@@ -210,6 +210,15 @@ impl Step {
         matches!(self, Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Describe(..))
     }
 
+    /// Whether going back to a savepoint before it leaves no trace of it.
+    pub fn can_be_undone(&self) -> bool {
+        use TransactionControl::{Commit, Savepoint};
+        match self {
+            Self::Execute(run) if run.prepared.statement.planned().is_some() => !self.is_copy_in(),
+            _ => self.is_framing() || self.runs(|control| matches!(control, Commit | Savepoint(_))),
+        }
+    }
+
     /// Whether a transaction that has failed accepts it.
     pub fn is_way_out(&self) -> bool {
         use TransactionControl::{Commit, Rollback, RollbackTo};

@@ -53,6 +53,7 @@ pub struct Notes {
     list: Vec<Note>,
     /// These count only from a draw or the commit on.
     deferred: Vec<Note>,
+    has_deferred_rows: bool,
     /// Those of tables, with their positions.
     tables: SmallVec<[(TreeId, LockMode, usize); 4]>,
     /// So many of the first have been made real.
@@ -129,11 +130,12 @@ impl Notes {
     }
 
     pub fn defer(&mut self, note: Note) {
+        self.has_deferred_rows |= note.lock.kind == LockKind::Row;
         self.deferred.push(note);
     }
 
     pub fn has_deferred_rows(&self) -> bool {
-        self.deferred.iter().any(|note| note.lock.kind == LockKind::Row)
+        self.has_deferred_rows
     }
 
     /// Adds those that are to last at least so long. A momentary one is of use only at the commit.
@@ -141,6 +143,19 @@ impl Notes {
     pub fn add_deferred(&mut self, least: Tenure) {
         let due = Vec::from_iter(self.deferred.extract_if(.., |note| note.tenure >= least));
         due.into_iter().for_each(|note| self.add(note));
+    }
+
+    /// Whether a key that was only noted at a draw is that of a row which has since been deleted.
+    pub fn has_drawn_under_deleted_key(&self) -> bool {
+        let before_draw = self.list.get(self.real..self.drawn_under).unwrap_or_default();
+        let mut keys = before_draw.iter().filter(|it| it.lock.kind == LockKind::Key).peekable();
+        keys.peek().is_some() && {
+            let is_delete =
+                |it: &&Note| it.lock.kind == LockKind::Row && it.mode == LockMode::FOR_UPDATE;
+            let deleted = self.pending().filter(is_delete).map(|it| (it.lock.tree, &it.lock.key));
+            let deleted = conclave_types::HashSet::from_iter(deleted);
+            keys.any(|it| deleted.contains(&(it.lock.tree, &it.lock.key)))
+        }
     }
 
     /// For a rollback to a savepoint.

@@ -87,6 +87,17 @@ pub struct ReadMark {
 }
 
 impl ReadSet {
+    /// Forgets all scans, and the look-ups of other keys.
+    pub fn keep_only(&mut self, is_kept: impl Fn(TreeId, &[u8]) -> bool) {
+        let Self { points, point_rows, .. } = std::mem::take(self);
+        for (point, (key, value)) in points.into_iter().zip(point_rows.iter()) {
+            if is_kept(point.tree, key) {
+                self.points.push(point);
+                self.point_rows.push(key, value);
+            }
+        }
+    }
+
     pub fn mark(&self) -> ReadMark {
         let (points, segments) = (self.points.len(), self.segments.len());
         ReadMark { points, segments, segment_bytes: self.segment_bytes, cuts: self.cuts }

@@ -9,6 +9,7 @@ use conclave_locks::Listed;
 use conclave_mesh::Channel;
 use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::stop::{Flow, fail};
+use conclave_transaction::LockKind;
 use conclave_types::{Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
@@ -212,6 +213,10 @@ pub fn announce_offence(engine: &Engine, role: Oid, offence: Offence) {
 
 /// The locks of the whole cluster, as `pg_locks` shows them.
 pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
+    // A transaction may look for its own.
+    if executor.work.transaction.notes().pending().any(|it| it.lock.kind == LockKind::Advisory) {
+        executor.locking().make_locks_real().await?;
+    }
     let mut locks = Vec::new();
     for answer in ask_all(executor, &Question::Locks).await? {
         if let Answer::Locks(own) = answer? {

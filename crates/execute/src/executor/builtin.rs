@@ -125,7 +125,7 @@ impl Executor<'_> {
                         arguments[2].is_true(),
                     )?;
                 }
-                match self.work.attempt.configuration.show(&text(0).to_lowercase()) {
+                match self.work.show(&text(0).to_lowercase()) {
                     Err(_) if arguments.get(1).is_some_and(Value::is_true) => Value::Null,
                     shown => Value::text(shown?.1),
                 }

@@ -185,7 +185,11 @@ impl Executor<'_> {
         let is_report = work.attempt.configuration.is_read_only
             && work.request.is_interactive
             && !work.strategy.expects_writes;
-        if !is_report || work.transaction.is_on_snapshot() || self.origin.is_none() {
+        if !is_report
+            || work.is_read_committed()
+            || work.transaction.is_on_snapshot()
+            || self.origin.is_none()
+        {
             return Ok(());
         }
         work.strategy.wants_snapshot = true;

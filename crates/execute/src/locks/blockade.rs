@@ -152,23 +152,28 @@ impl Locking<'_, '_> {
     /// Must precede the first real locks of a role's transaction. Its whole transactions mostly need none.
     pub(super) async fn rest_after_blocking(&mut self, claims: &[Claim]) -> Flow<()> {
         let Some(role) = self.executor.engine.role() else { return Ok(()) };
-        let rest =
-            self.executor.engine.blockers().rest_of(role, self.executor.engine.runtime().now());
         let may_linger =
             self.executor.work.request.is_interactive || self.executor.origin.is_some();
-        self.executor.work.locks.has_asked_for_rows =
-            claims.iter().any(|it| it.lock.is_of_row_or_key());
-        if !may_linger || !self.executor.work.locks.has_asked_for_rows {
+        if !may_linger || !claims.iter().any(|it| it.lock.is_of_row_or_key()) {
             return Ok(());
         } else if self.executor.work.is_draft() && !self.executor.work.tape.has_holds() {
             // It would otherwise do so before its commit, with the rows.
             self.executor.holding().rest(role).await?;
         }
-        if rest.is_zero() {
-            return Ok(());
+        // Another of the role's sessions may earn it a further rest meanwhile.
+        while let rest =
+            self.executor.engine.blockers().rest_of(role, self.executor.engine.runtime().now())
+            && !rest.is_zero()
+        {
+            self.executor.engine.runtime().probe("sql: a role rested before it locked a row");
+            self.executor.work.transaction.let_go();
+            // Inside a routine its reads would be checked meanwhile, and it would seem to starve.
+            let depth = std::mem::take(&mut self.executor.depth);
+            let slept = self.executor.sleep(rest).await;
+            self.executor.depth = depth;
+            slept?;
         }
-        self.executor.engine.runtime().probe("sql: a role rested before it locked a row");
-        self.executor.work.transaction.let_go();
-        self.executor.sleep(rest).await
+        self.executor.work.locks.has_asked_for_rows = true;
+        Ok(())
     }
 }

@@ -25,6 +25,8 @@ pub struct TransactionLocks {
     pub principal: Option<u64>,
     /// Its client knows of some lock.
     pub are_told: bool,
+    /// An attempt has deleted a row that it had inserted, so others can insert that key too, and all commit.
+    pub(super) gives_keys_back: bool,
     /// Once it may hold a row, it must not rest with it.
     pub(super) has_asked_for_rows: bool,
     /// Since answers last left, it has let go in a deadlock.
@@ -138,6 +140,7 @@ impl TransactionLocks {
     /// Takes what a hub has handed over. Returns false if some are lost, so that its answers are void.
     pub fn accept(&mut self, grants: Grants, engine: &Engine) -> bool {
         self.are_told |= !grants.is_empty();
+        self.has_asked_for_rows |= grants.has_rows();
         self.make_locker(engine).accept(grants)
     }
 

@@ -41,6 +41,7 @@ impl Locking<'_, '_> {
 
     /// The same, with one more after them, which is kept only if it comes to be noted.
     pub(super) async fn take_noted_locks(&mut self, next: Option<Claim>) -> Flow<Taken> {
+        self.require_keys_kept()?;
         let claim = |Note { lock, mode, tenure }: &Note| match tenure {
             Tenure::Lasting => Claim::real(lock.clone(), *mode),
             _ => Claim::pass(lock.clone(), *mode),
@@ -88,6 +89,7 @@ impl Locking<'_, '_> {
     /// Must follow the last of the new steps. Whatever locks this leaves noted are checked as the transaction ends.
     #[inline]
     pub async fn secure_locks(&mut self, stays_open: bool, commits: bool) -> Flow<()> {
+        self.require_keys_kept()?;
         let work = &mut *self.executor.work;
         if commits {
             work.transaction.notes_mut().add_deferred(Tenure::Momentary);
@@ -110,6 +112,9 @@ impl Locking<'_, '_> {
     pub async fn before_draw(&mut self) -> Flow<()> {
         let (work, engine) = (&mut *self.executor.work, self.executor.engine);
         work.transaction.notes_mut().add_deferred(Tenure::Lasting);
+        if work.locks.gives_keys_back && !work.answers.is_replaying() {
+            return self.make_locks_real().await;
+        }
         if !Locks::needs_watch(work.transaction.notes_mut())
             || work.answers.is_replaying()
             || engine.runtime().planted(Bug::DrawsIgnoreTenures)
@@ -126,6 +131,20 @@ impl Locking<'_, '_> {
             return Ok(());
         }
         self.make_locks_real().await
+    }
+
+    /// A key that is inserted and deleted again serves as a mutex, so the next attempt takes it before it draws.
+    #[inline]
+    fn require_keys_kept(&mut self) -> Flow<()> {
+        let work = &mut *self.executor.work;
+        if work.locks.gives_keys_back
+            || !work.strategy.is_replayable
+            || !work.transaction.notes().has_drawn_under_deleted_key()
+        {
+            return Ok(());
+        }
+        work.locks.gives_keys_back = true;
+        Err(Stop::Retry(Retry::Again))
     }
 
     /// For the transaction.

@@ -53,6 +53,13 @@ impl Locking<'_, '_> {
     pub(crate) async fn go_on_waiting(&mut self, wait: &mut Waiting, pause: Duration) -> Flow<()> {
         if self.executor.engine.runtime().now() >= wait.next_check {
             self.executor.work.locks.release_unnoted(self.executor.work.transaction.notes());
+            // The step will run again. Its notes of the tables that it waits for must not hold earlier answers back.
+            let notes = self.executor.work.transaction.notes_mut();
+            if self.executor.is_in_step
+                && notes.pending().all(|it| it.lock.kind == conclave_transaction::LockKind::Table)
+            {
+                notes.truncate(notes.real);
+            }
         }
         if self.is_deadlocked(wait).await? {
             return Err(self.deadlock());

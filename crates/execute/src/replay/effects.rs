@@ -30,6 +30,7 @@ pub struct Effects {
 }
 
 /// How things stood before a step that may be interrupted.
+#[derive(Clone)]
 pub struct BeforeStep {
     statement: u32,
     positions: Positions,

@@ -2,6 +2,7 @@
 
 pub mod effects;
 pub mod order;
+pub mod read_committed;
 pub mod sights;
 pub mod signal;
 pub mod spending;

@@ -77,7 +77,8 @@ pub(crate) async fn signal(executor: &mut Executor<'_>, pid: Pid, signal: Signal
         sent.repeated += 1;
         return Ok(Value::Bool(true));
     }
-    // The choice of the session may rest on reads.
+    // The choice of the session may rest on reads, and on locks.
+    executor.locking().make_locks_real().await?;
     executor.work.transaction.confirm_midway().await?;
     // A run that has yet to repeat some may only find again that this one has no session.
     let is_repeating =

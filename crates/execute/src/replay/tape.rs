@@ -158,6 +158,15 @@ impl Tape {
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
+    /// Whether the transaction has done nothing outside itself that a rollback would leave.
+    pub(crate) fn has_only_draws(&self) -> bool {
+        let is_setting = |track: &Track| matches!(track.source, Source::Setting(_));
+        self.trees.is_empty()
+            && self.holds.is_none()
+            && self.signals.is_empty()
+            && !self.draws.tracks.iter().any(is_setting)
+    }
+
     /// Whether another instance could run the transaction from its draws alone.
     pub fn is_portable(&self) -> bool {
         self.trees.is_empty()

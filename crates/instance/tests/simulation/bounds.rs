@@ -317,8 +317,10 @@ fn a_hub_that_is_slow_but_alive_leaves_no_outcome_unknown() {
 #[test]
 fn a_release_that_is_blocked_is_not_acknowledged() {
     simulate(0..4, |world| async move {
+        // So the locks stay with the last instance.
+        world.configure(|settings| settings.buggify = false);
         let cluster = start(&world, 2).await;
-        let mut client = connect(&cluster, 2).await.unwrap();
+        let mut client = connect(&cluster, 1).await.unwrap();
         let (lock, xact_lock, unlock) = (
             "SELECT 1 FROM pg_advisory_lock(1)",
             "BEGIN; SELECT 1 FROM pg_advisory_xact_lock(1)",
@@ -332,12 +334,14 @@ fn a_release_that_is_blocked_is_not_acknowledged() {
         };
         assert_eq!(code(&ask(&mut client, &take).await), None);
         freeze_disks(&cluster);
+        cluster.node(2).pause();
         let reply = world.within(BOUND, ask(&mut client, release)).await;
+        cluster.node(2).resume();
         assert_eq!(code(&reply), Some("08007"), "{reply:?}");
         assert_eq!(client.in_transaction, world.seed() == 1);
         (1..=4).for_each(|id| cluster.drive(id).repair());
         world.heal_and_demand(PATIENCE, cluster.whole()).await;
-        let mut other = connect(&cluster, 1).await.unwrap();
+        let mut other = connect(&cluster, 2).await.unwrap();
         assert_eq!(code(&world.within(PATIENCE, ask(&mut other, lock)).await), None);
     });
 }

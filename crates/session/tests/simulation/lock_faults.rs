@@ -13,13 +13,14 @@ use parking_lot::Mutex;
 use crate::connection::Connection;
 use crate::{connect, start};
 
-/// Stream 0 is guarded by an advisory lock, and the others by their rows. Nothing that is read under a lock
+/// Stream 0 is guarded by an advisory lock, 3 by a key, and the others by their rows. Nothing that is read under a lock
 /// ever changes, so no conflict can stand in for it.
 const SCHEMA: &str = "CREATE TABLE stream (id int PRIMARY KEY); INSERT INTO stream VALUES (1), (2);
     CREATE TABLE event (id bigserial PRIMARY KEY, stream int);
     CREATE PROCEDURE guard(s int, is_shared bool) LANGUAGE plpgsql AS $$ BEGIN
         IF s = 0 AND is_shared THEN PERFORM pg_advisory_xact_lock_shared(0);
         ELSIF s = 0 THEN PERFORM pg_advisory_xact_lock(0);
+        ELSIF s = 3 THEN INSERT INTO stream VALUES (3); DELETE FROM stream WHERE id = 3;
         ELSIF is_shared THEN PERFORM FROM stream WHERE id = s FOR SHARE;
         ELSE PERFORM FROM stream WHERE id = s FOR UPDATE; END IF; END $$;
     CREATE PROCEDURE publish(s int, work int) LANGUAGE plpgsql AS $$ BEGIN
@@ -147,6 +148,7 @@ async fn hold_locks_under_faults(world: World) {
     let (mut client, record) = (connect(&cluster, 1).await, std::mem::take(&mut *record.lock()));
     assert!(record.tenures.len() > 100, "only {} have committed", record.tenures.len());
     judge_tenures(&record);
+    judge_draws(&mut client, record).await;
     client
         .run("SET lock_timeout = 1000; CALL publish(0, 0); CALL publish(1, 0); CALL publish(2, 0)")
         .await;
@@ -174,7 +176,7 @@ async fn race_whole_publishers(world: World) {
     let (cluster, record) = (start(&world, 1).await, Mutex::<Record>::default());
     let mut client = connect(&cluster, 1).await;
     client.run(SCHEMA).await;
-    for stream in [0, 1, 0, 1, 0, 1] {
+    for stream in [0, 1, 3].repeat(3) {
         let publish = async |work| {
             connect(&cluster, 1).await.run(&format!("CALL publish({stream}, {work})")).await
         };
@@ -227,4 +229,27 @@ fn a_lock_is_kept_until_a_commit_in_doubt_can_no_longer_happen() {
     simulate(0..3, leave_a_commit_in_doubt)
         .assert_reached(&["sql: a hub abandoned a commit in doubt"]);
     catch_bug(Bug::LocksReleasedInDoubt, 0..3, leave_a_commit_in_doubt);
+}
+
+#[test]
+fn many_locks_outlive_their_master_but_not_their_origin() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 3).await;
+        let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+        let [origin, last] = [hub % 3 + 1, (hub + 1) % 3 + 1];
+        let (mut holder, mut other) =
+            (connect(&cluster, origin).await, connect(&cluster, last).await);
+        holder.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 20001)").await;
+        holder
+            .run("BEGIN; SELECT count(*) FROM (SELECT FROM t WHERE id <= 20000 FOR UPDATE) own")
+            .await;
+        let free = "SELECT id FROM t WHERE id IN (1, 9999, 20000, 20001) FOR UPDATE SKIP LOCKED";
+        cluster.node(hub).kill();
+        cluster.members((1..=3).filter(|&node| node != hub)).await;
+        assert_eq!(other.run(free).await, "20001");
+        cluster.node(origin).kill();
+        cluster.members([last]).await;
+        other.run("SET lock_timeout = 1000; SELECT FROM t WHERE id = 1 FOR UPDATE").await;
+        assert_eq!(other.run(free).await, "1 9999 20000 20001");
+    });
 }

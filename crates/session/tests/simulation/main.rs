@@ -18,6 +18,7 @@ mod long_replies;
 mod mutations;
 mod plans;
 mod privileges;
+mod read_committed;
 mod remote_sessions;
 mod replays;
 mod reports;

@@ -224,6 +224,8 @@ fn open_writers_can_be_seen() {
         assert_eq!(b.run(WRITERS).await, "1 1");
         a.run("COMMIT").await;
         assert_eq!(b.run(WRITERS).await, "0 0");
+        let own = "SELECT 1 FROM pg_advisory_xact_lock(7); SELECT objid FROM pg_locks";
+        assert_eq!(b.run(own).await, "1 7");
     });
 }
 

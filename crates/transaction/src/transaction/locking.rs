@@ -1,7 +1,8 @@
 //! A transaction's noted locks, and what it must know of the real ones that the layer above takes for it.
 
 use super::Transaction;
-use crate::{Claimant, Error, Notes, ReadMark};
+use crate::commit::Proposal;
+use crate::{Claimant, Error, Notes, ReadMark, TreeId};
 
 /// While a contended row is held, its holder's next statement should not wait behind those of others.
 const ALERT_THREADS: usize = 3;
@@ -76,6 +77,24 @@ impl Transaction {
     /// Has `action` done once this attempt's writes are durable, and only then.
     pub fn when_durable(&mut self, action: impl FnOnce() + Send + Sync + 'static) {
         self.attempt.proposal.when_durable = Some(Box::new(action));
+    }
+
+    /// Forgets all that it has read, but for the fixed trees and the keys that it writes.
+    pub fn forget_reads_of_other_rows(&mut self) {
+        let Proposal { reads, writes, .. } = &mut self.attempt.proposal;
+        reads.keep_only(|tree, key| {
+            TreeId::FIXED.contains(&tree) || writes.get(tree, key, None).is_some()
+        });
+        (self.attempt.changed_tree, self.attempt.leaves_scanned) = (None, 0);
+    }
+
+    /// Makes a new transaction of one that has no writes, but for its locks.
+    pub fn rewind_keeping_notes(&mut self) {
+        assert!(!self.has_writes(), "invariant 1: a part of a transaction is dropped");
+        let notes = std::mem::take(self.notes_mut());
+        self.rewind();
+        self.forget_conflicts();
+        (*self.notes_mut(), self.will_write) = (notes, false);
     }
 
     pub fn mark_reads(&self) -> ReadMark {

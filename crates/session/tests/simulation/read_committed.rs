@@ -1,0 +1,117 @@
+//! `READ COMMITTED` is for those to whom an administrator has given it.
+
+use std::time::Duration;
+
+use conclave_session::{Engine, Session, User};
+use conclave_simulator::simulate;
+use futures::future::{join, join_all};
+
+use crate::connection::Connection;
+use crate::{Cluster, connect, pair};
+
+const TABLES: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0);
+    CREATE TABLE copy (n int)";
+const GRANT: &str = "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'read committed'";
+const ADD: &str = "UPDATE t SET n = n + 1 WHERE id < 2";
+
+/// With the defaults that are stored by now.
+async fn log_in(cluster: &Cluster<Engine>, node: u16) -> Connection {
+    let mut client = connect(cluster, node).await;
+    let admission = cluster.next_life(node).await.layers.admit("conclave", None).await.unwrap();
+    let user = User { name: "conclave".into(), is_administrator: true };
+    client.session = Session::admitted(user, &admission, &[]).unwrap();
+    client
+}
+
+#[test]
+fn asking_is_not_enough_and_more_can_still_be_asked_for() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut earlier, mut other) = pair(&world).await;
+        earlier.run(&format!("{TABLES}; {GRANT}")).await;
+        let mut clients = [earlier, log_in(&cluster, 1).await];
+        for (client, level, shown) in [
+            (0, "READ COMMITTED", "serializable"),
+            (1, "REPEATABLE READ", "serializable"),
+            (1, "READ COMMITTED", "read committed"),
+        ] {
+            let (client, is_weak) = (&mut clients[client], shown != "serializable");
+            let begin = format!("BEGIN ISOLATION LEVEL {level}; SHOW transaction_isolation");
+            assert_eq!(client.run(&begin).await, shown);
+            client.run("INSERT INTO copy SELECT sum(n) FROM t").await;
+            other.run(ADD).await;
+            assert_eq!(client.query("COMMIT").await.err(), (!is_weak).then(|| "40001".to_owned()));
+        }
+        assert_eq!(other.run("TABLE copy").await, "2");
+    });
+}
+
+#[test]
+fn each_statement_sees_what_was_committed_before_it() {
+    simulate(0..3, |world| async move {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {GRANT}")).await;
+        other
+            .run("CREATE TABLE wide AS SELECT repeat('x', 900) FROM generate_series(1, 1000)")
+            .await;
+        let (mut client, mut count) = (log_in(&cluster, 1).await, 0);
+        for begin in ["BEGIN READ ONLY", "BEGIN", "BEGIN; INSERT INTO copy VALUES (1); SAVEPOINT s"]
+        {
+            client.run(begin).await;
+            for long in ["", ", (SELECT count(*) FROM wide) w", ""] {
+                let read = format!("SELECT n FROM t{long} WHERE id = 1");
+                assert_eq!(client.run(&read).await, count.to_string(), "{begin}");
+                other.run(ADD).await;
+                count += 1;
+            }
+            client.run("COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_statement_that_has_waited_runs_again_by_itself() {
+    let coverage = simulate(0..4, |world| async move {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{TABLES}; {GRANT}")).await;
+        let mut client = log_in(&cluster, 1).await;
+        for first in ["TABLE t", "INSERT INTO copy SELECT n FROM t RETURNING n"] {
+            other.run(&format!("BEGIN; {ADD}")).await;
+            client.run(&format!("BEGIN; {first}")).await;
+            let commit = async {
+                world.sleep(Duration::from_millis(500)).await;
+                other.run("COMMIT").await
+            };
+            join(client.run(&format!("INSERT INTO copy VALUES (9); {ADD}")), commit).await;
+            client.run("COMMIT").await;
+        }
+        assert_eq!(
+            other.run("SELECT max(n) FROM t; SELECT n FROM copy ORDER BY n").await,
+            "4 0 2 9 9"
+        );
+    });
+    coverage.assert_reached(&["sql: ran only the new statements again"]);
+}
+
+#[test]
+fn clients_that_read_and_then_add_lose_nothing_and_never_fail() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(&format!("{TABLES}; CREATE INDEX ON t (n); {GRANT}")).await;
+        let work = async |node| {
+            let mut client = log_in(&cluster, node).await;
+            let ends = [format!("{ADD}; COMMIT"), format!("{ADD}\nCOMMIT")];
+            for _ in 0..20 {
+                let begin =
+                    ["BEGIN", "SELECT sum(n) FROM t", "INSERT INTO copy SELECT max(n) FROM t"];
+                for text in begin.into_iter().chain(world.choose(&ends).lines()) {
+                    client.run(text).await;
+                }
+            }
+        };
+        join_all([1, 2, 1, 2].map(work)).await;
+        let sums = "SELECT sum(n) FROM t; SELECT count(*) FROM copy";
+        assert_eq!(connect(&cluster, 2).await.run(sums).await, "80 80");
+        crate::assert_sound(&cluster, 1).await;
+    });
+}
