@@ -22,6 +22,8 @@ ceiling, so old databases need no conversion. Rejected options were reasoned abo
   pause was sized by that wait, and grew to 3 s.
 - A rerun first had to make exactly the same `setval`. A migration that sets a sequence by the rows of a busy table then always got 40001. It may now move an
   unanswered place, if that gives no value twice.
+- With a `CACHE`, a migration's `setval(heir, nextval(old))` got a value from its instance's cache, behind those of other instances. The whole-stack simulation
+  found values given twice. In PostgreSQL a session's first draw is beyond all, so that and a migration's first now go to the master.
 
 **Given up.** A migration that locks and alters nothing, and copies one sequence's place to another, is no longer refused if others draw meanwhile. It races in
 PostgreSQL too. `last_value` is still ahead after a *busy master* dies; only a commit for each draw would end that.

@@ -191,8 +191,8 @@ bugs! {
     LostRunsKeepTheirLocks,
     /// A later run takes the values that an earlier one drew, whatever it has read since.
     RerunsKeepOldDraws,
-    /// Answers leave that show values from a `setval` which only its transaction knows of.
-    PendingSetvalsAreShown,
+    /// A later run carries out a `setval` again, although values have been drawn since.
+    RerunsRepeatSetvals,
     /// Writing a row that has the text `panic`, `abort` or `overflow` stops the process. The other instances must survive it.
     PanicOnRequest,
     /// `random()` gives a value of another type than it is bound with. No table may take it.

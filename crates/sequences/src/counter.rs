@@ -21,8 +21,6 @@ pub(crate) struct Counter {
     /// The stored place is durable, and not before this.
     pub ceiling: Place,
     pub version: Version,
-    /// Whether some instance may have cached values of this term.
-    pub has_filled_a_cache: bool,
     /// How many values the last raise has allowed beyond those that were asked for.
     headroom: u64,
     raised_at: Option<Instant>,
@@ -40,8 +38,8 @@ pub(crate) enum Need {
 
 impl Counter {
     pub fn new(ceiling: Place, version: Version) -> Self {
-        let (has_filled_a_cache, headroom, raised_at) = Default::default();
-        Self { place: ceiling, ceiling, version, has_filled_a_cache, headroom, raised_at }
+        let (headroom, raised_at) = Default::default();
+        Self { place: ceiling, ceiling, version, headroom, raised_at }
     }
 
     /// Changes nothing unless it answers.
@@ -71,7 +69,6 @@ impl Counter {
             return Err(Need::Ceiling(last));
         }
         self.place = Place::after(last);
-        self.has_filled_a_cache |= definition.cache > 1;
         let (increment, version) = (definition.increment, self.version);
         Ok(Ok(Answer::Drawn(Block { last, left: more + 1, increment, version })))
     }

@@ -108,10 +108,26 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
-        let is_cached = definition.cache > 1 && pause.is_none();
-        if is_cached && let Some(block) = self.0.take_cached(definition, count) {
-            return Ok(block);
+        let may_be_cached = definition.cache > 1 && pause.is_none();
+        match may_be_cached.then(|| self.0.take_cached(definition, count)).flatten() {
+            Some(block) => Ok(block),
+            None => self.draw_at_master(definition, count, pause).await,
         }
+    }
+
+    /// Skips the values that this instance has cached.
+    pub fn empty_cache(&self, tree: TreeId) {
+        self.0.entries.write().entry(tree).and_modify(|entry| entry.cache.clear());
+    }
+
+    /// As [`Self::draw`], but beyond all that any instance has cached.
+    pub async fn draw_at_master(
+        &self,
+        definition: &Definition,
+        count: u64,
+        pause: Option<&Pause>,
+    ) -> Result<Block> {
+        let is_cached = definition.cache > 1 && pause.is_none();
         let total = if is_cached { count.max(definition.cache.unsigned_abs()) } else { count };
         let answer =
             self.0.ask(Request::new(definition, pause, Action::Draw { count: total })).await?;

@@ -50,6 +50,8 @@ pub(crate) enum Stage {
 struct State {
     /// Absent until the ceiling has been read, and while the sequence is being set.
     counter: Option<Counter>,
+    /// Whether some instance may have cached values of this term.
+    has_filled_a_cache: bool,
     /// It answers no more. Whoever waits will ask again in the next term.
     has_stopped: bool,
     /// Each asker waits for its answer, which bounds this.
@@ -146,6 +148,8 @@ impl Master {
         if answer.is_err() {
             return Some(answer);
         }
+        state.has_filled_a_cache |=
+            request.definition.cache > 1 && matches!(request.action, Action::Draw { .. });
         *state.requests.entry(from).or_default() += 1;
         match (request.action, request.pause) {
             (Action::Draw { .. } | Action::Look, Some((pause, length)))
@@ -297,7 +301,9 @@ impl Master {
             (_, Some(place)) => {
                 self.runtime().probe("sequences: committed a setting");
                 counter.move_to(place);
-                if counter.has_filled_a_cache && !self.runtime().planted(Bug::CachesOutliveSetval) {
+                if self.state.lock().has_filled_a_cache
+                    && !self.runtime().planted(Bug::CachesOutliveSetval)
+                {
                     // Invariant 4: the next roll call empties all caches.
                     self.stop(Stage::Resigned);
                     self.masters.vacate(self.tree, self.term);

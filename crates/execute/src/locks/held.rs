@@ -105,9 +105,11 @@ impl TransactionLocks {
     }
 
     /// In a cycle of waits, gives up what its client does not know of, if that may help. It must then run again.
-    pub(super) fn yield_untold(&mut self) -> bool {
+    pub(super) fn yield_untold(&mut self, keeps_holds: bool) -> bool {
         // The cycle may rest on a pass, or on a lock that only a lost attempt has needed.
-        let may_help = |it: &&Arc<Locker>| it.has_untold() && !(self.are_told && self.has_yielded);
+        let may_help = |it: &&Arc<Locker>| {
+            it.has_untold() && !((self.are_told || keeps_holds) && self.has_yielded)
+        };
         let Some(locker) = self.locker.as_ref().filter(may_help) else { return false };
         self.note_release(locker.release_untold());
         self.has_yielded = true;

@@ -473,7 +473,7 @@ impl Holding<'_, '_> {
                         transaction, locks, strategy: Strategy { is_replayable, .. }, ..
                     } = &mut *self.executor.work;
                     let has_real_locks = transaction.notes().real > transaction.notes().told;
-                    has_let_go |= *is_replayable && locks.yield_untold() && has_real_locks;
+                    has_let_go |= *is_replayable && locks.yield_untold(false) && has_real_locks;
                     self.executor.sleep(left).await?
                 }
             }

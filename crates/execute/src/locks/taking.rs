@@ -165,7 +165,7 @@ impl Locking<'_, '_> {
         let work = &mut *self.executor.work;
         if outcome == Err(Refusal::Deadlock)
             && work.strategy.is_replayable
-            && work.locks.yield_untold()
+            && work.locks.yield_untold(work.tape.has_holds())
         {
             self.executor.engine.runtime().probe("sql: let go of its locks in a deadlock");
             return Err(Stop::Retry(Retry::Again));

@@ -66,7 +66,7 @@ impl Locking<'_, '_> {
         }
         if wait.is_in_cycle()
             && self.executor.work.strategy.is_replayable
-            && self.executor.work.locks.yield_untold()
+            && self.executor.work.locks.yield_untold(self.executor.work.tape.has_holds())
         {
             return Err(Stop::Retry(Retry::Again));
         }

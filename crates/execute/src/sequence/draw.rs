@@ -119,7 +119,11 @@ impl Drawing<'_, '_> {
             || self.executor.work.tape.draws.has_more(Source::Setting(sequence.id))
     }
 
-    pub(super) async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+    pub(super) async fn draw_shared(
+        &mut self,
+        sequence: &Arc<Sequence>,
+        must_be_latest: bool,
+    ) -> Flow<i64> {
         self.note_use_of(sequence);
         self.executor.locking().before_draw().await?;
         self.executor.work.attempt.effects.order.has_drawn = true;
@@ -146,13 +150,13 @@ impl Drawing<'_, '_> {
                 Box::pin(self.require_current(sequence)).await?;
             }
         }
-        let value = self.take_value(sequence).await?;
+        let value = self.take_value(sequence, must_be_latest).await?;
         // The sequence must not have been replaced, nor this instance evicted, by the time of the draw.
         self.executor.work.transaction.rely_on_membership();
         Ok(value)
     }
 
-    async fn take_value(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+    async fn take_value(&mut self, sequence: &Arc<Sequence>, must_be_latest: bool) -> Flow<i64> {
         let (source, tape) = (Source::Sequence(sequence.tree), &mut self.executor.work.tape);
         let rows_ahead = tape.supplies.rows_ahead;
         let supply = tape.supplies.of(sequence);
@@ -164,13 +168,15 @@ impl Drawing<'_, '_> {
             let (sequences, definition) =
                 (self.executor.engine.sequences(), definition_of(sequence));
             let pause = supply.pause.as_deref();
-            let at_once = (count == 1 && pause.is_none()).then(|| sequences.try_draw(&definition));
-            let block = match at_once.flatten() {
-                Some(block) => block,
-                None => Box::pin(sequences.draw(&definition, count, pause))
-                    .await
-                    .map_err(|error| stop_for(sequence, error))?,
+            let is_simple = count == 1 && pause.is_none() && !must_be_latest;
+            let block = match is_simple.then(|| sequences.try_draw(&definition)).flatten() {
+                Some(block) => Ok(block),
+                None if must_be_latest => {
+                    Box::pin(sequences.draw_at_master(&definition, count, pause)).await
+                }
+                None => Box::pin(sequences.draw(&definition, count, pause)).await,
             };
+            let block = block.map_err(|error| stop_for(sequence, error))?;
             if (block.last_taken(), block.version) != (supply.block.last, supply.block.version) {
                 supply.unbroken_from = tape.draws.position(source);
             }

@@ -140,7 +140,7 @@ impl Drawing<'_, '_> {
             None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
             None => {
                 self.executor.work.attempt.effects.sightings.forget(sequence.id);
-                self.draw_shared(&sequence).await?
+                self.draw_shared(&sequence, false).await?
             }
         };
         self.executor.work.attempt.drawn.note(sequence.id, value);

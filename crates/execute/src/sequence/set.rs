@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use conclave_plan::catalog::{Sequence, SequenceId};
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, fail, not_serializable};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_sequences::Place;
 use conclave_syntax::ast::Privilege;
 use conclave_value::Value;
@@ -104,10 +104,24 @@ impl Drawing<'_, '_> {
         });
     }
 
+    /// In PostgreSQL each session has its own cache, so its first value is beyond all others. A migration
+    /// may count on that.
+    fn may_take_draw_for_place(&self, sequence: &Sequence) -> bool {
+        let work = &*self.executor.work;
+        let is_new_session =
+            || self.executor.identity().is_ok_and(|it| it.drawn.value_of(sequence.id).is_none());
+        work.attempt.drawn.value_of(sequence.id).is_none()
+            && (self.executor.catalog().is_private || work.tape.has_holds() || is_new_session())
+    }
+
     pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.lock_what_was_altered(sequence).await?;
         let track = self.track_of(Source::Sequence(sequence.tree));
-        let value = self.draw_shared(sequence).await?;
+        let must_be_latest = sequence.cache > 1 && self.may_take_draw_for_place(sequence);
+        if must_be_latest && !self.must_repeat(sequence) {
+            self.executor.engine.sequences().empty_cache(sequence.tree);
+        }
+        let value = self.draw_shared(sequence, must_be_latest).await?;
         self.note_sighting(sequence.id, Place::after(value), track);
         Ok(value)
     }
@@ -231,6 +245,10 @@ impl Drawing<'_, '_> {
                 .engine
                 .runtime()
                 .probe("sql: skipped a setval that an earlier run had made");
+            let (engine, definition) = (self.executor.engine, definition_of(sequence));
+            if engine.runtime().planted(Bug::RerunsRepeatSetvals) {
+                drop(engine.sequences().set(&definition, place, None, None).await);
+            }
             return Ok(());
         }
         let (track, superseded) = (self.track_of(source), self.superseded_setting(source)?);

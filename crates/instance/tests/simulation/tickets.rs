@@ -121,7 +121,6 @@ impl Counter {
         }
     }
 
-    /// The lock keeps each payment on its instance, within which a sequence's values are in order.
     async fn pay(self) {
         let mut client = Client::new(&self.run, Some(1), &[]);
         let payment = statements([
@@ -231,7 +230,7 @@ async fn the_counter_is_struck(world: World) {
 #[test]
 fn no_client_can_tell_that_its_transaction_ran_twice() {
     simulate(0..12, the_counter_is_struck).assert_reached(&[
-        "sql: carried out a setval before its transaction ended",
+        "sql: skipped a setval that an earlier run had made",
         "sql: replayed an interactive transaction",
     ]);
 }
@@ -240,7 +239,7 @@ fn no_client_can_tell_that_its_transaction_ran_twice() {
 fn whatever_a_lost_run_leaves_behind_is_caught() {
     for (bug, symptom) in [
         (Bug::RerunsKeepOldDraws, "out of order"),
-        (Bug::PendingSetvalsAreShown, "given twice"),
+        (Bug::RerunsRepeatSetvals, "given twice"),
         (Bug::LostRunsKeepTheirLocks, "other locks"),
     ] {
         catch_bug_by(bug, &[symptom], 0..100, the_counter_is_struck);

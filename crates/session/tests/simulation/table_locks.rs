@@ -145,3 +145,20 @@ fn a_refusal_of_nowait_is_repeated_in_a_replay() {
     })
     .assert_reached(&["sql: replayed an interactive transaction"]);
 }
+
+/// Letting go of its locks and running again does not end this cycle, since the hold stays.
+#[test]
+fn a_whole_transaction_whose_hold_is_in_a_deadlock_does_not_run_for_ever() {
+    simulate(0..4, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; CREATE TABLE rate AS SELECT 1 AS n")).await;
+        a.run("BEGIN; UPDATE rate SET n = 2").await;
+        let insert = async {
+            world.sleep(std::time::Duration::from_secs(1)).await;
+            a.query(&format!("{INSERT}; COMMIT")).await
+        };
+        let both = join(insert, b.query("LOCK t; UPDATE rate SET n = 3"));
+        let (one, other) = world.within(std::time::Duration::from_secs(15), both).await;
+        assert_eq!(one.err().xor(other.err()).as_deref(), Some("40P01"));
+    });
+}
