@@ -35,7 +35,7 @@ More answers differ because more statements run: 17 more views are shown as they
 After [the accepted mistakes](mistakes-were-accepted.md) the counts were 219, 93, 103 and 119; two of the last are joins that ran out of time on a full machine. An independent review read the other answers again,
 all but the texts and flags of views, and every accepted statement. It found no wrong value of a table. `has_table_privilege` with a misspelt privilege was the one that it mended.
 
-**What is left** (`known_issue_all_of_postgresqls_regression_sql_gives_its_answers`):
+**What is left** (`some_of_postgresqls_regression_sql_differs_as_documented`):
 
 - *Answers.* Three quarters describe the catalog: views as they were written, no changes through views, no built-in functions, sizes or statistics, plain types in `information_schema`.
   The others are a whole row's type, the isolation level, the administrator's and the database's names, ties, gaps in sequences, the order in which rows change, and what follows from a refusal or from the next kind.

@@ -38,7 +38,7 @@ A change of type under a view is now refused.
 
 ## What still differs
 
-Beside what docs/sql.md lists. `written::known_issue_every_mistake_gets_postgresqls_error` has one of each. The [other mistakes that were accepted](../bugs/mistakes-were-accepted.md) are mended.
+Beside what docs/sql.md lists. `written::some_mistakes_get_another_error_than_in_postgresql` has one of each. The [other mistakes that were accepted](../bugs/mistakes-were-accepted.md) are mended.
 Mending the last four was not tried. None gives a wrong value.
 
 - A table may be emptied or altered under a cursor `WITH HOLD` that has all its rows, or under a portal of the protocol, where PostgreSQL gives 55006. They keep their rows, or get 0A000.
