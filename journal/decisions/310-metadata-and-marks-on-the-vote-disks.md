@@ -29,17 +29,20 @@ Receipts, labels, their shelves and turns, notes and the two formats of logs on 
   `check --repair --trust-damaged-marks` clears. That test passes unaided on five votes, and on three with that command.
 - **"A liar is free in three groups too."** A disk that drops fillers or a checkpoint cannot deny anything. In 540 seeds, 8 stopped with one liar and one other faulty
   group of three. So below five groups the simulator counts a lie as a fault that shows, too. Two more seeds had destroyed both disks of a pair.
+- **"Two faulty groups of three may simply stop the cluster."** With one vote disk behind and another rolled back, 20d960c served all rows from the third, and the first
+  version waited for ever, with no flag to end that. Now the verdict leaves one group online if another shows an old stamp: that is the one liar, so the last can be
+  believed, and refills the others. A blank disk proves nothing, and takes `--give-up-missing-disks`. The logs' rules did not change: the refilled seats' old fillers
+  deny what they never had, and where they cannot, `--give-up-damaged-log-ends` remains.
 
 ## What stays
 
 In the checksums of plain files a sector of zeros is sound, so that a large file costs no writing. Zeros there therefore count as a lie.
 
-Clusters with three failure groups stop sooner than they did. With one vote disk behind and another rolled back, 20d960c served all rows from the third; now the
-cluster waits for ever. The rolled-back disk is a proven liar, so the third could be believed. But the verdict, the metadata, the registers, the logs and their
-directories would all have to know that until the last log is sealed. It is a known issue. Likewise, with rot all over one disk and any others restarting,
+Clusters with three failure groups stop sooner than they did: with rot all over one disk and any others restarting,
 2 of 70 seeds of the instance's `one_bad_disk` needed the operator. That test now keeps to the budget, or spares those files.
 
 ## Checked
 
 `budget.rs` of storage and of pages draw faults from the budget, with moves, resyncs, power cuts and torn blocks. Seeds 60 to 1,059 of the first passed.
 Five planted bugs are each caught by a directed test: one group is believed, a resync copies from one, a write skips a vote disk, damage denies a frame, and a stale disk does.
+Random faults are a poor net for those: they first caught the first of them at seed 643.

@@ -18,6 +18,7 @@
 //!    since denied having one.
 //! 4. Every mirror set has an online disk. If that disk is unreachable, no view is published.
 //!    Likewise a majority of the seats stay online, in two groups; or two, if the others are lost for good.
+//!    They lie in one group only if another is proven to lie, or on the operator's word. That group is then believed.
 //! 5. A disk that restarts serves no data, and confirms no member, until a record names its new
 //!    boot. That record was decided after the restart, and has judged what the disk may have lost.
 //! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.

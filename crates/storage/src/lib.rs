@@ -47,6 +47,7 @@
 //! 10. **Two failure groups must be heard.** So one that returns sound but earlier contents hides nothing. A register
 //!     reads as the newest of at least two sound copies, also to a resync or a move, or else is in doubt. The metadata log
 //!     ends only where two deny the next frame; damage denies nothing. Only a sector is trusted not to tear.
+//!     The last group that is online is believed alone, since another has then been caught lying, or the operator has said so.
 //! 11. **A block of a register is set aside only if its disk may really lack a write of it.** So the catalog lists each
 //!     such write that skips a disk, before the write ends and before that disk's resync begins (`metadata::absences`).
 //!     It also lists what a resync overwrites, which may undo a write that races with it.

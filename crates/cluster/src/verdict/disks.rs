@@ -302,7 +302,26 @@ impl Review<'_> {
             let is_kept = |it: &Move| it.disk == other && it.event == DiskEvent::RestartedInSeat;
             covers(other) || is_good(Condition::Restarted) && self.moves.iter().any(is_kept)
         };
-        self.view.has_mirrors(id, covers) && self.view.can_spare_seat(id, seats_needed, keeps_seat)
+        let is_spare = self.view.can_spare_seat(id, seats_needed, keeps_seat)
+            || is_lost && self.may_trust_one_group(keeps_seat);
+        self.view.has_mirrors(id, covers) && is_spare
+    }
+
+    /// Whether the seats that are `sound` may refill all others, even if they are in one failure group. At most one
+    /// group lies, so that is safe if another is seen to have gone back. A blank disk proves nothing: it takes the operator's word.
+    fn may_trust_one_group(&self, sound: impl Fn(DiskId) -> bool) -> bool {
+        let Self { view, evidence, .. } = self;
+        let is_replaced =
+            |id| evidence.condition(id, &view.disks[&id]) == Some(Condition::RolledBack);
+        let online = view.vote_disks().filter(|&id| view.has_online_seat(id));
+        let (kept, lost): (Vec<_>, Vec<_>) = online.partition(|&id| sound(id));
+        let group = |id| view.disks[&id].failure_group;
+        let is_the_liar = |id| {
+            let has_gone_back = is_replaced(id) && self.shown(id).stamp > Stamp::default();
+            has_gone_back && kept.iter().all(|&other| group(other) != group(id))
+        };
+        let is_proven = lost.into_iter().all(is_replaced) && view.vote_disks().any(is_the_liar);
+        !kept.is_empty() && (is_proven || evidence.gives_up_missing)
     }
 
     fn covers(&self, mirror: DiskId, is_good: impl Fn(Condition) -> bool) -> bool {

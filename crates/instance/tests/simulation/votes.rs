@@ -117,3 +117,56 @@ fn a_third_seat_that_is_lost_is_waited_for_until_it_is_given_up_or_returns_blank
         assert_eq!(ask(&mut client, "SELECT sum(n) FROM counts").await.results, [[[1]]]);
     });
 }
+
+/// Of three vote disks, one is behind when a commit is made. Everything stops, and another comes back old or blank.
+/// Returns that one.
+async fn leave_one_current_vote_disk(cluster: &SimulatedCluster, is_blank: bool) -> u16 {
+    let (world, view) = (&cluster.world, cluster.stack(1).unwrap().membership.view());
+    let are_mirrors =
+        |one, other| view.mirror_sets.iter().any(|it| it.contains(&one) && it.contains(&other));
+    let behind = *world.choose(&Vec::from_iter(view.vote_disks()));
+    let DiskId(replaced) = view.vote_disks().find(|it| !are_mirrors(*it, behind)).unwrap();
+    world.sleep(3 * SECOND).await;
+    let old = if is_blank { Default::default() } else { cluster.drive(replaced).snapshot() };
+    cluster.disk(behind.0).kill();
+    let mut client = connect(cluster, 1).await.unwrap();
+    for statement in ["CREATE TABLE late (id int PRIMARY KEY)", "INSERT INTO late VALUES (1)"] {
+        assert_eq!(code(&ask(&mut client, statement).await), None);
+    }
+    world.sleep(3 * SECOND).await;
+    [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::kill);
+    cluster.drive(replaced).restore(old);
+    replaced
+}
+
+async fn assert_the_commit_is_there(cluster: &SimulatedCluster) {
+    cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    let mut client = connect(cluster, 1).await.unwrap();
+    assert_eq!(code(&ask(&mut client, "INSERT INTO late VALUES (1)").await), Some("23505"));
+}
+
+#[test]
+fn the_last_current_vote_disk_refills_the_others_if_one_of_them_is_the_liar() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        leave_one_current_vote_disk(&cluster, false).await;
+        assert_the_commit_is_there(&cluster).await;
+    });
+}
+
+#[test]
+fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 1).await;
+        let blank = leave_one_current_vote_disk(&cluster, true).await;
+        cluster.disks().iter().for_each(Process::revive);
+        assert!(!starts_with(&cluster, None).await, "a disk that may lie is believed");
+        stop_and_lose(&cluster, blank);
+        world.sleep(SECOND).await;
+        let config = cluster.deployment.cluster_config(&Default::default());
+        let seen = conclave_cluster::observe(&world.runtime(), &config).await.unwrap();
+        let word = MissingDisks { epoch: seen.view.unwrap().epoch, disks: [DiskId(blank)].into() };
+        assert!(starts_with(&cluster, Some(word)).await);
+        assert_the_commit_is_there(&cluster).await;
+    });
+}

@@ -25,8 +25,10 @@ fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
 }
 
 impl Disks {
-    pub fn groups_needed(&self) -> usize {
-        if self.runtime.planted(Bug::OneVoteDiskIsBelieved) { 1 } else { GROUPS_MIN }
+    /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4).
+    pub fn groups_needed(&self, seats: &[VoteSeat]) -> usize {
+        let online = span_of(seats.iter().filter(|seat| seat.online).map(|seat| seat.group));
+        if online == 1 || self.runtime.planted(Bug::OneVoteDiskIsBelieved) { 1 } else { GROUPS_MIN }
     }
 
     /// Repeats `write`, which skips the disks that are offline, until a quorum has been there throughout.
@@ -73,7 +75,7 @@ impl Disks {
             let mut awaited = routes.view.seats();
             let mut answers = Answers {
                 copies: Default::default(),
-                groups_needed: self.groups_needed(),
+                groups_needed: self.groups_needed(&awaited),
                 has_copy_away: awaited.iter().any(|seat| !seat.online),
             };
             awaited.retain(|seat| seat.online);

@@ -390,8 +390,7 @@ fn the_catalog_has_no_ceiling_wherever_the_control_node_dies_as_it_grows() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for ever")]
-fn known_issue_the_last_current_vote_disk_can_refill_the_others() {
+fn the_last_current_vote_disk_can_refill_the_others() {
     simulate(0..1, |world| async move {
         let cluster = Cluster::start(&world, one_pair(), testing::settings()).await;
         let old = cluster.drive(1).snapshot();

@@ -63,7 +63,7 @@ pub(in crate::control) async fn read(
         let is_read = seat.online || disk.in_group() && unwritten_since.is_some();
         is_read.then(|| Copy { disk: seat.disk, group: seat.group, may_deny, bytes: Vec::new() })
     });
-    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed());
+    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed(&seats));
     let half = |number| Half { node, halves, number, copies: copies.clone(), groups_needed };
     let mut both = [0, 1].map(half);
     try_join_all(both.iter_mut().map(|half| half.read_up_to(BLOCK_SIZE))).await?;
