@@ -33,6 +33,9 @@ Receipts, labels, their shelves and turns, notes and the two formats of logs on 
   version waited for ever, with no flag to end that. Now the verdict leaves one group online if another shows an old stamp: that is the one liar, so the last can be
   believed, and refills the others. A blank disk proves nothing, and takes `--give-up-missing-disks`. The logs' rules did not change: the refilled seats' old fillers
   deny what they never had, and where they cannot, `--give-up-damaged-log-ends` remains.
+- **"A disk that fails to read is as good as away."** The whole-instance simulation got "no copy matches its checksum" in a passing read error. A resync at that moment
+  would have set marks aside for good. It is now `Unreadable`, and is tried again.
+- **"A rebalancing ends by itself."** Vote disks are fuller than others, and two seeds never ended theirs beside busy files. Evening out now stops at half as much again as was planned.
 
 ## What stays
 
@@ -43,6 +46,7 @@ Clusters with three failure groups stop sooner than they did: with rot all over 
 
 ## Checked
 
-`budget.rs` of storage and of pages draw faults from the budget, with moves, resyncs, power cuts and torn blocks. Seeds 60 to 1,059 of the first passed.
+`budget.rs` of storage and of pages draw faults from the budget, with moves, resyncs, power cuts and torn blocks. Of 5,000 fresh seeds of the first, one failed: it zeroed checksums that were already garbage,
+which is the known issue above. The faults now leave those places alone.
 Five planted bugs are each caught by a directed test: one group is believed, a resync copies from one, a write skips a vote disk, damage denies a frame, and a stale disk does.
 Random faults are a poor net for those: they first caught the first of them at seed 643.

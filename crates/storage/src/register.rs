@@ -14,6 +14,7 @@ use bytes::Bytes;
 use conclave_types::{BLOCK_SIZE, Epoch};
 use smallvec::SmallVec;
 
+use crate::error::Error;
 use crate::metadata::sums;
 use crate::{BlockFormat, FileMap, MISSED};
 
@@ -71,6 +72,8 @@ pub(crate) struct Answers {
     /// Each with the failure group of its disk.
     pub copies: SmallVec<[(u16, Bytes); 5]>,
     pub groups_needed: usize,
+    /// A seat that is online can read nothing. That may pass, so nothing is given up for it.
+    pub has_failed_seat: bool,
     pub has_copy_away: bool,
 }
 
@@ -139,7 +142,7 @@ impl<'a> Register<'a> {
     }
 
     /// Judges block `number`, which is at `position` among those that were read.
-    pub fn judge(&self, number: u64, answers: &Answers, position: usize) -> Heard {
+    fn judge(&self, number: u64, answers: &Answers, position: usize) -> Heard {
         let block = |copy: usize| &answers.copies[copy].1[position * BLOCK_SIZE..][..BLOCK_SIZE];
         let (count, mut newest) = (answers.copies.len(), Edition::default());
         let (mut is_part_certain, mut is_flawed) = ([false; PARTS], false);
@@ -162,6 +165,18 @@ impl<'a> Register<'a> {
         let (is_certain, has_copy_away) =
             (!is_part_certain.contains(&false), answers.has_copy_away);
         Heard { newest, is_certain, is_part_certain, is_flawed, has_copy_away }
+    }
+
+    /// Judges all that were read, from block `first` on. Doubt is an error while a failing disk may yet settle it.
+    pub fn judge_all(
+        &self,
+        first: u64,
+        count: usize,
+        answers: &Answers,
+    ) -> Result<Vec<Heard>, Error> {
+        let heard = Vec::from_iter((0..count).map(|it| self.judge(first + it as u64, answers, it)));
+        let may_pass = answers.has_failed_seat && heard.iter().any(|it| !it.is_certain);
+        if may_pass { Err(Error::Unreadable) } else { Ok(heard) }
     }
 
     /// What a disk that is catching up should hold in place of `found`. Unless `is_suspect`, it has missed

@@ -1,10 +1,13 @@
 //! Vote disks that are blank or missing: what clients and `status` are told, and the operator's way out.
 
-use conclave_cluster::MissingDisks;
+use std::sync::Arc;
+
+use conclave_cluster::{LogEnd, MissingDisks};
 use conclave_instance::testing::SimulatedCluster;
-use conclave_runtime::Bug;
+use conclave_instance::{Instance, Settings};
+use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{Process, World, catch_bug, simulate};
-use conclave_types::{DiskId, Epoch};
+use conclave_types::{DiskId, Epoch, NodeId};
 
 use crate::drains::{ask, code, connect, increment, start, start_on};
 use crate::run::{PATIENCE, SECOND};
@@ -139,6 +142,27 @@ async fn leave_one_current_vote_disk(cluster: &SimulatedCluster, is_blank: bool)
     replaced
 }
 
+/// Runs instance 1 by hand, with one more flag each time, until it no longer refuses.
+async fn give_up_what_the_errors_name(cluster: &SimulatedCluster, mut settings: Settings) {
+    loop {
+        let refusal = Watched::new(None);
+        let parts = (cluster.deployment.clone(), settings.clone(), refusal.clone());
+        cluster.node(1).start(move |runtime| {
+            let (deployment, settings, refusal) = parts.clone();
+            async move {
+                let instance = Instance::new(&runtime, &deployment, NodeId(1), settings).unwrap();
+                refusal.set(Arc::new(instance).run().await.err().map(|error| format!("{error:#}")));
+            }
+        });
+        cluster.world.sleep(15 * SECOND).await;
+        let Some(error) = refusal.get() else { return cluster.restart_with(1, |_| {}) };
+        cluster.node(1).kill();
+        let end = LogEnd::quoted_in(&error).expect("the error names a way out");
+        assert!(!settings.cluster.given_up_log_ends.contains(&end), "its flag does nothing");
+        settings.cluster.given_up_log_ends.push(end);
+    }
+}
+
 async fn assert_the_commit_is_there(cluster: &SimulatedCluster) {
     cluster.world.heal_and_demand(PATIENCE, cluster.whole()).await;
     let mut client = connect(cluster, 1).await.unwrap();
@@ -166,7 +190,15 @@ fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
         let config = cluster.deployment.cluster_config(&Default::default());
         let seen = conclave_cluster::observe(&world.runtime(), &config).await.unwrap();
         let word = MissingDisks { epoch: seen.view.unwrap().epoch, disks: [DiskId(blank)].into() };
-        assert!(starts_with(&cluster, Some(word)).await);
+        let mut settings = None;
+        cluster.restart_with(1, |it| {
+            settings = Some(it.clone());
+            it.cluster.given_up_disks = Some(word);
+        });
+        world.sleep(15 * SECOND).await;
+        cluster.node(1).kill();
+        cluster.disk(blank).restart();
+        give_up_what_the_errors_name(&cluster, settings.unwrap()).await;
         assert_the_commit_is_there(&cluster).await;
     });
 }

@@ -215,9 +215,11 @@ async fn record_batch(
     let is_awaited = |marks: &Marks, awaited: &BTreeSet<u64>| {
         marks.iter().any(|(page, _)| awaited.contains(&sheet::number_of(*page)))
     };
-    let awaited = book.record(&marks, expects_disks).await?;
-    let (left, done): (Vec<_>, Vec<_>) =
-        batch.into_iter().partition(|(marks, _)| is_awaited(marks, &awaited));
+    let (left, done): (Vec<_>, Vec<_>) = match book.record(&marks, expects_disks).await {
+        Ok(awaited) => batch.into_iter().partition(|(marks, _)| is_awaited(marks, &awaited)),
+        Err(conclave_storage::Error::Unreadable) => (batch, Vec::new()),
+        Err(error) => return Err(error.into()),
+    };
     if !left.is_empty() {
         tracing::error!("a sheet of the witness is sound on too few vote disks; trying again");
     }

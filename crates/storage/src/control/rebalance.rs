@@ -210,7 +210,10 @@ impl Control {
             }
             return Ok(self.propose(change).await?);
         }
-        let next = distribution.next(|disk| view.is_online(disk));
+        // Files that come and go can unbalance the disks as fast as moves even them out.
+        let is_chasing =
+            distribution.strays() == 0 && goal.moved_extents > goal.total_extents / 2 * 3 + 1;
+        let next = distribution.next(|disk| view.is_online(disk)).filter(|_| !is_chasing);
         if let Some((file, planned)) =
             next.and_then(|shift| self.plan_move(&geometry, &shift, may_split))
         {

@@ -87,17 +87,16 @@ impl File {
         for span in access.spans(bytes) {
             let (first, count) = (next, span.len() / BLOCK_SIZE);
             next += count as u64;
-            let judge = move |answers: &Answers| {
-                Vec::from_iter((0..count).map(|it| register.judge(first + it as u64, answers, it)))
-            };
-            let suffice = move |it: &Answers| may_hurry && judge(it).iter().all(|it| it.is_certain);
+            let judge = move |answers: &Answers| register.judge_all(first, count, answers);
+            let is_certain = |heard: Vec<Heard>| heard.iter().all(|it| it.is_certain);
+            let suffice = move |it: &Answers| may_hurry && judge(it).is_ok_and(is_certain);
             reads.push(async move {
                 self.node
                     .disks
                     .read_seats(&span, suffice, priority)
                     .boxed()
                     .await
-                    .map(|it| judge(&it))
+                    .and_then(|it| judge(&it))
             });
         }
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())

@@ -182,7 +182,9 @@ impl Disks {
         let found = client.read(offset, span.len(), priority);
         let sources = match verifier.register {
             Some(register) => {
-                Sources::Seats(register, self.seats_as_sources(span, priority).await?)
+                let answers = self.seats_as_sources(span, priority).await?;
+                register.judge_all(verifier.first, span.len() / BLOCK_SIZE, &answers)?;
+                Sources::Seats(register, answers)
             }
             None => Sources::Mirrors(self.sources(span, priority).await?),
         };

@@ -76,6 +76,7 @@ impl Disks {
             let mut answers = Answers {
                 copies: Default::default(),
                 groups_needed: self.groups_needed(&awaited),
+                has_failed_seat: false,
                 has_copy_away: awaited.iter().any(|seat| !seat.online),
             };
             awaited.retain(|seat| seat.online);
@@ -87,7 +88,7 @@ impl Disks {
             while let Some((seat, outcome)) = reads.next().await {
                 match outcome {
                     Ok(Some(copy)) => answers.copies.push((seat.group, copy)),
-                    Ok(None) => answers.has_copy_away = true,
+                    Ok(None) => answers.has_failed_seat = true,
                     Err(error) => {
                         failure = Some(error);
                         continue;

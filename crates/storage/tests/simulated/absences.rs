@@ -108,3 +108,21 @@ fn a_list_that_overflows_counts_for_every_block() {
         assert!(scene.cluster.group(1).await.check(false).await.is_ok());
     });
 }
+
+#[test]
+fn nothing_is_given_up_while_a_vote_disk_merely_fails_to_read() {
+    simulate(0..2, |world| async move {
+        let scene = prepare(&world, BLOCK).await;
+        let (cluster, file) = (&scene.cluster, scene.cluster.file(1, "file").await);
+        cluster.disk(3).kill();
+        scene.write(2).await;
+        cluster.drive(2).fail(conclave_simulator::DeviceFailure::Reads);
+        assert_eq!(file.read_editions(0..1, Priority::Read).await, Err(Error::Unreadable));
+        cluster.disk(3).restart();
+        world.sleep(Duration::from_secs(5)).await;
+        cluster.drive(2).repair();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        scene.rot(1);
+        assert_eq!(scene.read().await, Some(2));
+    });
+}

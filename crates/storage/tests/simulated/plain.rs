@@ -347,3 +347,16 @@ fn what_was_cut_off_does_not_return_with_a_disk_that_has_dropped_the_zeros() {
         assert!(file.read(late, BLOCK_SIZE, Priority::Read).await == Ok(block_of(0)));
     });
 }
+
+#[test]
+#[should_panic(expected = "zeros are served")]
+fn known_issue_zeros_over_a_block_and_its_checksums_are_an_error() {
+    simulate(0..1, |world| async move {
+        let (cluster, file) = on_one_pair(&world).await;
+        cluster.drive(3).poke(blocks_of_file(&cluster.drive(3)).0, &block_of(0));
+        for (disk, offset) in copies_of_sums(&cluster) {
+            cluster.drive(disk).poke(offset, &block_of(if disk == 1 { 77 } else { 0 }));
+        }
+        assert!(first_block(&file).await != Ok(block_of(0)), "zeros are served");
+    });
+}
