@@ -177,3 +177,18 @@ fn a_formatter_is_admitted_only_before_any_node_has_been() {
     };
     assert!(is_admitted(false) && !is_admitted(true));
 }
+
+/// The mirror may have restarted too, and neither then needs a resync.
+#[test]
+fn a_restarted_disk_is_not_judged_by_an_answer_that_its_mirror_gave_before() {
+    let base = fixture::first_record(1, 6, &[&[1, 4], &[2, 5], &[3, 6]]);
+    let shown = |disk| Some(fixture::shown((disk == 4).into(), stamp_of(base.epoch())));
+    for (age, is_judged) in [(10, true), (100, false)] {
+        let mut disks = fixture::disk_evidence((1..=6).map(shown));
+        disks.sightings.get_mut(&DiskId(4)).unwrap().met_for = Duration::from_millis(50);
+        disks.sightings.get_mut(&DiskId(1)).unwrap().answer_age = Duration::from_millis(age);
+        let judge = fixture::healthy(fixture::seat(&base, 1), BTreeMap::new(), &disks);
+        let moves = disks::review(&base, &disks, &[&judge], &Settings::default());
+        assert_eq!(!moves.is_empty(), is_judged);
+    }
+}

@@ -1,5 +1,8 @@
 //! Disks that die, pause, restart, or come back blank or old.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use conclave_cluster::testing::Shape;
 use conclave_cluster::{Change, DiskEvent, DiskState, ProposeError, Refusal, Stamp, observe};
 use conclave_simulator::{DeviceFailure, DeviceSpeed, Process, World, simulate};
@@ -7,7 +10,7 @@ use conclave_types::DiskId;
 
 use crate::harness::*;
 
-const SEEDS: std::ops::Range<u64> = 0..6;
+const SEEDS: Range<u64> = 0..6;
 
 async fn start_small(world: &World) -> Cluster {
     start(world, Shape::new(3, 6)).await
@@ -59,28 +62,48 @@ fn a_disk_that_restarts_at_once_is_resynced() {
     });
 }
 
+/// Every disk loses its power for the `outage`. The last answer of one may go `unheard` by a node.
+async fn every_disk_restarts(world: World, unheard: Option<u16>, outage: Range<Duration>) {
+    let cluster = start_small(&world).await;
+    let epoch = settle_in(&cluster).await;
+    if let Some(disk) = unheard {
+        world.cut_one_way(&cluster.disk(disk), &cluster.node(2));
+        world.sleep(millis(250)).await;
+    }
+    cluster.disks().iter().for_each(Process::cut_power);
+    world.repair_network();
+    world.sleep(world.random_duration(outage)).await;
+    for disk in cluster.disks() {
+        disk.restart();
+        world.sleep(millis(100)).await;
+    }
+    let confirmed =
+        async { while cluster.next_life(1).await.membership.confirm().await.is_err() {} };
+    world.within(seconds(4), confirmed).await;
+    settle_in(&cluster).await;
+    let view = cluster.whole().await;
+    assert_eq!((view.epoch, view.founded), (epoch.next(), epoch.next()));
+    for disk in 1..=6 {
+        assert_eq!(disk_events_after(&cluster, epoch, disk), [DiskEvent::Reopened]);
+    }
+}
+
 #[test]
 fn when_every_disk_restarts_the_cluster_begins_cold_and_nothing_needs_a_resync() {
-    // Each of the added seeds once failed: on a stale answer, or on a half-open connection.
-    simulate(SEEDS.chain([71, 100, 128, 159, 355, 626, 962]), |world| async move {
-        let cluster = start_small(&world).await;
-        let epoch = settle_in(&cluster).await;
-        cluster.disks().iter().for_each(Process::cut_power);
-        world.sleep(world.random_duration(millis(0)..seconds(10))).await;
-        for disk in cluster.disks() {
-            disk.restart();
-            world.sleep(millis(100)).await;
-        }
-        let confirmed =
-            async { while cluster.next_life(1).await.membership.confirm().await.is_err() {} };
-        world.within(seconds(4), confirmed).await;
-        settle_in(&cluster).await;
-        let view = cluster.whole().await;
-        assert_eq!((view.epoch, view.founded), (epoch.next(), epoch.next()));
-        for disk in 1..=6 {
-            assert_eq!(disk_events_after(&cluster, epoch, disk), [DiskEvent::Reopened]);
-        }
-    });
+    simulate(SEEDS, |world| every_disk_restarts(world, None, millis(0)..seconds(10)));
+}
+
+/// The last answers of a disk's mirror then still make it seem to have kept running.
+#[test]
+fn so_it_does_if_the_first_is_back_before_the_others_are_missed() {
+    simulate(0..12, |world| every_disk_restarts(world, None, millis(0)..millis(300)));
+}
+
+/// The request has arrived and is not sent again, so its connection stays half open.
+#[test]
+fn so_it_does_if_one_owed_a_node_an_answer() {
+    simulate(SEEDS, |world| every_disk_restarts(world, Some(6), millis(0)..seconds(8)))
+        .assert_reached(&["disk: a silent control connection was prodded"]);
 }
 
 #[test]

@@ -8,20 +8,40 @@ use conclave_cluster::testing::Shape;
 use conclave_simulator::{Lane, LinkQuality, Process, World, simulate};
 use conclave_types::DiskId;
 
+use self::Lateness::{OfAll, OfNode1};
 use crate::harness::*;
 
 /// Round trips, in milliseconds.
-const LATENESSES: [Range<u64>; 6] = [0..300, 0..1000, 1200..1202, 0..3000, 0..5000, 5000..5002];
+const STEADY: Range<u64> = 1200..1202;
+const UNEVEN: Range<u64> = 0..5000;
+const WORST: Range<u64> = 5000..5002;
+const ROUND_TRIPS: [Range<u64>; 6] = [0..300, 0..1000, STEADY, 0..3000, UNEVEN, WORST];
 
-/// By the seed: how late heartbeats are, and whether those of node 1 alone or of all. Returns the worst.
-fn make_heartbeats_late(cluster: &Cluster) -> Duration {
-    make_late(cluster, Lane::DiskControl)
+/// Whose round trips to the vote disks are late, and how.
+#[derive(Clone, Debug)]
+enum Lateness {
+    OfAll(Range<u64>),
+    OfNode1(Range<u64>),
 }
 
-fn make_late(cluster: &Cluster, lane: Lane) -> Duration {
-    let seed = cluster.world.seed() as usize;
-    let Range { start, end } = LATENESSES[seed % 6];
-    let late = if (seed / 6).is_multiple_of(2) { cluster.nodes() } else { vec![cluster.node(1)] };
+impl Lateness {
+    /// Each twelve seeds take all in turn.
+    fn by_seed(world: &World) -> Self {
+        let seed = world.seed() as usize;
+        [OfAll, OfNode1][seed / 6 % 2](ROUND_TRIPS[seed % 6].clone())
+    }
+}
+
+/// Returns the worst round trip.
+fn make_heartbeats_late(cluster: &Cluster, lateness: &Lateness) -> Duration {
+    make_late(cluster, lateness, Lane::DiskControl)
+}
+
+fn make_late(cluster: &Cluster, lateness: &Lateness, lane: Lane) -> Duration {
+    let (late, &Range { start, end }) = match lateness {
+        OfAll(round_trips) => (cluster.nodes(), round_trips),
+        OfNode1(round_trips) => (vec![cluster.node(1)], round_trips),
+    };
     for (node, disk) in late.iter().flat_map(|node| (1..=3).map(move |disk| (node, disk))) {
         let delay = millis(start)..millis(end);
         cluster.world.delay_lane(node, &cluster.disk(disk), lane, delay);
@@ -43,7 +63,7 @@ fn late_heartbeats_evict_nobody_cost_no_disk_and_refuse_no_work() {
         let cluster = start(&world, Shape::new([4, 2][world.seed() as usize / 12 % 2], 6)).await;
         let epoch = settle_in(&cluster).await;
         for length in [3, 3, 25] {
-            make_heartbeats_late(&cluster);
+            make_heartbeats_late(&cluster, &Lateness::by_seed(&world));
             demand_contact(&cluster, seconds(length)).await;
             world.heal();
             demand_contact(&cluster, seconds(4)).await;
@@ -58,7 +78,7 @@ fn while_heartbeats_are_late_the_dead_and_the_paused_are_evicted_and_can_rejoin(
     simulate(0..24, |world| async move {
         let cluster = start(&world, Shape::new(4, 6)).await;
         let epoch = settle_in(&cluster).await;
-        let lateness = make_heartbeats_late(&cluster);
+        let lateness = make_heartbeats_late(&cluster, &Lateness::by_seed(&world));
         world.sleep(world.random_duration(Duration::ZERO..seconds(12))).await;
         let victim = cluster.node(4);
         [Process::kill, Process::pause][world.seed() as usize / 12 % 2](&victim);
@@ -74,7 +94,7 @@ fn while_heartbeats_are_late_a_node_that_is_cut_off_evicts_nobody_else() {
     simulate(0..12, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         let epoch = settle_in(&cluster).await;
-        let lateness = make_heartbeats_late(&cluster);
+        let lateness = make_heartbeats_late(&cluster, &Lateness::by_seed(&world));
         world.sleep(seconds(12)).await;
         world.partition(&[cluster.node(1)], &cluster.nodes()[1..]);
         world.within(seconds(4) + lateness, cluster.members([2, 3])).await;
@@ -102,10 +122,10 @@ fn a_vote_disk_whose_heartbeats_alone_are_late_stays_online() {
 /// Every checkpoint raises stamps, and the logs fill if that takes long.
 #[test]
 fn late_heartbeats_hold_up_no_stamp_and_no_confirmation() {
-    simulate(5..6, |world| async move {
+    simulate(0..2, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
+        make_heartbeats_late(&cluster, &OfAll(WORST));
         world.within(seconds(1), membership(&cluster, 2).confirm()).await.unwrap();
         for _ in 0..20 {
             world.sleep(seconds(1)).await;
@@ -117,23 +137,31 @@ fn late_heartbeats_hold_up_no_stamp_and_no_confirmation() {
 
 #[test]
 fn if_blocks_are_as_late_the_dead_are_still_evicted() {
-    simulate([2, 4, 5, 14, 16, 17], |world| async move {
-        let cluster = start(&world, Shape::new(4, 6)).await;
-        settle_in(&cluster).await;
-        let lateness = make_heartbeats_late(&cluster).max(make_late(&cluster, Lane::DiskData));
-        world.sleep(seconds(12)).await;
-        [Process::kill, Process::pause][world.seed() as usize / 12 % 2](&cluster.node(4));
-        world.within(seconds(4) + lateness * 5, cluster.members(1..=3)).await;
-    });
+    for lateness in &[STEADY, UNEVEN, WORST].map(OfAll) {
+        for stop in [Process::kill, Process::pause] {
+            simulate(0..2, |world| async move {
+                let cluster = start(&world, Shape::new(4, 6)).await;
+                settle_in(&cluster).await;
+                let worst = make_heartbeats_late(&cluster, lateness).max(make_late(
+                    &cluster,
+                    lateness,
+                    Lane::DiskData,
+                ));
+                world.sleep(seconds(12)).await;
+                stop(&cluster.node(4));
+                world.within(seconds(4) + worst * 5, cluster.members(1..=3)).await;
+            });
+        }
+    }
 }
 
 #[test]
 fn a_confirmation_takes_one_late_round_trip_and_not_two() {
-    simulate(5..6, |world| async move {
+    simulate(0..2, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
-        make_late(&cluster, Lane::DiskData);
+        make_heartbeats_late(&cluster, &OfAll(WORST));
+        make_late(&cluster, &OfAll(WORST), Lane::DiskData);
         for _ in 0..5 {
             world.sleep(world.random_duration(Duration::ZERO..seconds(5))).await;
             world.within(seconds(6), membership(&cluster, 2).confirm()).await.unwrap();
@@ -185,10 +213,10 @@ fn a_slow_disk_delays_no_verdict_on_its_mirror_or_on_another() {
 /// A new connection takes four round trips.
 #[test]
 fn a_disk_whose_connections_are_reset_as_heartbeats_turn_late_stays_online() {
-    simulate(5..6, |world| async move {
+    simulate(0..2, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         let epoch = settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
+        make_heartbeats_late(&cluster, &OfAll(WORST));
         cluster.nodes().iter().for_each(|node| world.break_connections(node, &cluster.disk(2)));
         world.sleep(seconds(30)).await;
         assert_eq!(disk_events_after(&cluster, epoch, 2), [], "a sound disk went offline");
@@ -197,40 +225,44 @@ fn a_disk_whose_connections_are_reset_as_heartbeats_turn_late_stays_online() {
 
 #[test]
 fn one_connection_that_is_reset_while_heartbeats_are_late_costs_nothing() {
-    simulate([2, 5, 11], |world| async move {
-        let cluster = start(&world, Shape::new(3, 4)).await;
-        let epoch = settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
-        world.sleep(seconds(12)).await;
-        world.break_connections(&cluster.node(1), &cluster.disk(1));
-        demand_contact(&cluster, seconds(40)).await;
-        assert_eq!(events_after(&cluster, epoch), []);
-    });
+    for lateness in &[OfAll(STEADY), OfAll(WORST), OfNode1(WORST)] {
+        simulate(0..2, |world| async move {
+            let cluster = start(&world, Shape::new(3, 4)).await;
+            let epoch = settle_in(&cluster).await;
+            make_heartbeats_late(&cluster, lateness);
+            world.sleep(seconds(12)).await;
+            world.break_connections(&cluster.node(1), &cluster.disk(1));
+            demand_contact(&cluster, seconds(40)).await;
+            assert_eq!(events_after(&cluster, epoch), []);
+        });
+    }
 }
 
 /// Until the first late answer comes, only the other members can show that this is no cut.
 #[test]
 fn heartbeats_and_blocks_that_turn_late_together_refuse_no_work() {
-    simulate(5..6, |world| async move {
+    simulate(0..2, |world| async move {
         let cluster = start(&world, Shape::new(3, 4)).await;
         settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
-        make_late(&cluster, Lane::DiskData);
+        make_heartbeats_late(&cluster, &OfAll(WORST));
+        make_late(&cluster, &OfAll(WORST), Lane::DiskData);
         demand_contact(&cluster, seconds(20)).await;
     });
 }
 
 #[test]
 fn the_nodes_start_cold_and_take_a_restarted_disk_back_while_heartbeats_are_late() {
-    simulate([2, 5], |world| async move {
-        let cluster = start(&world, Shape::new(3, 4)).await;
-        settle_in(&cluster).await;
-        make_heartbeats_late(&cluster);
-        world.sleep(seconds(12)).await;
-        cluster.disk(1).restart();
-        world.sleep(seconds(10)).await;
-        world.within(seconds(90), cluster.whole()).await;
-        cluster.nodes().iter().for_each(|node| drop(node.restart()));
-        world.within(seconds(120), cluster.whole()).await;
-    });
+    for lateness in &[STEADY, WORST].map(OfAll) {
+        simulate(0..2, |world| async move {
+            let cluster = start(&world, Shape::new(3, 4)).await;
+            settle_in(&cluster).await;
+            make_heartbeats_late(&cluster, lateness);
+            world.sleep(seconds(12)).await;
+            cluster.disk(1).restart();
+            world.sleep(seconds(10)).await;
+            world.within(seconds(90), cluster.whole()).await;
+            cluster.nodes().iter().for_each(|node| drop(node.restart()));
+            world.within(seconds(120), cluster.whole()).await;
+        });
+    }
 }

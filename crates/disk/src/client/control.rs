@@ -158,6 +158,7 @@ async fn prod(
         pipeline.wanted().await;
         runtime.sleep(period).await;
         if pipeline.silent_for() >= period {
+            runtime.probe("disk: a silent control connection was prodded");
             let request = ControlRequest::Memory(MemoryRequest::Header);
             drop(pipeline.submit(request, Bytes::new(), Ok));
         }

@@ -203,7 +203,7 @@ fn a_disk_whose_device_fails_is_given_up_and_taken_back() {
 
 #[test]
 fn a_disk_that_merely_restarted_is_compared_only_where_it_was_written() {
-    let coverage = simulate((0..8).chain([50, 88]), |world| async move {
+    let coverage = simulate(0..10, |world| async move {
         let (cluster, file) = cluster_with_file(&world, Options::database()).await;
         // A member's death is no reason for a full comparison once a stamp has followed it.
         cluster.node(3).restart();
@@ -212,13 +212,24 @@ fn a_disk_that_merely_restarted_is_compared_only_where_it_was_written() {
         cluster.disk(2).cut_power();
         join_all((0..16).map(|block| write_block(&file, block, 2))).await;
         cluster.disk(2).restart();
-        until_state(&cluster, 2, DiskState::Online, PATIENCE).await;
+        // The read follows the view at once, so this member's storage may have yet to adopt it.
+        let life = cluster.next_life(1).await;
+        let mut view = life.membership.view();
+        while !view.is_online(DiskId(2)) {
+            view = world.within(PATIENCE, life.membership.view_after(view.epoch)).await.unwrap();
+        }
+        if life.layers.view().unwrap().epoch < view.epoch {
+            world.runtime().probe("test: a reader was ahead of its routes");
+        }
         assert_eq!(world.probe_count("storage: a disk was compared in full"), full);
         assert!(
             file.read_copies(0, (BLOCKS * BLOCK) as usize, Priority::Read).await.unwrap().agree()
         );
     });
-    coverage.assert_reached(&["storage: a disk was compared only where it was written"]);
+    coverage.assert_reached(&[
+        "storage: a disk was compared only where it was written",
+        "test: a reader was ahead of its routes",
+    ]);
 }
 
 #[test]
