@@ -23,9 +23,11 @@ pub struct VoteSeat {
     /// Its files are up to date. That may be so while the rest of its disk is still resyncing.
     pub online: bool,
     /// The last epoch in which any of the above changed. A restart through which the disk stays
-    /// online is no change, although it raises [`Disk::since`](crate::Disk::since).
+    /// online is no change, although it raises [`Disk::since`](crate::Disk::since). Nor is it one that the disk
+    /// has come to count with its failure group, now that the seats span three.
     pub changed: Epoch,
     /// The last epoch in which its disk, group or zone changed. What they were before is not known.
+    /// If that was no change, the disk was a group by itself.
     pub moved: Epoch,
 }
 
@@ -41,22 +43,25 @@ pub(crate) struct StoredSeat {
 impl View {
     /// A seat keeps its place in this list when it moves to another disk. Only fewer seats close ranks.
     pub fn seats(&self) -> Vec<VoteSeat> {
-        let failure_group = |seat: &StoredSeat| self.disks[&seat.disk].failure_group;
-        let groups = BTreeSet::from_iter(self.vote_seats.iter().map(failure_group));
-        let is_narrow = groups.len() < GROUPS_MIN;
+        let is_narrow = self.are_seats_narrow();
         let zone_of = |disk: &Disk| match is_narrow {
             true => disk.failure_group,
             false => self.zones.get(&disk.failure_group).copied().unwrap_or_default(),
         };
         let seat = |stored: &StoredSeat| {
             let StoredSeat { disk, online, changed, moved } = *stored;
-            let group = if is_narrow { disk.0 } else { failure_group(stored) };
+            let group = if is_narrow { disk.0 } else { self.disks[&disk].failure_group };
             let zone = zone_of(&self.disks[&disk]);
             let zone_holds_data =
                 self.disks.values().any(|it| it.holds_data && zone_of(it) == zone);
             VoteSeat { disk, group, zone, zone_holds_data, online, changed, moved }
         };
         self.vote_seats.iter().map(seat).collect()
+    }
+
+    fn are_seats_narrow(&self) -> bool {
+        let failure_group = |seat: &StoredSeat| self.disks[&seat.disk].failure_group;
+        BTreeSet::from_iter(self.vote_seats.iter().map(failure_group)).len() < GROUPS_MIN
     }
 
     /// Gives each vote disk a seat that has no past.
@@ -99,7 +104,7 @@ impl View {
 
     /// Makes `voters` the vote disks. Those that stay keep their seats, and the others take the free ones.
     pub(crate) fn move_seats(&mut self, voters: &BTreeSet<DiskId>) {
-        let before = self.seats();
+        let (before, was_narrow) = (self.seats(), self.are_seats_narrow());
         let mut newcomers =
             voters.iter().filter(|it| !self.disks[it].vote).map(|&disk| self.new_seat(disk));
         let keep_or_fill = |seat: &StoredSeat| {
@@ -114,7 +119,8 @@ impl View {
         let (after, place) = (self.seats(), |seat: &VoteSeat| (seat.disk, seat.group, seat.zone));
         for (seat, now) in self.vote_seats.iter_mut().zip(&after) {
             if !before.iter().any(|then| place(then) == place(now)) {
-                (seat.changed, seat.moved) = (self.epoch, self.epoch);
+                seat.moved = self.epoch;
+                seat.changed = if was_narrow { seat.changed } else { self.epoch };
             }
         }
     }
@@ -205,5 +211,6 @@ mod tests {
         let narrow = with_votes(&record, &[1, 2, 4]);
         assert_eq!(places(&narrow), [(1, 10), (2, 20), (4, 10)]);
         assert_eq!(dates(&narrow), [1, 2, 4].map(|disk| (disk, 2, 2)));
+        assert_eq!(dates(&with_votes(&narrow, &[1, 2, 3])), [(1, 2, 3), (2, 2, 3), (3, 3, 3)]);
     }
 }

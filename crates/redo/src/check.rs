@@ -131,7 +131,9 @@ impl Log {
         for first in places.clone().step_by(PIECE_BLOCKS as usize) {
             // What a seat lacks until it has been refilled is no damage.
             let (quorum, refilled) = (self.ring.quorum()?, self.refilled.get().epoch);
-            let seats = Vec::from_iter(quorum.online_seats().filter(|it| it.changed <= refilled));
+            let seats = Vec::from_iter(
+                quorum.online_seats().filter(|it| it.changed.max(it.moved) <= refilled),
+            );
             let (piece, before) = (first..places.end.min(first + PIECE_BLOCKS), flaws.checked);
             self.mend(piece, &seats, errand, &mut flaws).await?;
             flaws.missed_copies |= flaws.checked > before && seats.len() < quorum.seats.len();

@@ -65,7 +65,8 @@ impl Log {
     async fn refill(&self, quorum: &Quorum) -> Result<(), Error> {
         self.renew_cut_mark().await?;
         let since = self.refilled.get();
-        let is_new = |seat: &VoteSeat| seat.changed > since.epoch || since.seats == 0;
+        let is_new =
+            |seat: &VoteSeat| seat.changed.max(seat.moved) > since.epoch || since.seats == 0;
         let seats = Vec::from_iter(quorum.online_seats().filter(is_new));
         if seats.is_empty() {
             return Ok(());

@@ -85,10 +85,17 @@ impl Quorum {
     /// Whether a log block may have been durable although these seats `deny` it. The block before it
     /// was written by the seating `since`.
     pub(crate) fn may_have_been_durable(&self, deny: SeatSet, since: Seating) -> bool {
-        let moved = self.those(|seat| seat.moved > since.epoch) | self.vanished(since);
-        self.in_any_history(deny, since, |have, online| match moved {
-            0 => self.is_met(have, online),
-            _ => self.may_have_been_met(have, online, moved, since),
+        let all_moved = self.those(|seat| seat.moved > since.epoch);
+        // Each of these was a group by itself, until the seats came to span three.
+        let regrouped = all_moved & self.those(|seat| seat.changed <= since.epoch);
+        let moved = all_moved & !regrouped | self.vanished(since);
+        self.in_any_history(deny, since, |have, online| {
+            let as_single_disks = (online & !have & !moved).count_ones() <= 1;
+            regrouped != 0 && as_single_disks && are_many(have, online)
+                || match moved {
+                    0 => self.is_met(have, online),
+                    _ => self.may_have_been_met(have, online, moved, since),
+                }
         })
     }
 

@@ -46,7 +46,10 @@ fn can_be_silent(then: &[u16], now: &[u16], moved: SeatSet, shortcut: Option<Bug
         let views = changes.flat_map(|changed| {
             subsets(changed).map(move |some| quorum(now, online & !changed | some, changed, moved))
         });
-        views.map(|view| Quorum { shortcut, ..view }).any(|view| {
+        views.map(|view| Quorum { shortcut, ..view }).any(|mut view| {
+            let regrouped =
+                view.seats.iter_mut().zip(then).filter(|(now, then)| now.group != **then);
+            regrouped.for_each(|(seat, _)| seat.moved = Epoch(2));
             now.iter().any(|&liar| {
                 // Fewer denials make a sealer only more careful, as the next test shows.
                 let deny = (!have | view.those(|seat| seat.group == liar)) & all(now);
@@ -98,6 +101,14 @@ fn nor_does_it_hide_one_after_seats_have_moved_to_any_groups() {
                 assert!(!can_be_silent(then, &now, moved, None), "{then:?} to {now:?}");
             }
         }
+    }
+}
+
+#[test]
+fn nor_after_two_hosts_have_become_three() {
+    for now in [&[1, 1, 2, 2, 3][..], &[1, 1, 1, 2, 3], &[1, 2, 3]] {
+        let disks = &[11, 12, 13, 14, 15][..now.len()];
+        assert!(!can_be_silent(disks, now, 1 << (now.len() - 1), None), "{now:?}");
     }
 }
 

@@ -1,28 +1,78 @@
 //! Seats that move at the worst moment, and who may put a vote disk out.
 
 use conclave_cluster::Published;
-use conclave_cluster::testing::{PATIENCE, Shape};
+use conclave_cluster::testing::{PATIENCE, Shape, disk_address};
 use conclave_simulator::{Lane, Outcome, simulate};
+use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
 
 use crate::scene::Scene;
 use crate::{SECOND, commit, ring_of, start_as};
 
-/// The new seat is blank, and no block of the log knows of it.
+/// The seat of disk 11 is then blank, and no block of the log knows of it.
+fn kill_the_writer_at_the_move(scene: &Scene) {
+    let mut writer = Some(scene.cluster.node(2));
+    scene.cluster.world.observe(move |_, Published { view, .. }| {
+        if view.has_online_seat(DiskId(11)) {
+            writer.take().inspect(|writer| writer.cut_power());
+        }
+    });
+}
+
+/// Adds a disk that only votes, in a failure group of its own.
+async fn add_a_host(scene: &Scene, disk: u16, remove: Option<DiskId>) {
+    let (cluster, group) = (&scene.cluster, scene.cluster.next_life(1).await.layers.group);
+    cluster.start_disk(disk);
+    let add = Some(NewDisk {
+        id: DiskId(disk),
+        address: disk_address(disk),
+        failure_group: disk,
+        capacity_bytes: cluster.shape.disk_capacity,
+        holds_data: false,
+    });
+    group.reshape(Reshape { add, remove, ..Reshape::default() }).await.unwrap();
+    cluster.world.sleep(10 * SECOND).await;
+}
+
+async fn the_writer_dies_as_hosts_are_added(scene: Scene, disks: &[u16], remove: Option<DiskId>) {
+    kill_the_writer_at_the_move(&scene);
+    for &disk in disks {
+        add_a_host(&scene, disk, remove).await;
+    }
+    assert!(!scene.cluster.node(2).is_alive());
+    scene.expect(Outcome::Whole).await;
+}
+
 #[test]
 fn a_writer_that_dies_as_a_seat_moves_needs_no_operator() {
     for (seats, groups) in [(3, 3), (5, 3), (5, 4), (5, 5)] {
         simulate(0..seats.into(), |world| async move {
             let mut scene = Scene::with(&world, seats, groups, 1 << 20).await;
-            let mut writer = Some(scene.cluster.node(2));
-            world.observe(move |_, Published { view, .. }| {
-                if view.has_online_seat(DiskId(11)) {
-                    writer.take().inspect(|writer| writer.cut_power());
-                }
-            });
+            kill_the_writer_at_the_move(&scene);
             scene.move_seat(1 + world.seed() as u16 % seats, 11).await;
             assert!(!scene.cluster.node(2).is_alive());
             scene.expect(Outcome::Whole).await;
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_dies_as_three_seats_become_five() {
+    simulate(0..4, |world| async move {
+        the_writer_dies_as_hosts_are_added(Scene::set(&world, 3).await, &[11, 12], None).await;
+    });
+}
+
+#[test]
+fn nor_does_one_that_dies_as_two_hosts_become_three() {
+    for seats in [3, 5] {
+        simulate(0..2, |world| async move {
+            the_writer_dies_as_hosts_are_added(
+                Scene::with(&world, seats, 2, 1 << 20).await,
+                &[11],
+                Some(DiskId(1)),
+            )
+            .await;
         });
     }
 }
