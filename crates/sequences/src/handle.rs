@@ -120,6 +120,22 @@ impl Sequences {
         self.0.entries.write().entry(tree).and_modify(|entry| entry.cache.clear());
     }
 
+    /// The same, unless they are the last that anybody has drawn.
+    pub async fn empty_overtaken_cache(
+        &self,
+        definition: &Definition,
+        pause: Option<&Pause>,
+    ) -> Result<()> {
+        let first =
+            self.0.entries.read().get(&definition.tree).and_then(|it| it.cache.front().copied());
+        let Some(first) = first else { return Ok(()) };
+        let request = Request::new(definition, pause, Action::GiveBack(Block { left: 0, ..first }));
+        if let (Answer::Refused, _) = self.0.ask(request).await? {
+            self.empty_cache(definition.tree);
+        }
+        Ok(())
+    }
+
     /// As [`Self::draw`], but beyond all that any instance has cached.
     pub async fn draw_at_master(
         &self,

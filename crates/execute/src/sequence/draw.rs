@@ -172,6 +172,7 @@ impl Drawing<'_, '_> {
             let block = match is_simple.then(|| sequences.try_draw(&definition)).flatten() {
                 Some(block) => Ok(block),
                 None if must_be_latest => {
+                    sequences.empty_cache(sequence.tree);
                     Box::pin(sequences.draw_at_master(&definition, count, pause)).await
                 }
                 None => Box::pin(sequences.draw(&definition, count, pause)).await,

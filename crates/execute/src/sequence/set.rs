@@ -119,7 +119,12 @@ impl Drawing<'_, '_> {
         let track = self.track_of(Source::Sequence(sequence.tree));
         let must_be_latest = sequence.cache > 1 && self.may_take_draw_for_place(sequence);
         if must_be_latest && !self.must_repeat(sequence) {
-            self.executor.engine.sequences().empty_cache(sequence.tree);
+            // An earlier run's values are as good as new only if the cache that follows them is.
+            let (sequences, definition) =
+                (self.executor.engine.sequences(), definition_of(sequence));
+            let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
+            let emptied = sequences.empty_overtaken_cache(&definition, pause).await;
+            emptied.map_err(|error| stop_for(sequence, error))?;
         }
         let value = self.draw_shared(sequence, must_be_latest).await?;
         self.note_sighting(sequence.id, Place::after(value), track);
