@@ -10,8 +10,8 @@
 //! | `9`, … | when a table was last locked, which is none either |
 //! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
 //!
-//! An older format is read as it is. So a new field goes at the very end of its object, and a zero
-//! byte must decode as what it was before it existed.
+//! Any other format is refused. The encoding is positional, so an object can never gain a field: add a
+//! variant, or a row of another kind.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
