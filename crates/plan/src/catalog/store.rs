@@ -21,7 +21,7 @@ use conclave_types::codec;
 
 use super::{
     Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion,
-    Topic, Versions,
+    Versions,
 };
 use crate::stop::{Flow, error, fail};
 
@@ -195,8 +195,8 @@ pub async fn write_change(
     catalog: &Catalog,
     mut edit: Edit,
 ) -> Flow<Catalog> {
-    // Even one that is refused or rolled back has told its client something.
-    catalog.note_topic(|| Topic::LISTING);
+    // Its number follows this catalog's, so nothing may have come between: not even a hold.
+    catalog.note_any_change();
     if let Edit::Put(object) = &mut edit {
         give_oids(catalog, object)?;
         prepare(object)?;

@@ -166,6 +166,21 @@ fn a_transaction_that_has_outlived_a_change_sees_it_when_it_comes_to_matter() {
 }
 
 #[test]
+fn a_change_of_schema_is_numbered_after_the_holds_that_its_transaction_has_outlived() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut a, mut b) = start(&world, small_settings()).await;
+        a.run(&format!("BEGIN; SET LOCAL lock_timeout = '1min'; {BALANCE}")).await;
+        b.run(["BEGIN; LOCK other; COMMIT", PATCH][world.seed() as usize % 2]).await;
+        let before = world.probe_count(RENEWED);
+        a.run(BALANCE).await;
+        assert!(world.probe_count(RENEWED) > before);
+        a.run("CREATE OR REPLACE VIEW rate AS SELECT 7 AS rate; COMMIT").await;
+        assert_eq!([a.run("TABLE rate").await, b.run("TABLE rate").await], ["7", "7"]);
+        assert_sound(&cluster, 1).await;
+    });
+}
+
+#[test]
 fn payments_stay_whole_while_their_own_and_other_tables_keep_changing() {
     simulate(0..8, |world| async move {
         let (cluster, mut a, _) = start(&world, small_settings()).await;
