@@ -36,7 +36,7 @@ impl Definer<'_, '_> {
         }
         bind_generated(&mut table, 0, &self.executor.work.context)?;
         // A key's invented name avoids those of checks, and a foreign key may refer to a key of this very table.
-        let mut constraints: Vec<_> = create.constraints.iter().collect();
+        let mut constraints = without_equal_keys(&create.constraints);
         constraints.sort_by_key(|constraint| match constraint.kind {
             ConstraintKind::Check(_) => 0,
             ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique(_) => 1,
@@ -44,7 +44,7 @@ impl Definer<'_, '_> {
         });
         for constraint in constraints {
             // There are no rows yet that could fail it.
-            let constraint = &ast::Constraint { is_unproven: false, ..constraint.clone() };
+            let constraint = &ast::Constraint { is_unproven: false, ..constraint };
             append_constraint(self.catalog(), &mut table, constraint, &self.executor.work.context)?;
         }
         self.put_empty(table, Allowance::Ordinary).await
@@ -611,4 +611,19 @@ fn foreign_key(
         on_delete: key.on_delete,
         on_update: key.on_update,
     })
+}
+
+/// As in PostgreSQL, a unique key that repeats the primary key or an earlier one only lends that its name, if it has none.
+fn without_equal_keys(constraints: &[ast::Constraint]) -> Vec<ast::Constraint> {
+    use ConstraintKind::{PrimaryKey, Unique};
+    let (mut kept, others): (Vec<_>, Vec<_>) =
+        constraints.iter().cloned().partition(|it| matches!(it.kind, PrimaryKey(_)));
+    for constraint in others {
+        let is_equal = |it: &&mut ast::Constraint| matches!((&it.kind, &constraint.kind), (PrimaryKey(own) | Unique(own), Unique(new)) if own == new);
+        match kept.iter_mut().find(is_equal) {
+            Some(equal) => equal.name = equal.name.take().or(constraint.name),
+            None => kept.push(constraint),
+        }
+    }
+    kept
 }

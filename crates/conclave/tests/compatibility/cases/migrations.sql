@@ -97,3 +97,9 @@ create sequence steps; select setval('steps', 100)
 alter sequence steps maxvalue 50 cycle
 alter sequence steps minvalue 101 start 101
 alter sequence steps increment 10 maxvalue 200; select nextval('steps')
+-- Equal keys are made once, so none is left behind to pass over rows.
+CREATE TABLE twice (id int UNIQUE PRIMARY KEY, part int, a int UNIQUE, CONSTRAINT once UNIQUE (a), UNIQUE (a, part), UNIQUE (part, a))
+SELECT conname, contype FROM pg_constraint WHERE conrelid = 'twice'::regclass ORDER BY 1
+ALTER TABLE twice DROP CONSTRAINT twice_pkey, ADD PRIMARY KEY (id, part)
+INSERT INTO twice VALUES (1, 1), (1, 2) ON CONFLICT DO NOTHING
+DROP TABLE twice
