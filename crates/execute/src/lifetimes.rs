@@ -8,6 +8,7 @@ use conclave_plan::configuration::{Configuration, Isolation};
 use conclave_transaction::{FreshTree, TreeId};
 use smallvec::SmallVec;
 
+use crate::answers::Digest;
 use crate::executor::{Deferred, HeldCursors, Portal};
 use crate::large::draft::Space;
 use crate::replay::effects::Effects;
@@ -42,6 +43,8 @@ pub struct Strategy {
     pub is_replayable: bool,
     /// Tables that a draft would read, and that its plans do not name.
     pub subjects: Vec<Arc<Table>>,
+    /// The answers that had left when the anchor was set.
+    pub(crate) given_before_anchor: Option<Digest>,
 }
 
 /// One try of the transaction, from its first step. A retry replaces it.
@@ -60,6 +63,8 @@ pub struct Attempt {
     /// for another isolation level.
     pub is_mode_fixed: bool,
     pub(crate) isolation: Isolation,
+    /// It has run a statement for which PostgreSQL takes a snapshot.
+    pub has_queried: bool,
     /// Counts the client's statements.
     pub statement: u32,
     /// The tables that have buffered writes, by the trees of their rows.
@@ -85,6 +90,7 @@ impl Default for Strategy {
             space: Space::Ample,
             is_replayable: true,
             subjects: Vec::new(),
+            given_before_anchor: None,
         }
     }
 }
@@ -100,6 +106,7 @@ impl Attempt {
             lasting: None,
             step: 0,
             is_mode_fixed: false,
+            has_queried: false,
             statement: 0,
             written: SmallVec::new(),
             fresh: Vec::new(),

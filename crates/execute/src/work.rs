@@ -158,6 +158,7 @@ impl Work {
     }
 
     fn replace_attempt(&mut self, engine: &Engine) {
+        self.review_anchor();
         self.answers.restart();
         self.tape.rewind();
         self.attempt = Attempt::new(engine.latest_catalog(), self.initial.clone());

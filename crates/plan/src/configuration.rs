@@ -59,6 +59,10 @@ impl Isolation {
         matches!(self.0, Some(0 | 1))
     }
 
+    pub fn is_repeatable_read(self) -> bool {
+        self.0 == Some(1)
+    }
+
     pub fn named(name: &str) -> Option<Self> {
         LEVELS
             .iter()

@@ -205,6 +205,8 @@ bugs! {
     PremiseIsJudgedOnce,
     /// A hub runs statements whose origin has planned them for other definitions.
     HubTrustsOldPlans,
+    /// `REPEATABLE READ` shows what was committed after its first query.
+    AnchorIsIgnored,
 
     // Large work.
     /// A draft commits although what it read has changed.

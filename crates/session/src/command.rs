@@ -149,7 +149,11 @@ impl Block {
                             "this statement can only be used in transaction blocks"
                         )
                     }
-                    Some(_) => run_planned(run, executor).await,
+                    Some(planned) => {
+                        executor.work.attempt.has_queried |=
+                            !matches!(planned, ast::Statement::Lock { .. });
+                        run_planned(run, executor).await
+                    }
                     None => Box::pin(self.command(run, executor)).await,
                 }
             }

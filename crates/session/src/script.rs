@@ -15,6 +15,7 @@ use conclave_execute::locks::access::Patience;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, routine};
 use conclave_plan::catalog::{Oid, Table};
+use conclave_plan::configuration::Isolation;
 use conclave_plan::plan::Body;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
 use conclave_plan::protocol::{Client, Response};
@@ -184,9 +185,9 @@ impl Script {
         if self.work.request.is_interactive {
             engine.runtime().hurry();
         }
-        // Moving takes a replay, which would have to read the same again.
-        let stays =
-            self.work.is_read_committed() && (self.work.request.is_interactive || self.first > 0);
+        // Moving takes a replay, which would have to read the same again. Nor can an anchor move.
+        let stays = (self.work.is_read_committed() || self.work.is_repeatable_read())
+            && (self.work.request.is_interactive || self.first > 0);
         let may_go_remote = match self.site {
             Site::Local(_) if stays => false,
             Site::Local(_) => {
@@ -266,7 +267,9 @@ impl Script {
             let is_simple_control = match step.control() {
                 // A report of several statements needs a snapshot that lasts.
                 Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
-                    !work.request.is_interactive || modes.read_only != Some(true)
+                    let level = modes.isolation.and_then(Isolation::named).unwrap_or_default();
+                    !work.request.is_interactive
+                        || (modes.read_only != Some(true) && !level.is_repeatable_read())
                 }
                 control => control == Some(&Commit),
             };
@@ -599,6 +602,9 @@ impl Script {
             .secure_locks(ending == Ending::Stays, ending == Ending::Committed)
             .await?;
         vouch_for_answers(&mut executor, draft_began.filter(|_| ending == Ending::Stays)).await?;
+        if matches!(ending, Ending::Stays | Ending::Committed) {
+            executor.work.keep_to_first_query(engine, ending == Ending::Stays).await?;
+        }
         if ending == Ending::Committed && executor.has_effects_to_commit() {
             Box::pin(executor.commit_effects()).await?;
         }

@@ -35,6 +35,8 @@ struct Point {
     present: bool,
     /// Only that the row exists was read.
     is_any_value: bool,
+    /// It need not agree with the anchor.
+    is_exempt: bool,
     /// A generation whose runs are known to give this value, if it is not `NONE`.
     agrees_with: Generation,
     source: Source,
@@ -67,6 +69,8 @@ pub(crate) struct ReadSet {
     segment_bytes: usize,
     /// How often a segment has been cut in two.
     cuts: usize,
+    /// So many points and segments need no more comparing with the anchor.
+    compared: (usize, usize),
 }
 
 /// Finds what was read of a key. The reads are sorted only if it is asked, and they are many.
@@ -112,6 +116,31 @@ impl ReadSet {
         self.point_rows.truncate(mark.points);
         self.segments.truncate(mark.segments);
         self.segment_bytes = mark.segment_bytes;
+        self.compared = (self.compared.0.min(mark.points), self.compared.1.min(mark.segments));
+    }
+
+    /// The ranges that have yet to be compared with the anchor, each with its rows.
+    pub fn uncompared(&self, is_wanted: impl Fn(TreeId) -> bool) -> Vec<(TreeId, KeyRange, Rows)> {
+        let points = (self.compared.0..self.points.len())
+            .filter(|&at| is_wanted(self.points[at].tree) && !self.points[at].is_exempt)
+            .map(|at| {
+                let key = self.point_rows.row(at).0;
+                let rows = Rows::from_iter(self.value(at).map(|value| (key, value)));
+                (self.points[at].tree, KeyRange::only(key), rows)
+            });
+        let segments = self.segments[self.compared.1..].iter().filter(|it| is_wanted(it.tree));
+        points.chain(segments.map(|it| (it.tree, it.range.clone(), it.rows.clone()))).collect()
+    }
+
+    pub fn note_compared(&mut self) {
+        self.compared = (self.points.len(), self.segments.len());
+    }
+
+    pub fn exempt_last(&mut self, tree: TreeId, key: &[u8]) {
+        if let Some(at) = self.points.len().checked_sub(1) {
+            self.points[at].is_exempt |=
+                (self.points[at].tree, self.point_rows.row(at).0) == (tree, key);
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -138,6 +167,7 @@ impl ReadSet {
             tree,
             present: value.is_some(),
             is_any_value: false,
+            is_exempt: false,
             agrees_with,
             source,
         });

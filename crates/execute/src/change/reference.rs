@@ -331,6 +331,7 @@ impl Changer<'_, '_> {
         let found = self.executor.get(&parent, parent.tree_of(path), &sought, Intent::Read, None);
         let Some(value) = found.await? else { return Ok(false) };
         let key = if path == Path::Primary { sought } else { value.to_vec() };
+        self.executor.work.transaction.exempt_row_from_anchor(parent.tree_for(&key), &key);
         self.executor.locking().note_parent(&parent, &key, false);
         Ok(true)
     }

@@ -220,6 +220,7 @@ impl Executor<'_> {
         if self.holding().has_unsettled_absences() {
             Box::pin(self.holding().settle_absences()).await?;
         }
+        self.work.keep_to_first_query(self.engine, self.work.request.is_interactive).await?;
         let origin = self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());

@@ -252,6 +252,9 @@ impl Locking<'_, '_> {
 
     /// What the lock's last holder has committed is not on a snapshot from before.
     fn catch_up_with_last_holder(&mut self) -> Flow<()> {
+        if self.executor.work.transaction.has_anchor() {
+            return Ok(());
+        }
         self.executor.leave_snapshot()?;
         let work = &mut *self.executor.work;
         let is_report = work.transaction.is_on_snapshot() && !work.is_draft();

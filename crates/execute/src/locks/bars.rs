@@ -41,6 +41,7 @@ impl Work {
         let is_report =
             self.request.is_interactive && self.transaction.is_on_snapshot() && !self.is_draft();
         is_report
+            && !self.transaction.has_anchor()
             && self.void_bars().next().is_none()
             && bars(&self.attempt.catalog).any(|it| !engine.lasting_bars().0.lock().contains(&it))
     }

@@ -55,6 +55,7 @@ impl Work {
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
     pub fn end_replay(&mut self) -> Flow<()> {
         self.transaction.notes_mut().pass_over_undone();
+        self.exempt_replay_from_anchor();
         if !self.answers.is_replaying() {
             self.locks.choices.forget_after(self.attempt.statement);
         }

@@ -3,6 +3,7 @@
 pub mod effects;
 pub mod order;
 pub mod read_committed;
+pub mod repeatable_read;
 pub mod sights;
 pub mod signal;
 pub mod spending;

@@ -20,6 +20,7 @@ mod plans;
 mod privileges;
 mod read_committed;
 mod remote_sessions;
+mod repeatable_read;
 mod replays;
 mod reports;
 mod reservations;

@@ -146,7 +146,7 @@ impl Transaction {
     /// Makes a draft of a transaction that has read nothing yet. If it `stops_early`, then reading
     /// something that has already changed is a `Conflict`.
     pub async fn begin_draft(&mut self, stops_early: bool) -> Result<()> {
-        self.use_snapshot().await?;
+        self.move_onto(None).await?;
         let footprint = Arc::new(Mutex::new(Footprint::new(stops_early)));
         self.attempt.draft = Some(Box::new(Draft { footprint, ..Draft::default() }));
         Ok(())

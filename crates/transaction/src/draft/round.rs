@@ -136,6 +136,15 @@ impl Transaction {
         self.check_footprint(&round).await
     }
 
+    /// The same check, for the time from an `earlier` snapshot until the draft's.
+    pub(crate) async fn require_reads_unchanged_since(
+        &mut self,
+        earlier: Arc<Snapshot>,
+    ) -> Result<()> {
+        let to = self.attempt.snapshot.clone().expect("it is a draft");
+        self.check_footprint(&Round { database: self.database.clone(), from: earlier, to }).await
+    }
+
     async fn open_round(&mut self) -> Result<Round> {
         let from = self.attempt.snapshot.clone().expect("it is a draft");
         let opening = self.database.0.snapshots.open(from.coverage());

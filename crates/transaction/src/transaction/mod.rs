@@ -1,6 +1,7 @@
 //! One transaction: its lookups and its writes. `prefetch` comes before them, `commit` after them,
 //! and `restart` after a conflict.
 
+mod anchor;
 mod commit;
 mod locking;
 mod prefetch;
@@ -17,6 +18,7 @@ use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
 use conclave_types::{HashMap, Member};
 use futures::FutureExt;
 
+use self::anchor::Anchor;
 use self::locking::Locking;
 pub use self::premise::Premise;
 use crate::access_set::Landmarks;
@@ -53,6 +55,7 @@ pub struct Transaction {
     /// The trees that its snapshots are for.
     pub(crate) coverage: Coverage,
     pub(crate) shortfall: Shortfall,
+    anchor: Option<Anchor>,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
     conflicts: u32,
@@ -123,6 +126,7 @@ impl Transaction {
             has_assumed_wrongly: false,
             coverage: Coverage::All,
             shortfall: Shortfall::default(),
+            anchor: None,
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
             conflicts: 0,

@@ -1,9 +1,12 @@
 //! A transaction on a snapshot, and the readers that share that with it.
 
+use std::sync::Arc;
+
 use conclave_profile::Wait;
 use conclave_tree::TreeId;
 
-use crate::snapshot::Coverage;
+use super::Anchor;
+use crate::snapshot::{Coverage, Snapshot};
 use crate::{Cursor, Direction, Intent, KEY_LENGTH_MAX, RESERVED, Result, Transaction};
 
 impl Transaction {
@@ -15,8 +18,14 @@ impl Transaction {
         }
     }
 
-    /// Moves a transaction that has read nothing yet onto a snapshot.
+    /// Moves a transaction that has read nothing yet onto a snapshot: its anchor, if it has one.
     pub async fn use_snapshot(&mut self) -> Result<()> {
+        let anchor = self.anchor.as_mut().and_then(Anchor::snapshot_for_attempt);
+        self.move_onto(anchor).await
+    }
+
+    /// Onto a new snapshot, unless one is `given`.
+    pub(crate) async fn move_onto(&mut self, given: Option<Arc<Snapshot>>) -> Result<()> {
         assert!(
             self.attempt.proposal.reads.len() == 0 && !self.has_writes(),
             "too late for a snapshot"
@@ -24,6 +33,10 @@ impl Transaction {
         self.claim.release();
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
         self.shortfall.apply_to(&mut self.coverage);
+        if given.is_some() {
+            (self.attempt.snapshot, self.attempt.unconfirmed) = (given, true);
+            return Ok(());
+        }
         let opening = self.database.0.snapshots.open(self.coverage.clone());
         self.attempt.snapshot = Some(self.database.unless_blocked(opening).await?);
         Ok(())

@@ -1,0 +1,61 @@
+//! `REPEATABLE READ`: an open transaction that names it sees nothing that is committed after its first query.
+//!
+//! It sets an anchor just before that query's answer leaves. Later statements still read the latest rows, which are
+//! compared with the anchor's before each answer. If they differ, one that has only read runs again on the anchor. One
+//! that writes could then not commit as a serializable transaction, and gets 40001.
+
+use conclave_plan::stop::{Flow, Retry, Stop};
+use conclave_runtime::Bug;
+
+use crate::Engine;
+use crate::work::Work;
+
+impl Work {
+    pub fn is_repeatable_read(&self) -> bool {
+        self.attempt.isolation.is_repeatable_read()
+    }
+
+    /// Must precede every answer of a transaction that commits or `stays` open.
+    #[inline]
+    pub async fn keep_to_first_query(&mut self, engine: &Engine, stays: bool) -> Flow<()> {
+        if self.transaction.has_anchor() {
+            Box::pin(self.require_rows_of_anchor(engine)).await?;
+        } else if stays && self.is_repeatable_read() && self.attempt.has_queried {
+            self.strategy.given_before_anchor = self.answers.given();
+            Box::pin(self.transaction.set_anchor()).await?;
+            self.transaction.exempt_reads_from_anchor();
+        }
+        Ok(())
+    }
+
+    async fn require_rows_of_anchor(&mut self, engine: &Engine) -> Flow<()> {
+        if engine.runtime().planted(Bug::AnchorIsIgnored)
+            || self.transaction.agrees_with_anchor().await?
+        {
+            return Ok(());
+        }
+        engine.runtime().probe("sql: a repeatable read met a later commit");
+        let may_go_back = self.strategy.is_replayable
+            && !self.strategy.expects_writes
+            && !self.transaction.is_on_snapshot();
+        Err(Stop::Retry(if may_go_back { Retry::Again } else { Retry::Diverged }))
+    }
+
+    /// For a replay that has come to the new steps. It has given the same answers, so it may have read what it likes,
+    /// unless a cursor has kept some of that for later.
+    pub(crate) fn exempt_replay_from_anchor(&mut self) {
+        if self.attempt.portals.is_empty() {
+            self.transaction.exempt_reads_from_anchor();
+        }
+    }
+
+    /// Must precede each new attempt. An anchor binds only once an answer has left.
+    pub(crate) fn review_anchor(&mut self) {
+        if self.transaction.has_anchor() {
+            self.strategy.wants_snapshot = true;
+            if self.strategy.given_before_anchor == self.answers.given() {
+                self.transaction.forget_anchor();
+            }
+        }
+    }
+}

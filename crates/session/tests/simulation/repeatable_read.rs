@@ -1,0 +1,115 @@
+//! A transaction that names `REPEATABLE READ` sees nothing that is committed after its first query.
+
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+use futures::future::join_all;
+
+use crate::connection::Connection;
+use crate::{connect, pair};
+
+const TABLES: &str =
+    "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0);
+    CREATE TABLE child (id serial PRIMARY KEY, t int REFERENCES t, pad text)";
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+const READ: &str = "SELECT n FROM t WHERE id = 1";
+const WRITE: &str = "INSERT INTO child (t) VALUES (1)";
+
+fn with_two(test: impl AsyncFn(&mut Connection, &mut Connection) + Copy + Send + Sync + 'static) {
+    simulate(0..4, move |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(TABLES).await;
+        test(&mut a, &mut b).await;
+    });
+}
+
+async fn a_reader_keeps_its_moment(world: World) {
+    let (_cluster, mut a, mut b) = pair(&world).await;
+    a.run(TABLES).await;
+    for begin in [
+        BEGIN,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+        "BEGIN\nSET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN\nSET transaction_isolation = 'repeatable read'\nSAVEPOINT s\nLOCK t IN ACCESS SHARE MODE",
+        "SET default_transaction_isolation = 'repeatable read'\nBEGIN",
+    ] {
+        for first in ["SELECT 1", READ] {
+            for text in begin.lines() {
+                a.run(text).await;
+            }
+            b.run("UPDATE t SET n = 7; DELETE FROM child").await;
+            a.run(first).await;
+            for (query, seen) in [
+                (READ, "7"),
+                ("SELECT count(*) FROM child", "0"),
+                ("SELECT sum(n) FROM t, pg_advisory_xact_lock(1); COMMIT", "14"),
+            ] {
+                b.run(&format!("{ADD}; {WRITE}")).await;
+                assert_eq!(a.run(query).await, seen, "{begin}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reader_sees_the_moment_of_its_first_query_however_the_level_is_named() {
+    simulate(0..6, a_reader_keeps_its_moment)
+        .assert_reached(&["sql: a repeatable read met a later commit"]);
+    catch_bug(Bug::AnchorIsIgnored, 0..2, a_reader_keeps_its_moment);
+}
+
+#[test]
+fn a_writer_fails_rather_than_see_a_later_commit() {
+    with_two(async |a, b| {
+        let large = "INSERT INTO child (pad) SELECT repeat('x', 900) FROM generate_series(1, 3000)";
+        let copy = "INSERT INTO child (pad) SELECT sum(n) FROM t; COMMIT";
+        for (first, next) in [
+            (WRITE, READ),
+            (WRITE, copy),
+            ("SELECT 1", copy),
+            ("SELECT 1", ADD),
+            (large, READ),
+            ("SELECT 1", &format!("{large}; {READ}")),
+        ] {
+            a.run(&format!("{BEGIN}; {first}")).await;
+            let before = b.run(&format!("{READ}; {ADD}")).await;
+            match a.query(next).await {
+                Err(state) => assert_eq!(state, "40001"),
+                // Large work has a snapshot of its own.
+                Ok(_) => assert_eq!((first, a.run(READ).await), (large, before), "{next}"),
+            }
+            a.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_writer_commits_beside_changes_of_other_rows_of_its_parents_and_of_sequences() {
+    with_two(async |a, b| {
+        a.run(BEGIN).await;
+        for text in ["SELECT id FROM t", WRITE, "UPDATE t SET n = 9 WHERE id = 2", WRITE, "COMMIT"]
+        {
+            a.run(text).await;
+            b.run(&format!("{ADD}; {WRITE}")).await;
+        }
+        assert_eq!(b.run("SELECT sum(n) FROM t; SELECT count(*) FROM child").await, "14 7");
+    });
+}
+
+#[test]
+fn those_whose_first_query_locks_a_busy_row_never_fail() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut first, _) = pair(&world).await;
+        first.run(TABLES).await;
+        let work = async |node| {
+            let mut client = connect(&cluster, node).await;
+            for _ in 0..10 {
+                let n = client.run(&format!("{BEGIN}; {READ} FOR UPDATE")).await;
+                client.run(&format!("UPDATE t SET n = {n} + 1 WHERE id = 1")).await;
+                client.run("COMMIT").await;
+            }
+        };
+        join_all([1, 2, 1, 2].map(work)).await;
+        assert_eq!(first.run(READ).await, "40");
+    });
+}
