@@ -112,10 +112,10 @@ impl Deadline {
         outcome
     }
 
-    /// Says that the request waits for another session, until the result is dropped.
+    /// Says that the request waits for another session, until the result is dropped. Such waits may nest.
     pub(crate) fn behind_another(&self) -> impl Drop + '_ {
-        self.is_behind_another.store(true, Ordering::Relaxed);
-        scopeguard::guard(&self.is_behind_another, |it| it.store(false, Ordering::Relaxed))
+        let before = self.is_behind_another.swap(true, Ordering::Relaxed);
+        scopeguard::guard(&self.is_behind_another, move |it| it.store(before, Ordering::Relaxed))
     }
 
     /// It lasts until the result is dropped.
