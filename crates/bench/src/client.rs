@@ -268,8 +268,12 @@ fn is_fatal(fields: &[u8]) -> bool {
     fields.split(|&byte| byte == 0).any(|field| matches!(field, b"SFATAL" | b"SPANIC"))
 }
 
-/// Only "not serving" says what became of the request.
+/// Only "not serving" says what became of the request. "No such database" comes before any.
 fn fatal(fields: &[u8]) -> Failure {
     let failure = Failure::parse(fields);
-    if failure.is_temporary() { failure } else { io::Error::other(failure.to_string()).into() }
+    if failure.is_temporary() || failure.code() == Some("3D000") {
+        failure
+    } else {
+        io::Error::other(failure.to_string()).into()
+    }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Mutex;
 
-use conclave_audit::{Claim, Fault, Load, Round, Verdict};
+use conclave_audit::{Claim, Fault, Load, Round, Trade, Verdict};
 use conclave_runtime::Bug;
 use conclave_testbed::{Options, Testbed};
 
@@ -17,7 +17,7 @@ fn run(round: &Round) -> Verdict {
 
 #[test]
 fn every_promise_holds_through_one_fault_of_each_kind() {
-    let verdict = run(&Round::new(&[
+    let mut round = Round::new(&[
         Fault::KillHub,
         Fault::PauseControl,
         Fault::Mute,
@@ -29,7 +29,9 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
         Fault::KillEverything,
         Fault::DrainHub,
         Fault::BackUp,
-    ]));
+    ]);
+    round.load.trades = &[Trade::Strays];
+    let verdict = run(&round);
     println!("{verdict}");
     assert!(verdict.findings.is_empty());
 }
@@ -64,6 +66,13 @@ fn assert_caught_in(template: &Round, bug: Bug, claim: Claim) {
 #[test]
 fn answering_reads_without_being_a_member_is_caught() {
     assert_caught(Bug::NoMembershipCheckOnReads, &[Fault::IsolateOne], Claim::Fresh);
+}
+
+#[test]
+fn locks_that_exclude_nobody_and_draws_out_of_order_are_caught() {
+    assert_caught(Bug::DrawsAreAlwaysCached, &[Fault::DrainHub], Claim::Rising);
+    assert_caught(Bug::AdvisoryLocksAreLocal, &[Fault::DrainHub], Claim::Disjoint);
+    assert_caught(Bug::DrawsIgnoreTenures, &[Fault::DrainHub], Claim::InTurn);
 }
 
 #[test]

@@ -177,6 +177,8 @@ bugs! {
     SetvalRepeatsInANewTerm,
     /// A setting is answered while instances still have cached values from before it.
     CachesOutliveSetval,
+    /// An instance keeps values in stock, although the sequence has no `CACHE`.
+    DrawsAreAlwaysCached,
 
     // SQL.
     /// A later run takes a bulk load whenever its tables are the same.

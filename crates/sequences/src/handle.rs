@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use conclave_masters::{Kind, Masters, Mastership, Service, Term};
+use conclave_runtime::Bug;
 use conclave_transaction::{Database, TreeId};
 use conclave_types::{HashMap, Member};
 use parking_lot::RwLock;
@@ -108,6 +109,9 @@ impl Sequences {
         count: u64,
         pause: Option<&Pause>,
     ) -> Result<Block> {
+        let keeps_stock = self.0.database.runtime().planted(Bug::DrawsAreAlwaysCached);
+        let definition =
+            if keeps_stock { &Definition { cache: 8, ..*definition } } else { definition };
         let may_be_cached = definition.cache > 1 && pause.is_none();
         match may_be_cached.then(|| self.0.take_cached(definition, count)).flatten() {
             Some(block) => Ok(block),

@@ -49,6 +49,8 @@ pub enum Trade {
     Archives,
     /// Entries are numbered under `LOCK`, or under a session's advisory lock
     Registers,
+    /// Clients ask for another database, or look for the tables in `postgres`
+    Strays,
 }
 
 impl Trade {
@@ -68,6 +70,7 @@ impl Trade {
             Self::Cursors => Claim::Serializable,
             Self::Overseers => Claim::Shown,
             Self::Intruders | Self::Successors => Claim::Rights,
+            Self::Strays => Claim::Named,
             Self::Documents => Claim::Durable,
         }
     }

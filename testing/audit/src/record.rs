@@ -20,6 +20,7 @@ pub const OPENING_BALANCE: i64 = 1_000_000_000_000;
 
 pub const NOT_SERVING: &str = "57P03";
 pub const DRAINED: &str = "57P01";
+pub const BLOCKER_ENDED: &str = "25P03";
 pub const DUPLICATE_KEY: &str = "23505";
 pub const CHECK_VIOLATED: &str = "23514";
 pub const KEY_VIOLATED: &str = "23503";
@@ -103,6 +104,7 @@ pub enum Work {
     Deed(Deed),
     Survey(Option<Box<Survey>>),
     Errand(Errand),
+    Visit(Box<conclave_rivals::Visit>),
     /// Taking a lock, or releasing it.
     Lock,
     /// A change to a row that only this instance ever touches.
@@ -201,6 +203,7 @@ pub struct Remains {
     pub office: Option<Office>,
     /// How often the trades' tables have each.
     pub tickets: BTreeMap<Ticket, usize>,
+    pub rivals: Vec<conclave_rivals::Rows>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -277,10 +280,16 @@ impl Outcome {
     pub fn is_inconclusive(&self) -> bool {
         match self {
             Self::Committed => false,
-            Self::Refused { code, .. } => {
-                ["40001", "40P01", NOT_SERVING, DRAINED, DISKS_FULL, SNAPSHOT_TOO_OLD]
-                    .contains(&code.as_str())
-            }
+            Self::Refused { code, .. } => [
+                "40001",
+                "40P01",
+                NOT_SERVING,
+                DRAINED,
+                DISKS_FULL,
+                SNAPSHOT_TOO_OLD,
+                BLOCKER_ENDED,
+            ]
+            .contains(&code.as_str()),
             Self::Abandoned | Self::Unknown | Self::Unanswered => true,
         }
     }
@@ -296,6 +305,7 @@ impl Exchange {
         match self.work {
             Work::Report(_) | Work::Deed(_) | Work::Survey(_) | Work::Lock => true,
             Work::Errand(errand) => errand.is_long,
+            Work::Visit(ref visit) => visit.task.may_wait(),
             _ => self.form == Form::Dawdling,
         }
     }
@@ -340,6 +350,9 @@ impl Record {
         }
         for office in self.remains.iter().flat_map(|remains| &remains.office) {
             writeln!(file, "at the end there was {office:?}")?;
+        }
+        for table in self.remains.iter().flat_map(|remains| &remains.rivals) {
+            writeln!(file, "the rivals left {table:?}")?;
         }
         for Backup { began, ended, restored } in &self.backups {
             writeln!(file, "from {began:?} to {ended:?} a backup took {restored:?}")?;

@@ -9,7 +9,7 @@ use conclave_runtime::Runtime;
 use rand::random_range;
 
 use crate::patience::Patience;
-use crate::record::{DRAINED, Form, NOT_SERVING, Outcome};
+use crate::record::{BLOCKER_ENDED, DRAINED, Form, NOT_SERVING, Outcome};
 
 /// Long enough for several flushes.
 const DAWDLE_MAX: Duration = Duration::from_secs(2);
@@ -101,13 +101,15 @@ pub struct Session {
     /// The index of each is its name.
     prepared: Vec<String>,
     /// The result of each statement of the last request that ran to its end.
-    results: Vec<Rows>,
+    results: Vec<(Instant, Rows)>,
     /// Whether the server has been asked for anything that it could commit.
     may_commit: bool,
     in_block: bool,
     is_lost: bool,
     /// Of the round trips of the last request.
     pub longest_wait: Duration,
+    /// When each result of the last request came.
+    pub arrivals: Vec<Instant>,
 }
 
 impl Session {
@@ -126,6 +128,7 @@ impl Session {
             in_block: false,
             is_lost: false,
             longest_wait: Duration::ZERO,
+            arrivals: Vec::new(),
         })
     }
 
@@ -153,7 +156,8 @@ impl Session {
                 Outcome::Unanswered
             }
         };
-        let results = std::mem::take(&mut self.results);
+        let results;
+        (self.arrivals, results) = self.results.drain(..).unzip();
         if self.in_block && !self.is_lost {
             let _ = patience.bear(runtime, self.control("ROLLBACK")).await;
             self.results.clear();
@@ -300,7 +304,7 @@ impl Session {
             while let Ok((tag, body)) = self.connection.receive().await {
                 match tag {
                     b'D' => rows.push(columns(body)),
-                    b'C' => self.results.push(std::mem::take(&mut rows)),
+                    b'C' => self.results.push((Instant::now(), std::mem::take(&mut rows))),
                     b'E' => outcome = outcome.and(Err(mishap(body))),
                     b'G' => {
                         for piece in input.as_bytes().chunks(COPY_MESSAGE_BYTES) {
@@ -340,8 +344,9 @@ fn mishap(fields: &[u8]) -> Mishap {
         String::from_utf8_lossy(found.map_or(&[], |field| &field[1..])).into_owned()
     };
     let code = field(b'C');
-    // A server that hangs up is not speaking of the request, unless it says that it is not serving.
-    if field(b'S') != "ERROR" && ![NOT_SERVING, DRAINED].contains(&code.as_str()) {
+    // A server that hangs up is not speaking of the request, unless it says that it is not serving, or
+    // that the session has kept others waiting.
+    if field(b'S') != "ERROR" && ![NOT_SERVING, DRAINED, BLOCKER_ENDED].contains(&code.as_str()) {
         return Mishap::Lost;
     }
     let message = format!("{} {}", field(b'M'), field(b'D'));

@@ -55,13 +55,16 @@ pub struct Client {
     expected: &'static [&'static str],
     /// The rows of each statement of the last transaction, as far as it got.
     pub results: Vec<Vec<Row>>,
+    /// When each of those came.
+    pub arrivals: Vec<Duration>,
 }
 
 impl Client {
     pub fn new(run: &Run, home: Option<u16>, expected: &'static [&'static str]) -> Self {
         let patience = *run.world.choose(&[SECOND, 5 * SECOND, Duration::MAX, Duration::MAX]);
         let (run, has_timeout) = (run.clone(), run.world.chance(0.15));
-        Self { run, home, connection: None, patience, has_timeout, expected, results: Vec::new() }
+        let (results, arrivals) = Default::default();
+        Self { run, home, connection: None, patience, has_timeout, expected, results, arrivals }
     }
 
     pub fn patient(self) -> Self {
@@ -166,7 +169,9 @@ impl Client {
             self.connection = None;
             return Outcome::Unknown;
         };
+        self.arrivals.truncate(self.results.len());
         self.results.extend(results);
+        self.arrivals.resize(self.results.len(), self.run.world.elapsed());
         let Some((code, message)) = error else { return Outcome::Committed };
         tracing::debug!(code, message, "a client is refused");
         let needs_a_fault = match code.as_str() {

@@ -71,6 +71,10 @@ const MOMENTS_OF_SUCCESSION: &[&str] = &[
     "forward: ",
 ];
 
+/// While a lock or a sequence changes its master.
+const MOMENTS_OF_MASTERS: &[&str] =
+    &["masters: committed a term", "masters: called the roll", "locks: ", "sequences: ", ADOPTION];
+
 /// Every step of a flush and of a compaction, and the rare ways of reading their runs.
 const MOMENTS_OF_RUNS: &[&str] = &[
     "flush: a leaf was marked",
@@ -206,6 +210,38 @@ impl Faults {
             self.nodes.iter().for_each(Process::revive);
         }
         self.run.rush(50 * MILLISECOND);
+    }
+
+    /// Strikes the hub, which masters most, or an origin, and often another as the masters change.
+    pub async fn strike_masters(&self) {
+        self.strike_a_roll_call().await;
+        for _ in 0..EPISODES {
+            self.run.sleep_up_to(3 * SECOND).await;
+            for _ in 0..=self.run.below(2) {
+                let hub = self.run.cluster.stack(self.run.any_instance());
+                let hub = hub.and_then(|stack| stack.router.statistics().hub);
+                let victim = hub.filter(|_| self.world.chance(0.5));
+                let victim = victim.map_or_else(|| self.run.any_instance(), |hub| hub.node.0);
+                self.strike_at(self.world.choose::<&str>(MOMENTS_OF_MASTERS), victim).await;
+            }
+            self.run.sleep_up_to(self.length()).await;
+            self.nodes.iter().for_each(Process::revive);
+        }
+    }
+
+    /// A member falls silent just before a new master calls it, and then dies.
+    async fn strike_a_roll_call(&self) {
+        self.run.sleep_up_to(2 * SECOND).await;
+        self.any_node().restart();
+        let Some(master) = self.catch("masters: committed a term", 3 * SECOND).await else {
+            return;
+        };
+        let others = Vec::from_iter(self.nodes.iter().filter(|&node| *node != master));
+        let member = *self.world.choose(&others);
+        member.pause();
+        master.resume();
+        self.run.sleep_up_to(SECOND).await;
+        member.restart();
     }
 
     /// Catches an instance at a step of its work on runs, and has any fault come just then.

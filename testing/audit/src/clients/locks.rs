@@ -28,7 +28,7 @@ pub async fn keep_gate(mut client: Client) {
     while client.rest(client.crowd.load.thinking).await {
         let List(_, gate) = current_list(&client.crowd, GATE);
         let lock = Statement::new("SELECT 1 FROM audit_texts WHERE list = $1 FOR UPDATE", &[gate]);
-        // A holder that takes longer is overtaken.
+        // That is too brief to cost it the session.
         let statements = vec![lock, Statement::new("SELECT pg_sleep(0.15)", &[])];
         let request = Request { rolls_back: true, ..Request::new(Form::Interactive, statements) };
         client.ask(&request, |_| Work::Lock).await;
@@ -37,7 +37,6 @@ pub async fn keep_gate(mut client: Client) {
 
 /// Competes for the lock of this number.
 pub async fn contend(mut client: Client, number: u16) {
-    // A waiter looks ten times a second, and must find the lock free.
     while client.rest(Duration::from_millis(100)).await {
         let list = current_list(&client.crowd, number);
         let mut tenure = Tenure { list, found: None, items: Vec::new() };

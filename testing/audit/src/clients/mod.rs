@@ -12,6 +12,7 @@ mod locks;
 mod loiterers;
 mod office;
 mod past;
+mod rivals;
 mod tables;
 mod trades;
 
@@ -31,7 +32,7 @@ use rand::random_range;
 
 pub use self::books::ACCOUNTS;
 pub use self::trades::{SECRET, TAKE_REGISTERS};
-use crate::deeds::CLERKS;
+use crate::deeds::{CLERKS, Ticket};
 use crate::errands::Trade;
 use crate::patience::{Patience, Pauses};
 use crate::record::{Exchange, Form, Moment, Outcome, Record, Shape, Transfer, Work};
@@ -101,7 +102,7 @@ pub struct Crowd {
     settled: Vec<AtomicU64>,
     /// All of those, oldest first.
     paid: Mutex<Vec<Transfer>>,
-    /// The last that a trade has taken.
+    /// The last that a trade or a rival has taken.
     tickets: AtomicI64,
     /// The instance on which each trade is changing the schema just now.
     migrators: Mutex<BTreeMap<Trade, u16>>,
@@ -310,6 +311,7 @@ impl Crowd {
             instance,
             session: None,
             longest_wait: Duration::ZERO,
+            arrivals: Vec::new(),
         }
     }
 
@@ -337,6 +339,7 @@ impl Crowd {
                 }
             }
             roles.extend([client(), client()].map(|it| history::revisit(it).boxed()));
+            roles.extend([client(), client()].map(|it| rivals::compete(it).boxed()));
             roles.push(lists::shift_schema(client()).boxed());
             roles.push(books::report(client()).boxed());
             roles.push(tables::change_own_row(client()).boxed());
@@ -377,6 +380,8 @@ pub struct Client {
     session: Option<Session>,
     /// Of the round trips of the last attempt.
     longest_wait: Duration,
+    /// When each of its results came.
+    arrivals: Vec<Instant>,
 }
 
 impl Client {
@@ -399,6 +404,10 @@ impl Client {
             self.runtime.sleep(RETRY_PERIOD).await;
         }
         outcome
+    }
+
+    fn next_ticket(&self) -> Ticket {
+        self.crowd.tickets.fetch_add(1, Ordering::Relaxed) + 1
     }
 
     fn note(&self, form: Form, sent: Moment, outcome: Outcome, work: Work) {
@@ -431,6 +440,7 @@ impl Client {
         let patience = self.crowd.patience_with(self.instance, limit);
         let answer = session.ask(&self.runtime, request, patience).await;
         self.longest_wait = session.longest_wait;
+        self.arrivals = std::mem::take(&mut session.arrivals);
         self.session.take_if(|session| !session.is_usable());
         answer
     }

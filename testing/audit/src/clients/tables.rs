@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 
 use super::lists::{COLD_LISTS, GENERATIONS, SCHEMA_LIST, first_watched, items_of, table_of};
-use super::{ACCOUNTS, Client, Load, numbers, office, only_row, past, trades};
+use super::{ACCOUNTS, Client, Load, numbers, office, only_row, past, rivals, trades};
 use crate::Claim;
 use crate::record::{Account, Entry, Item, List, Remains, Shape, Transfer, Work};
 use crate::session::{Request, Rows};
@@ -48,6 +48,7 @@ pub async fn create(client: &mut Client) -> Result<()> {
         client.chore(sql + &String::from_iter(private)).await?;
     }
     insert(client, "audit_texts", texts).await?;
+    client.chore(conclave_rivals::SCHEMA.into()).await.context("cannot make the rivals' tables")?;
     trades::create(client).await
 }
 
@@ -113,6 +114,7 @@ pub async fn read_back(client: &mut Client, shapes: &[Shape]) -> Result<Remains>
         remains.office = Some(office::read_back(client).await?);
         compare_triggers(client, &remains).await?;
     }
+    remains.rivals = rivals::read_back(client).await?;
     trades::read_back(client, &mut remains).await?;
     Ok(remains)
 }

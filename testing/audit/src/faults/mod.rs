@@ -213,7 +213,7 @@ pub enum Fault {
     GarbageWithoutMirror,
     /// An old copy is put in the place of a disk while its server runs
     SwapUnderServer,
-    /// A disk answers late, so that redo goes round it
+    /// A vote disk answers late, so that the logs go on without it
     SlowDisk,
     /// The hub dies while a vote disk lacks its last commits
     KillAheadOfVoteDisk,

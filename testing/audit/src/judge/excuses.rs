@@ -2,13 +2,18 @@
 //! too busy can break these claims by itself, so only a strict run is held to them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::stalls::ANSWER_BOUND;
 use crate::errands::Due;
 use crate::record::{
-    DISKS_FULL, Episode, Exchange, Form, Moment, Outcome, Record, SNAPSHOT_TOO_OLD, Work,
+    BLOCKER_ENDED, DISKS_FULL, Episode, Exchange, Form, Moment, Outcome, Record, SNAPSHOT_TOO_OLD,
+    Work,
 };
 use crate::{Claim, Findings};
+
+/// No session is ended for a lock that it has had for less.
+const BLOCKING_GRACE: Duration = Duration::from_millis(250);
 
 pub fn check(record: &Record, findings: &mut Findings) {
     let mut last_answers: BTreeMap<u32, Moment> = BTreeMap::new();
@@ -40,6 +45,7 @@ fn is_earned(record: &Record, exchange: &Exchange, idle_since: Moment) -> bool {
             match code.as_str() {
                 "40001" | "40P01" => may_conflict(exchange) || is_large(exchange) && has_failed(),
                 SNAPSHOT_TOO_OLD => false,
+                BLOCKER_ENDED => exchange.answered - exchange.sent >= BLOCKING_GRACE,
                 DISKS_FULL => {
                     episodes_since(exchange.sent).any(|it| it.excused == Some(DISKS_FULL))
                 }
@@ -65,6 +71,7 @@ fn is_large(exchange: &Exchange) -> bool {
     match exchange.work {
         Work::Errand(errand) => errand.is_long,
         Work::Report(_) | Work::Survey(_) => true,
+        Work::Visit(ref visit) => visit.task.locks_table(),
         _ => false,
     }
 }
@@ -107,6 +114,12 @@ mod tests {
         assert_eq!(broken(Exchange { form: Form::Interactive, ..conflict(Work::OwnRow) }), []);
         assert_eq!(broken(conflict(Work::Errand(errand(Due::Success)))), [Claim::Earned]);
         assert_eq!(broken(conflict(Work::Errand(errand(Due::SuccessOrConflict)))), []);
+    }
+
+    #[test]
+    fn no_brief_holder_loses_its_session() {
+        let ended = |answered| broken(exchange(1, answered, refused(BLOCKER_ENDED), Work::Lock));
+        assert_eq!((ended(1), ended(2)), (vec![Claim::Earned], vec![]));
     }
 
     #[test]

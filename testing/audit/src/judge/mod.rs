@@ -10,6 +10,7 @@ mod lists;
 mod locks;
 mod office;
 mod order;
+mod rivals;
 mod service;
 pub mod stalls;
 mod trades;
@@ -32,6 +33,7 @@ pub fn judge(record: &Record, faults: Faults) -> Findings {
     books::check(record, &mut findings);
     office::check(record, &mut findings);
     locks::check(record, &mut findings);
+    rivals::check(record, &mut findings);
     trades::check(record, &mut findings);
     backups::check(record, &mut findings);
     service::check(record, faults, &mut findings);

@@ -98,6 +98,7 @@ fn was_served(exchange: &Exchange) -> bool {
     let has_read = |steps: &[Step]| steps.iter().any(|step| matches!(step, Step::Read(..)));
     !exchange.outcome.is_inconclusive()
         || matches!(&exchange.work, Work::Lists(steps) if has_read(steps))
+        || matches!(&exchange.work, Work::Visit(visit) if !visit.answers.is_empty())
         || matches!(exchange.work, Work::Recall(Some(_)) | Work::Survey(Some(_)))
 }
 
@@ -113,7 +114,7 @@ pub fn check_amount_of_work(record: &Record, findings: &mut Findings) {
             Work::Deed(_) => ("changes beside large jobs", None),
             Work::Survey(_) => ("surveys", None),
             Work::Lock => ("advisory locks", None),
-            Work::Errand(_) | Work::OwnRow | Work::Knock => continue,
+            Work::Errand(_) | Work::Visit(_) | Work::OwnRow | Work::Knock => continue,
         };
         *counts.entry(kind).or_default() += 1;
     }

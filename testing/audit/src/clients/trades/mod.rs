@@ -12,9 +12,9 @@ mod reservations;
 mod roles;
 mod savepoints;
 mod sessions;
+mod strays;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use conclave_runtime::Runtime;
@@ -25,7 +25,6 @@ pub use self::closings::TAKE_REGISTERS;
 pub use self::intruders::SECRET;
 use super::tables::select;
 use super::{Client, Crowd, files, numbers as integers, only_row};
-use crate::deeds::Ticket;
 use crate::errands::{Due, Errand, Trade};
 use crate::record::{Form, Outcome, Remains, Work};
 use crate::session::{Request, Rows, Statement};
@@ -65,6 +64,7 @@ fn charter(trade: Trade) -> Charter {
         Trade::Sweeps => closings::SWEEPS,
         Trade::Archives => closings::ARCHIVES,
         Trade::Registers => closings::REGISTERS,
+        Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",
             tickets: None,
@@ -118,10 +118,6 @@ fn request(form: Form, statements: &[&str]) -> Request {
 }
 
 impl Client {
-    fn next_ticket(&self) -> Ticket {
-        self.crowd.tickets.fetch_add(1, Ordering::Relaxed) + 1
-    }
-
     /// Returns the results if it committed.
     async fn run(&mut self, errand: Errand, request: Request) -> Option<Vec<Rows>> {
         let (outcome, results) = self.run_to_any_end(errand, request).await;

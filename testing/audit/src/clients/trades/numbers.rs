@@ -11,8 +11,8 @@ use crate::errands::{Due, Errand, Trade};
 use crate::record::{Form, Work};
 use crate::session::{Request, Rows};
 
-/// An entry is made under a lock on its account, so it has a later time than every earlier one, on
-/// one machine. Numbers are in order only within an instance, so one instance makes all of those.
+/// An entry is made under a lock on its account, so it has a later number than every earlier one, and
+/// on one machine a later time.
 pub const BALANCES: Charter = Charter {
     setup: "DROP TABLE IF EXISTS audit_heads, audit_by_time, audit_by_number;
         CREATE TABLE audit_heads (id int PRIMARY KEY, entries bigint);
@@ -42,7 +42,7 @@ pub const BALANCES: Charter = Charter {
     ],
     staff: |at| {
         let by_time = (1..=4).map(|number| enter(at(number), "audit_enter_by_time").boxed());
-        by_time.chain((1..=4).map(|_| enter(at(1), "audit_enter_by_number").boxed())).collect()
+        by_time.chain((1..=4).map(|number| enter(at(number), "audit_enter_by_number").boxed())).collect()
     },
 };
 
@@ -51,7 +51,7 @@ async fn enter(mut client: Client, procedure: &'static str) {
         let ticket = client.next_ticket();
         let errand =
             Errand { ticket: Some(ticket), ..errand(Trade::Balances, procedure, Due::Success) };
-        // The sleep lets another overtake it, so that it is run again.
+        // The sleep makes its lock real, so that others wait and are run again.
         let sleep = if random_bool(0.1) { "; SELECT pg_sleep(0.01)" } else { "" };
         client.run(errand, Request::script(format!("CALL {procedure}({ticket}){sleep}"))).await;
     }

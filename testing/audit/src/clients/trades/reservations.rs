@@ -59,20 +59,21 @@ impl Client {
     }
 }
 
-/// Draws come in bursts, so that the instances take runs of values and then keep them.
+/// Draws come in bursts, so that the sequence keeps changing its master.
 async fn draw(mut client: Client, given: Arc<Given>) {
     while client.rest(Duration::from_millis(if random_bool(0.1) { 3000 } else { 5 })).await {
-        let (what, sql, floor) = if random_bool(0.2) {
-            ("draw by a query", NEXT, given.highest())
+        let floor = given.highest();
+        let (what, sql) = if random_bool(0.2) {
+            ("draw by a query", NEXT)
         } else {
-            ("draw for a row", "INSERT INTO audit_vouchers DEFAULT VALUES RETURNING number", 0)
+            ("draw for a row", "INSERT INTO audit_vouchers DEFAULT VALUES RETURNING number")
         };
         let Some(number) = client.take(what, Due::Success, Request::script(sql)).await else {
             continue;
         };
         given.note(&client, what, number, 1);
         if number <= floor {
-            client.crowd.object(Claim::Numbers, format!("a query drew {number} after {floor}"));
+            client.crowd.object(Claim::Numbers, format!("{what} gave {number} after {floor}"));
         }
     }
 }

@@ -148,11 +148,8 @@ async fn send_scripts(mut client: Client) {
             );
             ("flush before the Sync", request(Form::Flushed, &[&sql]))
         };
-        // One that has waited for the tally may be overtaken.
-        let due = if request.form == Form::Flushed { Due::SuccessOrConflict } else { Due::Success };
-        client
-            .run(Errand { ticket: Some(ticket), ..errand(Trade::Scripts, what, due) }, request)
-            .await;
+        let errand = Errand { ticket: Some(ticket), ..errand(Trade::Scripts, what, Due::Success) };
+        client.run(errand, request).await;
     }
 }
 
