@@ -258,7 +258,8 @@ async fn sqlx_migrates_and_reverts() {
     let cluster = start_cluster(false);
     let pool = async |instance| {
         let [user, password] = ["PGUSER", "PGPASSWORD"].map(|name| variable(&cluster, name));
-        let url = format!("postgres://{user}:{password}@{}/any", cluster.sql_address(instance));
+        let url =
+            format!("postgres://{user}:{password}@{}/conclave", cluster.sql_address(instance));
         sqlx::PgPool::connect(&url).await.unwrap()
     };
     let (first, second) = (pool(1).await, pool(2).await);

@@ -57,6 +57,7 @@ fn a_role_makes_the_instance_keep_and_log_little() {
     let cluster = start_cluster(false);
     let mut administrator = Peer::log_in(&cluster, 1);
     administrator.query("CREATE USER bank PASSWORD 'secret'");
+    administrator.query(&format!("ALTER DATABASE conclave RENAME TO {}", "d".repeat(63)));
     let mut bank = connect(&cluster, 1);
     assert!(bank.start("bank", &"d".repeat(9000), "secret").has("ready I"));
     let long = "x".repeat(100_000);
