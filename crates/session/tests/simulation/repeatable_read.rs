@@ -84,6 +84,19 @@ fn a_writer_fails_rather_than_see_a_later_commit() {
 }
 
 #[test]
+fn a_writer_reads_its_own_new_tables_but_none_that_another_has_written_anew() {
+    with_two(async |a, b| {
+        a.run(&format!("{BEGIN}; SELECT 1")).await;
+        a.run("CREATE TABLE own AS TABLE t; CREATE INDEX ON own (n)").await;
+        assert_eq!(a.run("SELECT count(*) FROM own WHERE n = 0; COMMIT").await, "2");
+
+        a.run(&format!("{BEGIN}; {ADD}")).await;
+        b.run("ALTER TABLE own ALTER n TYPE bigint USING 5").await;
+        assert_eq!(a.refusal("SELECT sum(n) FROM own").await, "40001");
+    });
+}
+
+#[test]
 fn a_writer_commits_beside_changes_of_other_rows_of_its_parents_and_of_sequences() {
     with_two(async |a, b| {
         a.run(BEGIN).await;

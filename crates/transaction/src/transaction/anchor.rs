@@ -2,12 +2,14 @@
 //!
 //! It only ever refuses what would otherwise be allowed, so no invariant rests on it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_profile::Wait;
-use conclave_tree::TreeId;
+use conclave_tree::{Fetch, TreeId};
 use futures::future::try_join_all;
 
+use crate::fresh::reference_key;
 use crate::snapshot::{Coverage, Snapshot};
 use crate::{Direction, Error, Result, Transaction};
 
@@ -19,6 +21,8 @@ pub(crate) struct Anchor {
     snapshot: Arc<Snapshot>,
     /// Those that have begun on it since it was last agreed with.
     attempts: u32,
+    /// Some of those that there were.
+    trees: BTreeSet<TreeId>,
 }
 
 impl Anchor {
@@ -39,7 +43,7 @@ impl Transaction {
                 self.database.unless_blocked(self.database.0.snapshots.open(Coverage::All)).await?
             }
         };
-        self.anchor = Some(Anchor { snapshot, attempts: 0 });
+        self.anchor = Some(Anchor { snapshot, attempts: 0, trees: BTreeSet::new() });
         Ok(())
     }
 
@@ -68,7 +72,7 @@ impl Transaction {
         let anchor = self.anchor.as_ref().expect("it has an anchor").snapshot.clone();
         let outcome = match &self.attempt.snapshot {
             Some(own) if Arc::ptr_eq(own, &anchor) => Ok(()),
-            Some(_) if self.is_draft() => self.require_reads_unchanged_since(anchor).await,
+            Some(_) if self.is_draft() => self.compare_draft_with(anchor).await,
             Some(_) => Err(Error::Conflict),
             None => self.compare_reads_with(&anchor).await,
         };
@@ -79,12 +83,35 @@ impl Transaction {
         outcome.map(|()| true)
     }
 
+    fn is_anchored(&self, tree: TreeId) -> bool {
+        !TreeId::FIXED.contains(&tree)
+            && self.attempt.proposal.attached.iter().all(|it| it.id() != tree)
+    }
+
+    /// A tree that was filled since, as when a table is written anew, has no before-images to tell of that.
+    async fn require_trees_of_anchor(&mut self, trees: Vec<TreeId>) -> Result<()> {
+        let (database, anchor) = (&self.database, self.anchor.as_mut().expect("it has an anchor"));
+        for tree in trees {
+            if !anchor.trees.contains(&tree) {
+                let (source, key) = ((TreeId::ROOT, Fetch::Borrow), reference_key(tree));
+                if anchor.snapshot.look_up_all(database, source, &[&key[..]]).await?.is_empty() {
+                    return Err(Error::Conflict);
+                }
+                anchor.trees.insert(tree);
+            }
+        }
+        Ok(())
+    }
+
+    async fn compare_draft_with(&mut self, anchor: Arc<Snapshot>) -> Result<()> {
+        let trees = self.trees_read().into_iter().filter(|&it| self.is_anchored(it)).collect();
+        self.require_trees_of_anchor(trees).await?;
+        self.require_reads_unchanged_since(anchor).await
+    }
+
     async fn compare_reads_with(&mut self, anchor: &Snapshot) -> Result<()> {
-        let proposal = &self.attempt.proposal;
-        let is_shared = |tree| {
-            !TreeId::FIXED.contains(&tree) && proposal.attached.iter().all(|it| it.id() != tree)
-        };
-        let reads = proposal.reads.uncompared(is_shared);
+        let reads = self.attempt.proposal.reads.uncompared(|it| self.is_anchored(it));
+        self.require_trees_of_anchor(reads.iter().map(|it| it.0).collect()).await?;
         for wave in reads.chunks(QUESTIONS_AT_ONCE) {
             let mut questions = Vec::new();
             for (tree, range, rows) in wave {
