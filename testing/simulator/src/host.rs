@@ -136,9 +136,11 @@ impl Host for SimulatedHost {
         // Arming depends on the seed and the name alone, so that a new site disturbs no other.
         let site = BuildHasherDefault::<FxHasher>::default().hash_one((self.world.seed(), name));
         let mut state = self.world.lock();
-        let fires = state.settings.buggify
-            && Pcg64Mcg::seed_from_u64(site).random_bool(BUGGIFY_CHANCE)
-            && state.chance(BUGGIFY_CHANCE);
+        let is_armed = || Pcg64Mcg::seed_from_u64(site).random_bool(BUGGIFY_CHANCE);
+        let fires = match state.forced_sites.get(name) {
+            Some(&chance) => chance > 0.0 && state.chance(chance),
+            None => state.settings.buggify && is_armed() && state.chance(BUGGIFY_CHANCE),
+        };
         *state.probes.entry(name).or_default() += u64::from(fires);
         fires
     }

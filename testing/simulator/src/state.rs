@@ -58,6 +58,8 @@ pub(crate) struct State {
     /// Writes that have landed, which the executor shows to the checkers outside the lock.
     pub(crate) landed: Vec<(usize, BlocksWritten)>,
     pub(crate) bugs: Vec<Bug>,
+    /// The buggified sites that the test has taken from the seed, and how often each fires.
+    pub(crate) forced_sites: BTreeMap<&'static str, f64>,
     pub(crate) probes: BTreeMap<&'static str, u64>,
 }
 
@@ -79,6 +81,7 @@ impl State {
             devices: Vec::new(),
             landed: Vec::new(),
             bugs: Vec::new(),
+            forced_sites: BTreeMap::new(),
             probes: BTreeMap::new(),
         }
     }

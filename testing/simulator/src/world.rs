@@ -209,6 +209,11 @@ impl World {
         self.0.observers.lock().clear();
     }
 
+    /// Has the buggified `site` fire at this share of visits, whatever the seed, until all is healed.
+    pub fn force_buggify(&self, site: &'static str, chance: f64) {
+        self.lock().forced_sites.insert(site, chance);
+    }
+
     /// How often the probe called `name` has run, or the buggified site of that name has fired.
     pub fn probe_count(&self, name: &str) -> u64 {
         self.lock().probes.get(name).copied().unwrap_or(0)
@@ -225,6 +230,7 @@ impl World {
         self.repair_network();
         let mut state = self.lock();
         state.settings.buggify = false;
+        state.forced_sites.clear();
         state.processes.iter_mut().for_each(|process| process.lag = Duration::ZERO);
         (0..state.devices.len()).for_each(|device| state.repair_device(device));
         drop(state);
