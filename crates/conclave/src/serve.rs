@@ -11,7 +11,9 @@ use conclave_disk::{DiskServer, RESERVED_BYTES};
 use conclave_instance::{Deployment, Directory, Instance, Settings, Stop, monitor};
 use conclave_runtime::{DeviceTraits, Runtime};
 use conclave_types::{DiskId, NodeId};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::WorkerGuard;
 use tracing_subscriber::EnvFilter;
@@ -22,6 +24,9 @@ use crate::{no_such, secrets};
 
 #[derive(clap::Args)]
 pub struct DiskArguments {
+    /// The process that has started this one, and with which it ends.
+    #[arg(long, hide = true)]
+    borrower: Option<i32>,
     /// Which disk of cluster.toml.
     id: u16,
     /// A block device, or a file, which is created sparse if it is missing.
@@ -87,6 +92,10 @@ impl Common {
 }
 
 pub fn disk(directory: &Directory, arguments: DiskArguments) -> Result<()> {
+    if let Some(borrower) = arguments.borrower {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        anyhow::ensure!(getppid() == Pid::from_raw(borrower), "its borrower has ended");
+    }
     let deployment = directory.load()?;
     let disk = deployment
         .config

@@ -84,6 +84,9 @@ pub async fn down(runtime: &Runtime, directory: &Directory) -> Result<()> {
     print(format_args!("Stopped {instances} instances and {disks} disk servers.\n"))
 }
 
+/// A server that a script has only just started gets this long to answer, before one is borrowed in its place.
+const BORROW_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Disk servers that run for as long as one command needs them.
 pub struct BorrowedDisks(Vec<(Process, Child)>);
 
@@ -98,12 +101,16 @@ pub async fn borrow_disks(
     let disks = disks.map(|disk| Process::disk(directory, disk));
     let mut borrowed = BorrowedDisks(Vec::new());
     if Process::disks(directory, &deployment.config).iter().all(is_local) {
-        let status = status::collect(runtime, directory, deployment).await?;
-        let answers = |disk: &Process| {
-            status.disks.iter().any(|it| it.address == disk.address && it.unreachable.is_none())
-        };
-        for disk in disks.filter(|disk| !answers(disk)) {
-            borrowed.0.extend(disk.start()?.map(|child| (disk, child)));
+        let (mut silent, deadline) = (Vec::from_iter(disks), runtime.now() + BORROW_PATIENCE);
+        while !silent.is_empty() && runtime.now() < deadline {
+            runtime.sleep(POLL_PERIOD).await;
+            let status = status::collect(runtime, directory, deployment).await?;
+            silent.retain(|disk| {
+                status.disks.iter().all(|it| it.address != disk.address || it.unreachable.is_some())
+            });
+        }
+        for disk in silent {
+            borrowed.0.extend(disk.borrow()?.map(|child| (disk, child)));
         }
     }
     Ok(borrowed)

@@ -63,6 +63,15 @@ impl Process {
 
     /// Starts it, unless someone else holds its lock.
     pub fn start(&self) -> Result<Option<Child>> {
+        self.start_with(&[])
+    }
+
+    /// The same for a disk server that must not outlive this command, even if that is killed.
+    pub fn borrow(&self) -> Result<Option<Child>> {
+        self.start_with(&["--borrower", &std::process::id().to_string()])
+    }
+
+    fn start_with(&self, flags: &[&str]) -> Result<Option<Child>> {
         let open = |path: PathBuf| {
             fs::create_dir_all(path.parent().expect("a file in a directory"))
                 .and_then(|()| OpenOptions::new().create(true).read(true).append(true).open(&path))
@@ -77,6 +86,7 @@ impl Process {
         let child = Command::new(std::env::current_exe()?)
             .args([self.command, &self.id.to_string(), "--dir"])
             .arg(self.directory.path())
+            .args(flags)
             .stdin(pid_file.try_clone()?)
             .stdout(Stdio::null())
             .stderr(open(self.log_path())?)
