@@ -17,7 +17,15 @@ pub(super) type Trials = BTreeMap<FarEnd, Task<()>>;
 
 impl Agent {
     pub(super) fn keep_trials(self: &Arc<Self>, trials: &mut Trials) {
-        let wanted = self.know(|knowledge| knowledge.review_trials());
+        let (wanted, outlives, lingers) = self.know(|it| {
+            (it.review_trials(), it.tries_a_dead_disk(), it.has_a_trial_in_a_past_queue())
+        });
+        if outlives {
+            self.runtime.probe("cluster: a trial outlives its disk");
+        }
+        if lingers {
+            self.runtime.probe("cluster: a trial lingers in a queue that has ended");
+        }
         trials.retain(|end, _| wanted.contains(end));
         for end in wanted {
             trials.entry(end).or_insert_with(|| match end {

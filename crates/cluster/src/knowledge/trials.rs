@@ -150,6 +150,20 @@ impl Knowledge {
         wanted
     }
 
+    pub fn tries_a_dead_disk(&self) -> bool {
+        self.disks.values().any(|watch| watch.trial.is_some() && watch.link.is_closed())
+    }
+
+    /// Whether the heartbeats to some disk are quick again, while a probe still waits in their queue.
+    pub fn has_a_trial_in_a_past_queue(&self) -> bool {
+        self.disks.values().any(|watch| {
+            let asked = watch.trial.as_ref().and_then(|trial| trial.asked);
+            watch.lateness.may_linger(self.now)
+                && asked.is_some_and(|asked| self.now - asked >= STRAIN)
+                && watch.link.contact(self.now, self.awake_since, &self.settings).delay < QUICK
+        })
+    }
+
     fn data_lanes_to_try(&self, record: &Record) -> Vec<FarEnd> {
         let tries_all = self.settled.is_none()
             || self.doubts_data_lanes()

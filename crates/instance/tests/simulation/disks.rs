@@ -29,7 +29,7 @@ pub struct Plan {
 }
 
 pub fn start_operator(run: &Run) -> Option<Task<()>> {
-    run.is_reshaping.get().then(|| run.runtime.spawn_owned(operate(run.clone())))
+    run.is_reshaping.get().then(|| run.runtime.spawn_owned(operate(run.clone(), None)))
 }
 
 /// Waits until the operator is done. No fixed limit suits every seed, which draws the rate, the extents and
@@ -57,12 +57,13 @@ pub async fn await_all(run: &Run, clients: impl IntoIterator<Item = Task<()>>) {
     tokio::join!(biased; run.world.within(PATIENCE, join_all(clients)), await_operator(run));
 }
 
+/// By `choice`, or by chance, it replaces a disk, adds one and then removes another, or only adds one.
 /// The cluster never ends up with fewer disks than it began with, so its data goes on fitting.
-async fn operate(run: Run) {
+async fn operate(run: Run, choice: Option<i64>) {
     run.sleep_up_to(6 * SECOND).await;
     let config = &run.cluster.deployment.config;
     let (old, id) = (run.world.choose(&config.disks).id, DiskId(run.shape.layout.disks + 1));
-    let choice = run.below(3);
+    let choice = choice.unwrap_or_else(|| run.below(3));
     let replaced = (choice == 0).then_some(old);
     let mut disk = config.next_disk(id, None, replaced);
     disk.failure_group = replaced.map_or(id.0, |old| config.disk(old).unwrap().failure_group);
@@ -118,10 +119,10 @@ async fn carry_out(run: &Run, request: Reshape) {
     }
 }
 
-/// Seed 617563 of 4faee0d took 106 s for two changes, at a rate that allowed no less than 62.
 #[test]
 fn a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan() {
-    simulate([0, 2], |world| async move {
+    // Every third seed, so that the scenario brings no operator of its own.
+    simulate((0..9).step_by(3), |world| async move {
         let mut shape = Shape::draw(&world);
         (shape.layout.instances, shape.layout.disks, shape.backs_up) = (3, 3, false);
         shape.layout.disk_hosts = Layout::default().disk_hosts;
@@ -131,7 +132,8 @@ fn a_change_of_disks_beside_busy_files_never_stands_still_nor_outgrows_its_plan(
             let mut session = attach.await.unwrap();
             let (mut last, mut planned, mut moved_at) = (None, None, world.elapsed());
             run.is_reshaping.set(true);
-            let _operating = run.runtime.spawn_owned(operate(run.clone()));
+            let _operating =
+                run.runtime.spawn_owned(operate(run.clone(), Some(world.seed() as i64 / 3 % 3)));
             while run.is_reshaping.get() {
                 world.sleep(SECOND / 4).await;
                 let now =

@@ -4,14 +4,23 @@ use std::time::Duration;
 
 use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
+use conclave_pages::{Event, Observation};
+use conclave_runtime::Watched;
 use conclave_simulator::{DeviceSpeed, Lane, Process, World, simulate};
 use futures::future::join_all;
 
+use crate::connection::Connection;
 use crate::drains::{Clients, ask, code, connect, increment, start_on};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
 
 /// Several times the bound, so that a victim has time to be admitted again by mistake.
 const OUTAGE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Victim {
+    Hub,
+    Other,
+}
 
 /// Three instances at work. By the seed, the victim is the hub or another.
 struct Stage {
@@ -22,13 +31,17 @@ struct Stage {
 
 impl Stage {
     async fn set(world: &World) -> Self {
+        Self::against(world, [Victim::Hub, Victim::Other][world.seed() as usize % 2]).await
+    }
+
+    async fn against(world: &World, victim: Victim) -> Self {
         // The simulator's own sleeps would count towards the bounds.
         world.configure(|settings| settings.buggify = false);
         let cluster = start_on(world, (3, 4), |_| {}).await;
         let clients = Clients::start(&cluster);
         world.sleep(2 * SECOND).await;
         let hub = cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
-        let victim = if world.seed().is_multiple_of(2) { hub } else { hub % 3 + 1 };
+        let victim = if victim == Victim::Hub { hub } else { hub % 3 + 1 };
         Self { cluster, clients, victim }
     }
 
@@ -184,17 +197,18 @@ fn payments_go_on_while_a_disk_is_silent_behind_late_heartbeats() {
 }
 
 /// At some lateness, the heartbeats learn of the death just before the trial of the data lane would have ended.
+/// The seeds divide the latenesses among them.
 #[test]
 fn payments_go_on_when_a_disk_dies_however_late_the_heartbeats_are() {
-    simulate(10..12, |world| async move {
+    simulate(0..6, |world| async move {
         let stage = Stage::set(&world).await;
-        stage
-            .delay_all_heartbeats(world.random_duration(800 * MILLISECOND..4700 * MILLISECOND))
-            .await;
+        let least = (800 + world.seed() as u32 % 6 * 650) * MILLISECOND;
+        stage.delay_all_heartbeats(world.random_duration(least..least + 650 * MILLISECOND)).await;
         world.sleep(world.random_duration(MILLISECOND..SECOND)).await;
         stage.cluster.disk([1, 4][world.seed() as usize % 2]).kill();
         stage.demand_payments(&[1, 2, 3], 3 * SECOND).await;
-    });
+    })
+    .assert_reached(&["cluster: a trial outlives its disk"]);
 }
 
 /// A pause that a disk survives beside prompt heartbeats must not put it out beside late ones.
@@ -248,16 +262,27 @@ fn payments_go_on_while_one_link_between_two_is_slow() {
 
 /// Has the victim run `change` while it is late to the vote disks alone, and another
 /// read the same table. Late heartbeats must cost nobody a seat, and its blocks wait in the same queue.
-async fn read_behind_a_late_instance(world: &World, change: &str) {
-    let stage = Stage::set(world).await;
+async fn read_behind_a_late_instance(world: &World, victim: Victim, change: &str) {
+    read_after(world, victim, change, async |_, _| {}).await;
+}
+
+async fn read_after(
+    world: &World,
+    victim: Victim,
+    change: &str,
+    prelude: impl AsyncFnOnce(&Stage, &mut Connection),
+) {
+    let stage = Stage::against(world, victim).await;
     let mut writer = connect(&stage.cluster, stage.victim).await.unwrap();
     let mut reader = connect(&stage.cluster, stage.others()[0]).await.unwrap();
     ask(&mut writer, "CREATE TABLE notes (id int PRIMARY KEY)").await;
     ask(&mut writer, "INSERT INTO notes VALUES (0)").await;
+    stage.cluster.stack(stage.victim).unwrap().pages.checkpoint().await.unwrap();
     for lane in [Lane::DiskData, Lane::DiskControl] {
         stage.harm(&stage.cluster.disks()[..3], lane, Some(4700 * MILLISECOND));
     }
     world.sleep(15 * SECOND).await;
+    prelude(&stage, &mut writer).await;
     let read = async {
         world.sleep(100 * MILLISECOND).await;
         let reading = ask(&mut reader, "SELECT count(*) FROM notes");
@@ -268,37 +293,46 @@ async fn read_behind_a_late_instance(world: &World, change: &str) {
     _ = tokio::join!(biased; writer.query(&change), read);
 }
 
+const INSERT: &str = "INSERT INTO notes VALUES (1)";
+const INSERT_WITHOUT_THE_HUB: &str = "DO $$ BEGIN INSERT INTO notes VALUES (2); END $$";
+
 #[test]
 fn an_instance_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
-    simulate(1..2, |world| async move {
-        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
-    });
+    simulate(0..3, async |world| read_behind_a_late_instance(&world, Victim::Other, INSERT).await);
 }
 
 /// A page may not leave while it is being written, or that write could overtake its next holder's.
-/// In about one seed of three, the page is on its way to a late disk when the hub asks for it.
 #[test]
 #[should_panic(expected = "the reader still waits")]
 fn known_issue_a_late_instance_holds_nobody_up_with_a_page_that_it_is_writing() {
-    simulate((7001..7024).step_by(2), |world| async move {
-        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
-    });
+    async fn begin_to_write(stage: &Stage, writer: &mut Connection) {
+        let (world, victim, in_flight) = (&stage.cluster.world, stage.victim, Watched::new(0));
+        let count = in_flight.clone();
+        world.observe(move |_, Observation { event, .. }| match *event {
+            Event::Writing { owner, is_in_flight, .. } if owner.node.0 == victim => {
+                count.update(|count| *count += if is_in_flight { 1 } else { -1 });
+            }
+            _ => {}
+        });
+        ask(writer, INSERT_WITHOUT_THE_HUB).await;
+        let pages = stage.cluster.stack(victim).unwrap().pages.clone();
+        world.runtime().spawn(async move { drop(pages.checkpoint().await) });
+        world.within(PATIENCE, in_flight.wait_until(|&count| count > 0)).await;
+    }
+    simulate(0..2, async |world| read_after(&world, Victim::Other, INSERT, begin_to_write).await);
 }
 
 #[test]
 #[should_panic(expected = "the reader still waits")]
 fn known_issue_a_hub_that_is_late_to_the_vote_disks_alone_holds_nobody_up() {
-    simulate(0..1, |world| async move {
-        read_behind_a_late_instance(&world, "INSERT INTO notes VALUES (1)").await;
-    });
+    simulate(0..1, async |world| read_behind_a_late_instance(&world, Victim::Hub, INSERT).await);
 }
 
 #[test]
 #[should_panic(expected = "the reader still waits")]
 fn known_issue_a_late_instance_holds_nobody_up_with_work_that_no_hub_takes() {
-    simulate(1..2, |world| async move {
-        read_behind_a_late_instance(&world, "DO $$ BEGIN INSERT INTO notes VALUES (1); END $$")
-            .await;
+    simulate(0..1, |world| async move {
+        read_behind_a_late_instance(&world, Victim::Other, INSERT_WITHOUT_THE_HUB).await;
     });
 }
 
@@ -332,19 +366,22 @@ fn queues_before_the_vote_disks_cost_no_seat_and_no_disk() {
 }
 
 /// P18. The heartbeats are quick again a moment before a trial can show that the blocks are.
+/// By the seed, the queue ends in each eighth of a probe's round trip.
 #[test]
 fn the_end_of_a_queue_before_a_vote_disk_costs_no_seat() {
-    simulate([1, 3, 5, 19], |world| async move {
-        let stage = Stage::set(&world).await;
+    simulate(0..8, |world| async move {
+        let stage = Stage::against(&world, Victim::Other).await;
+        let phase = world.seed() as u32 % 8 * 2200 * MILLISECOND / 8;
         let membership = stage.cluster.stack(stage.victim).unwrap().membership.clone();
         for (delay, length) in [(2200, 8), (1, 4)].repeat(2) {
             for lane in [Lane::DiskData, Lane::DiskControl] {
                 stage.harm(&[stage.cluster.disk(2)], lane, Some(delay * MILLISECOND));
             }
-            world.sleep(length * SECOND + world.random_duration(Duration::ZERO..SECOND)).await;
+            world.sleep(length * SECOND + phase).await;
         }
         assert!(!membership.is_evicted(), "{:?}", membership.history());
-    });
+    })
+    .assert_reached(&["cluster: a trial lingers in a queue that has ended"]);
 }
 
 /// P18. Full machines, late heartbeats and one bad disk come and go together. The disk may be taken out.

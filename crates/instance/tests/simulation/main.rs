@@ -57,25 +57,15 @@ use conclave_simulator::{Process, World, catch_bug, catch_bug_by, simulate};
 use crate::drains::{ask, connect};
 use crate::run::{PATIENCE, SECOND, scenario};
 
-const ONCE_FAILED: &[u64] = &[
-    15, 21, 29, 90, 95, 189, 227, 319, 363, 389, 470, 566, 1088, 1149, 1208, 1619, 1634, 1756,
-    1781, 1831, 1975, 2387, 2459, 2602, 2864, 2916, 3334, 3407, 3601, 4098, 4416, 4879, 4906, 5190,
-    5238, 5363, 5625, 6282, 6837, 6901, 6950, 7075, 7444, 7475, 7783, 7822, 8159, 8735, 9009, 9010,
-    9014, 9079, 9153, 9204, 9450, 9736, 9789, 9806, 10734, 10862, 10891, 11343, 11382, 11526,
-    23932, 23973, 112759, 121467, 124709, 124840, 147699,
-];
-
 /// `make simulate` runs this with 20,000 seeds.
 #[test]
 fn every_promise_is_kept() {
     coverage::report_unreached(&simulate(0..32, scenario));
 }
 
-/// Any change of the code changes a seed's course, so these guard less than they did when they
-/// failed. The journal says what each found.
 #[test]
-fn seeds_that_once_failed_pass() {
-    simulate(ONCE_FAILED.iter().copied(), scenario);
+fn every_promise_is_kept_in_more_seeds() {
+    simulate(32..103, scenario);
 }
 
 /// Plants `bug`, and demands that the failure it causes is one of the `symptoms`.

@@ -18,6 +18,8 @@ const ROWS: i64 = 3000;
 const DELAY: Duration = Duration::from_millis(2);
 const BOUND: Duration = Duration::from_secs(5);
 
+const UNPOSTED: &str = "tree: a split is not posted";
+
 /// Three instances, and a table whose rows have `width` bytes and lie in no order of `bank`.
 async fn start(world: &World, width: usize) -> (SimulatedCluster, Connection) {
     start_with(world, (width, 8192), |_| {}).await
@@ -50,7 +52,6 @@ async fn start_with(
     (cluster, connection)
 }
 
-/// Seed 124709.
 #[test]
 fn a_report_through_an_index_fetches_its_rows_together() {
     simulate(0..3, |world| async move {
@@ -149,11 +150,12 @@ fn a_check_does_not_chase_the_end_of_a_growing_table() {
     });
 }
 
-/// In these seeds a quarter of the splits are never posted, so the check fetches those leaves one at a time.
+/// A quarter of the splits are never posted, so the check fetches those leaves one at a time.
 #[test]
 #[should_panic(expected = "it is still chasing")]
 fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
-    simulate(5..7, |world| async move {
+    simulate(0..2, |world| async move {
+        world.force_buggify(UNPOSTED, 0.25);
         let behind = |settings: &mut Settings| settings.tree.upkeep_delay = 60 * SECOND;
         let (cluster, _) = start_with(&world, (20, 600), behind).await;
         let check = async |id| {
@@ -164,6 +166,7 @@ fn known_issue_a_check_catches_up_with_a_table_that_outgrows_the_caches() {
         };
         let checks = futures::future::join_all([1, 2].map(check));
         for report in beside_a_growing_table((&world, &cluster), checks).await {
+            assert!(world.probe_count(UNPOSTED) > 0, "every split was posted");
             assert!(report.expect("it is still chasing").unwrap().sound);
         }
     });
@@ -181,13 +184,16 @@ fn a_report_that_is_slower_than_the_writer_ends() {
 }
 
 /// Rows of the snapshot lie beyond the keys that are added: one in even seeds, and many leaves in odd ones.
-async fn rows_are_added_in_the_middle_of_a_slow_report(world: World) {
+/// A share of the splits stays `unposted`.
+async fn rows_are_added_in_the_middle_of_a_slow_report(world: World, unposted: f64) {
+    world.force_buggify(UNPOSTED, unposted);
     let (cluster, mut connection) = start(&world, 20).await;
     let beyond = [1, 1000][world.seed() as usize % 2];
     let last = format!(
         "INSERT INTO notes SELECT 2000000000 + i, 0, repeat('x', 20) FROM generate_series(1, {beyond}) i"
     );
     assert_eq!(ask(&mut connection, &last).await.error, None);
+    assert_eq!(world.probe_count(UNPOSTED) > 0, unposted > 0.0);
     cluster.node(1).overload(10 * MILLISECOND);
     let report = ask(&mut connection, "SELECT count(*) FROM notes WHERE length(body) = 20");
     let reply = beside_batches_of(200, (&world, &cluster), report).await;
@@ -196,15 +202,14 @@ async fn rows_are_added_in_the_middle_of_a_slow_report(world: World) {
 
 #[test]
 fn a_slow_report_passes_rows_that_are_added_in_its_middle() {
-    simulate(0..2, rows_are_added_in_the_middle_of_a_slow_report)
+    simulate(0..2, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.0))
         .assert_reached(&["snapshot: a scan leapt over new rows"]);
 }
 
-/// In these seeds the parents lack many of the new leaves.
 #[test]
 #[should_panic(expected = "did not happen within 10s")]
 fn known_issue_a_slow_report_passes_leaves_that_their_parents_lack() {
-    simulate(18..20, rows_are_added_in_the_middle_of_a_slow_report);
+    simulate(0..2, |world| rows_are_added_in_the_middle_of_a_slow_report(world, 0.25));
 }
 
 /// Long rows of new keys lie between the few of the snapshot, of which some are gone by then.
@@ -409,12 +414,19 @@ fn the_last_row_of_a_growing_table_is_found() {
     simulate(0..4, ask_for_the_last_row);
 }
 
-/// In these seeds the last leaf has split again each time that its lock arrives.
+/// No parent shows the way, and the reader is slow, so the last leaf has split again each time that its lock arrives.
 #[test]
 fn a_reader_that_the_last_leaf_outruns_takes_a_snapshot() {
-    for seed in [14, 20] {
-        simulate(seed..seed + 1, ask_for_the_last_row);
-    }
+    simulate(0..2, |world| async move {
+        let (cluster, mut connection) = start(&world, 20).await;
+        world.force_buggify(UNPOSTED, 1.0);
+        cluster.node(1).overload(3 * MILLISECOND);
+        let ask_last = ask(&mut connection, "SELECT max(id) FROM notes");
+        let reply = beside_a_growing_table((&world, &cluster), ask_last).await;
+        assert_eq!(reply.error, None);
+        assert_eq!((reply.results[0][0][0] + 1 - ROWS) % 40, 0);
+        assert!(world.probe_count("transaction: a leaf outran a reader") > 0, "it was not outrun");
+    });
 }
 
 async fn is_sound(cluster: &SimulatedCluster) -> bool {
