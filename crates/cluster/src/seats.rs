@@ -66,7 +66,12 @@ impl View {
 
     /// Gives each vote disk a seat that has no past.
     pub(crate) fn found_seats(&mut self) {
-        self.vote_seats = self.vote_disks().map(|disk| self.new_seat(disk)).collect();
+        self.found_seats_as_of(self.epoch);
+    }
+
+    pub(crate) fn found_seats_as_of(&mut self, epoch: Epoch) {
+        let seat = |disk| StoredSeat { changed: epoch, moved: epoch, ..self.new_seat(disk) };
+        self.vote_seats = self.vote_disks().map(seat).collect();
     }
 
     fn new_seat(&self, disk: DiskId) -> StoredSeat {

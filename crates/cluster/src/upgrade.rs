@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use conclave_runtime::Runtime;
-use conclave_types::Level;
+use conclave_types::{Epoch, Level};
 
 use crate::format::PATIENCE;
 use crate::record::{FORMATTER, Record};
@@ -67,7 +67,8 @@ impl Membership {
             }
             draft.view.level = Level::CURRENT;
             draft.view.timeline = Timeline::first(&draft.view);
-            draft.view.found_seats();
+            // Each has all that the upgrade has written, in whichever epoch.
+            draft.view.found_seats_as_of(Epoch(0));
             draft.note(Event::LevelRaised(Level::CURRENT));
             let (expected, new) = (draft.view.storage_root.clone(), storage_root.clone());
             crate::Change::SetStorageRoot { expected, new }.apply(draft, evidence)

@@ -14,6 +14,7 @@
 //! | `registrar`, `seal` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
 //! | `mend`, `check` | giving a vote disk what it lacks |
+//! | `import` | a ring for the logs of an earlier release |
 //!
 //! # Invariants
 //!
@@ -49,6 +50,7 @@ mod block;
 mod check;
 mod directory;
 mod frame;
+mod import;
 mod locate;
 mod log;
 mod mend;
@@ -78,6 +80,7 @@ use tokio::sync::OnceCell;
 
 pub use block::log_block_claim;
 pub use check::Flaws;
+pub use import::{RingImport, RingWrite};
 use locate::Reader;
 use log::Log;
 pub use log::{Reservation, Usage};

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::block::{self, Kind, Label};
+use crate::block::{self, Format, Kind, Label};
 use crate::frame::Boundary;
 use crate::quorum::{Seating, seat_set};
 use crate::ring::{Places, Ring};
@@ -38,6 +38,10 @@ pub(crate) trait Register: Serialize + DeserializeOwned + Send + Sync {
 
     fn label(&self) -> Label {
         Label { kind: Self::KIND, order: [self.version().seating.epoch.0, self.version().writes] }
+    }
+
+    fn block(&self, format: Format) -> Vec<u8> {
+        format.encode(self.label(), &codec::encode(self))
     }
 
     fn places() -> Places {
@@ -115,7 +119,7 @@ impl Ring {
         let (seating, writes) = (self.quorum()?.seating(), value.version().writes + 1);
         assert!(seating >= value.version().seating, "redo invariant 8: a register goes back");
         value.set_version(Version { seating, writes });
-        let block = Bytes::from(self.encode(value));
+        let block = Bytes::from(value.block(self.format));
         self.on_all_seats(|seat| self.write_both::<R>(seat, block.clone())).await
     }
 
@@ -137,15 +141,11 @@ impl Ring {
     /// Whether some online seat holds anything but `value`, which the caller has written last.
     pub(crate) async fn is_register_damaged<R: Register>(&self, value: &R) -> Result<bool, Error> {
         let (quorum, copies) = self.read_all(R::places(), Priority::Background).await?;
-        let right = self.encode(value).repeat(2);
+        let right = value.block(self.format).repeat(2);
         let was_written =
             |seat: &VoteSeat| seat.online && seat.changed <= value.version().seating.epoch;
         let mut copies = quorum.seats.iter().zip(copies).filter(|(seat, _)| was_written(seat));
         Ok(copies.any(|(_, copy)| copy.is_some_and(|copy| copy != right)))
-    }
-
-    fn encode<R: Register>(&self, value: &R) -> Vec<u8> {
-        self.format.encode(value.label(), &codec::encode(value))
     }
 
     fn decode<R: Register>(&self, block: &[u8]) -> Option<R> {

@@ -26,7 +26,7 @@ const NAME_PREFIX: &str = "db/redo-";
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// The directory and the cut mark, twice each, and the reach.
-const LEADING_BLOCKS: u64 = 5;
+pub(crate) const LEADING_BLOCKS: u64 = 5;
 const FEWEST_BLOCKS: u64 = 17;
 
 /// Each seat has its own; see `ahead`.
@@ -77,7 +77,7 @@ impl Ring {
         if let Some(ring) = Self::find(group, node).await? {
             return Ok(ring);
         }
-        let blocks = (capacity_bytes / BLOCK_BYTES / 2 * 2).max(LEADING_BLOCKS + FEWEST_BLOCKS);
+        let blocks = file_blocks(capacity_bytes);
         let name = name(node);
         let file = match group.create(&name, (blocks - 1) * BLOCK_BYTES, Options::ring()).await {
             Err(conclave_storage::Error::AlreadyExists(_)) => group.open_file(&name).await,
@@ -273,6 +273,10 @@ pub(crate) fn block_at(blocks: &Bytes, index: u64) -> Bytes {
     blocks.slice(index as usize * BLOCK_SIZE..(index as usize + 1) * BLOCK_SIZE)
 }
 
-fn name(node: NodeId) -> String {
+pub(crate) fn file_blocks(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / BLOCK_BYTES / 2 * 2).max(LEADING_BLOCKS + FEWEST_BLOCKS)
+}
+
+pub(crate) fn name(node: NodeId) -> String {
     format!("{NAME_PREFIX}{node}")
 }

@@ -22,6 +22,8 @@ bugs! {
     // Upgrades.
     /// An upgrade takes an old log for empty although a hedge log has more.
     UpgradeIgnoresHedgeLogs,
+    /// An upgrade leaves behind what the old logs hold beyond their cuts.
+    UpgradeDropsLogs,
     /// An upgrade takes marks and checksums from their first copy.
     UpgradeBelievesOneCopy,
 

@@ -117,7 +117,12 @@ impl Import {
         self.write_block(map, number, &Bytes::from_static(&[0; BLOCK_SIZE]))
     }
 
-    fn write_block(&self, map: &FileMap, number: u64, block: &Bytes) -> Vec<DiskWrite> {
+    /// What [`crate::File::identity`] will be.
+    pub fn identity(&self, map: &FileMap) -> u32 {
+        map.id.seed(self.root.salt)
+    }
+
+    pub fn write_block(&self, map: &FileMap, number: u64, block: &Bytes) -> Vec<DiskWrite> {
         let offset = number * BLOCK_SIZE as u64;
         let copies = map.extents.mirrors(offset / self.root.extent_size);
         self.writes_to(&copies, offset % self.root.extent_size, block)

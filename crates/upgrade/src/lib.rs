@@ -10,8 +10,8 @@
 //!
 //! 1. **Until one epoch switches, the disks are the old release's.** Before it, only extents that the old
 //!    metadata gives to no file are written. So an upgrade can die anywhere, and either program can follow.
-//! 2. **No log that is dropped holds a commit.** Each has been cut to its end, so the pages on disk have
-//!    all of it. Two copies must show that end, and no copy or hedge log may have more. (`disks::logs`)
+//! 2. **Every record that was not cut is carried into a new ring,** for the first start to recover. All copies
+//!    must agree on a log's end, and no hedge log may have more. (`disks::logs`, `disks::rings`)
 //! 3. **No single copy is believed.** Metadata, directories, marks and checksums are the newest of at least
 //!    two sound copies, so a disk that has dropped a write changes nothing.
 //! 4. **An upgraded cluster can start.** The vote disks have room for every instance's log. (`disks::plan`)

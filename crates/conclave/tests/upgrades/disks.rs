@@ -1,11 +1,13 @@
 //! The disks of 20d960c are upgraded in place, or refused and left as they are.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use conclave_disk::RESERVED_BYTES;
 use conclave_fixtures::{Fixture, blocks_of, plain_files};
+use conclave_instance::config::DiskConfig;
 use conclave_testbed::{Options, Process, Testbed};
 
 use crate::{PROGRAM, assert_whole, launch_all};
@@ -67,7 +69,16 @@ fn disks_are_upgraded_after_a_clean_stop_and_can_then_be_removed() {
 
 #[test]
 fn the_old_release_s_backups_are_built_upon_after_an_upgrade() {
-    let ((fixture, cluster), backups) = (adopt("clean"), Fixture::unpack("20d960c", "backup"));
+    assert_backups_go_on("clean", "clean");
+}
+
+#[test]
+fn the_old_release_s_backups_are_built_upon_after_its_logs_were_carried() {
+    assert_backups_go_on("killed", "recovered");
+}
+
+fn assert_backups_go_on(name: &str, answers: &str) {
+    let ((fixture, cluster), backups) = (adopt(name), Fixture::unpack("20d960c", "backup"));
     cluster.succeed(["upgrade"]);
     launch_all(&cluster);
     let [path, key] = ["backup", "key"].map(|it| backups.path(it).display().to_string());
@@ -76,7 +87,7 @@ fn the_old_release_s_backups_are_built_upon_after_an_upgrade() {
     let restored = Testbed::new(PROGRAM, Options { instances: 1, ..Options::default() });
     restored.succeed(["restore", &path, "--key-file", &key]);
     launch_all(&restored);
-    assert_whole(&restored, &fixture, "clean");
+    assert_whole(&restored, &fixture, answers);
 }
 
 #[test]
@@ -85,9 +96,36 @@ fn three_disks_are_upgraded() {
 }
 
 #[test]
-fn after_kills_disks_are_upgraded_only_once_the_old_release_has_recovered() {
-    assert_refused(&adopt("killed").1, &["upgrade"], "not stopped cleanly");
+fn after_kills_an_upgrade_gives_what_the_old_release_s_recovery_gave() {
+    let (fixture, cluster) = adopt("killed");
+    cluster.succeed(["upgrade"]);
+    assert_opens_whole(&cluster, &fixture, "recovered");
+}
+
+#[test]
+fn disks_that_the_old_release_has_recovered_are_upgraded() {
     assert_upgrades("recovered");
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
+fn a_command_that_is_killed_leaves_none_of_its_disk_servers() {
+    let (_fixture, cluster) = adopt("clean");
+    // The command waits for this one.
+    fs::remove_file(cluster.disk_path(6)).unwrap();
+    let mut command = cluster.command(["upgrade"]).spawn().unwrap();
+    let await_servers = |count| {
+        let (disks, deadline) = (cluster.config().disks, Instant::now() + Duration::from_secs(20));
+        let connect = |disk: &DiskConfig| TcpStream::connect(disk.address.to_string());
+        while disks.iter().flat_map(connect).count() != count {
+            assert!(Instant::now() < deadline, "there are not {count} servers");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    await_servers(5);
+    command.kill().unwrap();
+    assert_eq!(command.wait().unwrap().code(), None);
+    await_servers(0);
 }
 
 #[test]

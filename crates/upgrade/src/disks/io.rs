@@ -8,7 +8,7 @@ use bytes::Bytes;
 use conclave_cluster::Membership;
 use conclave_disk::{DataClient, Durability, Priority, Settings, TRANSFER_MAX};
 use conclave_runtime::Runtime;
-use conclave_storage::DiskWrite;
+use conclave_storage::{DiskWrite, FileMap, Location};
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::try_join_all;
 
@@ -95,6 +95,21 @@ impl Disks {
             }
         }
         try_join_all(requests).await.map(drop)
+    }
+
+    /// Clears a new file, in whose extents an earlier attempt may have written.
+    pub async fn zero(&self, file: &FileMap, extent_size: u64) -> Result<()> {
+        for copies in file.extents() {
+            let zero = |&Location { disk, extent }: &Location| {
+                let offset = u64::from(extent) * extent_size;
+                self.answer(disk, self.clients[&disk].zero(offset, extent_size, Priority::Read))
+            };
+            try_join_all(Vec::from_iter(copies.iter().map(zero))).await?;
+        }
+        for (&disk, client) in &self.clients {
+            self.answer(disk, client.flush(Priority::Read)).await?;
+        }
+        Ok(())
     }
 
     async fn answer<T>(

@@ -1,16 +1,18 @@
-//! Seeing that the redo logs of format 5 hold nothing which the pages lack.
+//! Reading what the redo logs of format 5 hold beyond their cuts.
 //!
 //! ```text
 //! ring:       directory cut-mark (log-block | filler)*
 //! hedge logs: two tracks of (log-block | zeros)*
 //! any block:  checksum:u32 kind:u8 version:u8 node:u16 order:u64 order:u64 ...
-//! log block:  its order is its life and its number; then lag:u16 used:u16 ...
+//! log block:  its order is its life and its number; then lag:u16 used:u16 first_start:u16 last_end:u16 payload
 //! ```
 //!
 //! A log block lies at its number modulo the length of its track. A position is a block's number times
-//! its size, plus an offset in it.
+//! its size, plus an offset in it. The payloads, joined, are records: each a `u32` length and so many bytes.
 
-use bytes::Bytes;
+use std::ops::Range;
+
+use bytes::{Buf, Bytes, BytesMut};
 use conclave_runtime::Bug;
 use conclave_types::codec;
 use serde::Deserialize;
@@ -26,6 +28,9 @@ const VERSION: u8 = 5;
 const LEADING_BLOCKS: u64 = 2;
 /// A log can have holes only among so many blocks at its end.
 const WINDOW: u64 = 256;
+const HEADER_BYTES: usize = 32;
+/// So many blocks are read at once.
+const STEP_BLOCKS: u64 = 1024;
 
 #[derive(Deserialize)]
 pub struct Directory {
@@ -54,24 +59,58 @@ struct Span {
     end: u64,
 }
 
-pub async fn require_empty(disks: &Disks, group: &OldGroup) -> Result<()> {
+/// What one life has logged since its last cut.
+pub struct Log {
+    pub life: u64,
+    /// A position between two records.
+    start: u64,
+    /// The block after its last.
+    end: u64,
+    /// Of its payloads.
+    pub bytes: u64,
+}
+
+impl Log {
+    pub fn end_position(&self) -> u64 {
+        self.end * BLOCK
+    }
+
+    /// Its blocks, in pieces that can be read at once.
+    pub fn steps(&self) -> Vec<Range<u64>> {
+        let firsts = (self.start / BLOCK..self.end).step_by(STEP_BLOCKS as usize);
+        firsts.map(|first| first..self.end.min(first + STEP_BLOCKS)).collect()
+    }
+}
+
+/// Takes the first record from `payloads`, if it is all there. One that a log ends amid was never durable.
+pub fn take_record(payloads: &mut BytesMut) -> Option<BytesMut> {
+    let (length, rest) = payloads.split_first_chunk()?;
+    let length = Some(u32::from_le_bytes(*length) as usize).filter(|&it| it <= rest.len())?;
+    payloads.advance(size_of::<u32>());
+    Some(payloads.split_to(length))
+}
+
+/// The rings that hold anything which the pages may lack, each with such logs, oldest first.
+pub async fn find<'a>(disks: &'a Disks, group: &'a OldGroup) -> Result<Vec<(Ring<'a>, Vec<Log>)>> {
+    let mut rings = Vec::new();
     for file in group.catalog.files() {
         // A ring is one block short of an even number until it has been made.
         let is_made = file.size > 0 && file.size.is_multiple_of(2 * BLOCK);
-        if let (BlockFormat::Log { writer: node }, true) = (file.options.format, is_made)
-            && !(Ring { disks, group, file, node }).is_empty().await?
-        {
-            return Err(Error::NotClean(format!("the log of instance {node} holds commits")));
+        if let (BlockFormat::Log { writer: node }, true) = (file.options.format, is_made) {
+            let ring = Ring { disks, group, file, node };
+            rings.push((ring, ring.logs().await?));
         }
     }
-    Ok(())
+    rings.retain(|(_, logs)| !logs.is_empty());
+    Ok(rings)
 }
 
-struct Ring<'a> {
+#[derive(Clone, Copy)]
+pub struct Ring<'a> {
     disks: &'a Disks,
     group: &'a OldGroup,
     file: &'a File,
-    node: u16,
+    pub node: u16,
 }
 
 fn order(block: &Bytes) -> [u64; 2] {
@@ -79,18 +118,66 @@ fn order(block: &Bytes) -> [u64; 2] {
 }
 
 impl Ring<'_> {
-    async fn is_empty(&self) -> Result<bool> {
+    async fn logs(&self) -> Result<Vec<Log>> {
         let leading = self.group.read(self.disks, self.file, 0..LEADING_BLOCKS).await?;
         let directory: Directory = self.register(b'D', &leading[0])?;
         let open_log = directory.open_log(self.register(b'C', &leading[1])?);
+        let mut logs = Vec::new();
         for Span { life, start, end, .. } in directory.sealed {
-            if end > start.next_multiple_of(BLOCK) || !self.ends_its_block(life, start).await? {
-                return Ok(false);
+            let log = self.follow(life, start, end.div_ceil(BLOCK)).await?;
+            if log.end_position() < end {
+                return Err(self.damage());
+            }
+            logs.push(log);
+        }
+        if let Some((life, start)) = open_log {
+            let log = self.follow(life, start, u64::MAX).await?;
+            if !self.all_agree_on_the_end(&log).await? {
+                let node = self.node;
+                let doubt = format!("the copies of the log of instance {node} end differently");
+                return Err(Error::NotClean(doubt));
+            }
+            logs.push(log);
+        }
+        logs.retain(|log| log.bytes > 0);
+        Ok(logs)
+    }
+
+    /// The log from `start` up to block `limit`, or to the first that no copy of the ring has.
+    async fn follow(&self, life: u64, start: u64, limit: u64) -> Result<Log> {
+        let mut log = Log { life, start, end: start / BLOCK, bytes: 0 };
+        while log.end < limit {
+            let step = log.end..limit.min(log.end + STEP_BLOCKS);
+            let payloads = self.unbroken_payloads(&log, step.clone()).await?;
+            log.end += payloads.len() as u64;
+            log.bytes += payloads.iter().map(|it| it.len() as u64).sum::<u64>();
+            if log.end < step.end {
+                break;
             }
         }
-        let Some((life, start)) = open_log else { return Ok(true) };
-        Ok(self.ends_its_block(life, start).await?
-            && self.has_no_block_from(life, start.div_ceil(BLOCK)).await?)
+        if log.end_position() < start { Err(self.damage()) } else { Ok(log) }
+    }
+
+    /// Those of one of [`Log::steps`].
+    pub async fn payloads(&self, log: &Log, step: Range<u64>) -> Result<Vec<Bytes>> {
+        let payloads = self.unbroken_payloads(log, step.clone()).await?;
+        if payloads.len() == step.count() { Ok(payloads) } else { Err(self.damage()) }
+    }
+
+    /// A log block only ever had one content, so any sound copy will do.
+    async fn unbroken_payloads(&self, log: &Log, numbers: Range<u64>) -> Result<Vec<Bytes>> {
+        let places = self.read_ring(numbers.start, numbers.end - numbers.start).await?;
+        let payload = |(number, copies): (u64, Copies)| {
+            let block = copies.into_iter().find(|it| self.is_block(it, log.life, number))?;
+            let from = HEADER_BYTES.max(log.start.saturating_sub(number * BLOCK) as usize);
+            let used = usize::from(u16::from_le_bytes([block[26], block[27]]));
+            Some(block.slice_ref(block.get(from..used)?))
+        };
+        Ok(numbers.zip(places).map_while(payload).collect())
+    }
+
+    fn is_block(&self, block: &Bytes, life: u64, number: u64) -> bool {
+        self.is_of_kind(b'L', block) && order(block) == [life, number]
     }
 
     fn is_of_kind(&self, kind: u8, block: &[u8]) -> bool {
@@ -103,16 +190,15 @@ impl Ring<'_> {
         newest_of_two(sound, order).and_then(decode).ok_or_else(|| self.damage())
     }
 
-    /// Whether nothing follows `position` within the block that it is in.
-    async fn ends_its_block(&self, life: u64, position: u64) -> Result<bool> {
-        let (number, offset) = (position / BLOCK, position % BLOCK);
-        if offset == 0 {
-            return Ok(true);
+    /// If not, only the old release can judge it, by its notes and receipts.
+    async fn all_agree_on_the_end(&self, log: &Log) -> Result<bool> {
+        if log.bytes > 0 {
+            let last = self.read_ring(log.end - 1, 1).await?;
+            if !last[0].iter().all(|copy| self.is_block(copy, log.life, log.end - 1)) {
+                return Ok(false);
+            }
         }
-        let mut copies = self.read_ring(number, 1).await?.into_iter().flatten();
-        let block = copies.find(|it| self.is_of_kind(b'L', it) && order(it) == [life, number]);
-        let block = block.ok_or_else(|| self.damage())?;
-        Ok(u64::from(u16::from_le_bytes([block[26], block[27]])) <= offset)
+        self.has_no_block_from(log.life, log.end).await
     }
 
     async fn has_no_block_from(&self, life: u64, first: u64) -> Result<bool> {

@@ -1,8 +1,8 @@
 //! Taking the disks of release 20d960c across, after a clean stop.
 //!
-//! The old list of files is read (`metadata`, `catalog`, `extents`), and the logs are seen to be empty
-//! (`logs`). Then the new files are placed (`plan`), the marks and checksums are copied into them
-//! (`registers`), and one epoch switches to the new list.
+//! The old list of files is read (`metadata`, `catalog`, `extents`), and the ends of the logs are found
+//! (`logs`). Then the new files are placed (`plan`), the marks and checksums (`registers`) and what the logs
+//! still hold (`rings`) are copied into them, and one epoch switches to the new list.
 
 mod catalog;
 mod extents;
@@ -11,12 +11,13 @@ mod logs;
 mod metadata;
 mod plan;
 mod registers;
+mod rings;
 #[cfg(test)]
 mod tests;
 
 use conclave_cluster::{Membership, ProposeError};
 use conclave_instance::{Deployment, Settings};
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Runtime};
 use conclave_types::{DiskId, NodeId};
 
 use self::io::Disks;
@@ -129,9 +130,14 @@ async fn prepare(
         (membership.view(), Disks::new(runtime, membership, &settings.storage.disk));
     let old = metadata::read(&disks, &view.storage_root).await?;
     old.catalog.require_at_rest()?;
-    logs::require_empty(&disks, &old).await?;
-    let plan = Plan::make(&old, &view, &deployment.config)?;
+    let mut logs = logs::find(&disks, &old).await?;
+    logs.retain(|_| !runtime.planted(Bug::UpgradeDropsLogs));
+    let plan = Plan::make(&old, logs, &view, &deployment.config)?;
     registers::convert_all(&plan.registers, (&disks, &old), &plan.import).await?;
+    for ring in &plan.rings {
+        disks.zero(&ring.new, old.extent_size).await?;
+        ring.carry(&disks, &plan.import, &view).await?;
+    }
     let (root, writes) = plan.import.finish()?;
     disks.write(writes).await?;
     Ok(root)

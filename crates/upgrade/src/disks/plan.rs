@@ -1,24 +1,35 @@
 //! Which files stay where they are, and where the new ones go. Nothing is written here.
 
+use std::collections::BTreeMap;
+
 use conclave_cluster::View;
 use conclave_instance::config::Config;
 use conclave_pages::{SHEET_PAGES, WITNESS_FILE, WITNESS_OPTIONS};
+use conclave_redo::RingImport;
 use conclave_storage::{Import, Options};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, NodeId};
 
 use super::Result;
 use super::catalog::{BlockFormat, File, Kind};
 use super::io::BLOCK;
+use super::logs::{self, Log};
 use super::metadata::OldGroup;
 use super::registers::{Contents, Register};
+use super::rings::Ring;
 
 pub struct Plan<'a> {
     pub import: Import,
     pub registers: Vec<Register<'a>>,
+    pub rings: Vec<Ring<'a>>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn make(old: &'a OldGroup, view: &View, config: &Config) -> Result<Self> {
+    pub fn make(
+        old: &'a OldGroup,
+        logs: Vec<(logs::Ring<'a>, Vec<Log>)>,
+        view: &View,
+        config: &Config,
+    ) -> Result<Self> {
         let capacities = view.disks.iter().map(|(&id, disk)| (id, disk.capacity)).collect();
         let voters: Vec<DiskId> = view.seats().iter().map(|seat| seat.disk).collect();
         let mut import = Import::new(old.extent_size, old.salt, capacities, voters, view.epoch);
@@ -32,10 +43,17 @@ impl<'a> Plan<'a> {
             }
         }
         let registers = place_registers(old, &mut import)?;
-        // An instance makes its log when it first starts. If none could, no disk could be added either.
-        let logs = config.instances.iter().map(|it| it.redo.0.div_ceil(old.extent_size));
-        import.require_room(view, logs.sum())?;
-        Ok(Self { import, registers })
+        let mut unmade = BTreeMap::from_iter(config.instances.iter().map(|it| (it.id, it.redo.0)));
+        let mut rings = Vec::new();
+        for (old, logs) in logs {
+            let (node, lengths) = (NodeId(old.node), logs.iter().map(|log| log.bytes));
+            let (name, size) = RingImport::file(node, unmade.remove(&node).unwrap_or(0), lengths);
+            rings.push(Ring { old, logs, new: import.create(&name, Options::ring(), size)? });
+        }
+        // Any other instance makes its ring when it first starts. If none could, no disk could be added either.
+        let extents = unmade.values().map(|bytes| bytes.div_ceil(old.extent_size));
+        import.require_room(view, extents.sum())?;
+        Ok(Self { import, registers, rings })
     }
 }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use conclave_disk::RESERVED_BYTES;
 use conclave_fixtures::{Fixture, blocks_of};
 use conclave_instance::admin::Session;
 use conclave_instance::config::Config;
 use conclave_instance::testing::{PATIENCE, SimulatedCluster};
 use conclave_instance::{Directory, Settings};
-use conclave_pages::{DATA_FILE, SHEET_PAGES, WITNESS_FILE, sheet_of_marks};
+use conclave_pages::{DATA_FILE, SHEET_PAGES, WITNESS_FILE, export::changes, sheet_of_marks};
 use conclave_runtime::Bug;
 use conclave_simulator::{BlocksWritten, World, catch_bug_by, simulate};
 use conclave_storage::Priority;
@@ -34,7 +34,14 @@ struct Image {
 static IMAGES: LazyLock<[Image; 4]> =
     LazyLock::new(|| ["clean", "recovered", "moved", "three-disks"].map(Image::of));
 
+/// Its logs hold hundreds of payments which its pages lack.
+static KILLED: LazyLock<Image> = LazyLock::new(|| Image::of("killed"));
+
 impl Image {
+    fn by_seed(world: &World) -> &'static Self {
+        &IMAGES[world.seed() as usize % IMAGES.len()]
+    }
+
     fn of(name: &str) -> Self {
         let fixture = Fixture::unpack("20d960c", name);
         let config = Directory::new(fixture.path("cluster")).read_config().unwrap();
@@ -50,21 +57,38 @@ struct Rig {
     cluster: SimulatedCluster,
     settings: Settings,
     image: &'static Image,
+    /// Each page that the old logs change, and the version that they give it.
+    logged: Vec<(usize, u64)>,
 }
 
 impl Rig {
     /// Also returns where the old files are.
     async fn start(world: &World) -> (Self, OldGroup) {
-        let image = &IMAGES[world.seed() as usize % IMAGES.len()];
+        Self::start_from(world, Image::by_seed(world)).await
+    }
+
+    async fn start_from(world: &World, image: &'static Image) -> (Self, OldGroup) {
         let settings = Settings::of(&image.config, &image.config.instances[0]);
         let cluster = SimulatedCluster::with_config(world, image.config.clone(), settings.clone());
-        let rig = Self { cluster, settings, image };
+        let mut rig = Self { cluster, settings, image, logged: Vec::new() };
         rig.reset();
         let scope = world.runtime().scope();
         let config = rig.cluster.deployment.cluster_config(&rig.settings.cluster);
         let member = conclave_cluster::join_to_upgrade(&scope.runtime(), &config).await.unwrap();
         let disks = Disks::new(&scope.runtime(), &member, &rig.settings.storage.disk);
         let old = metadata::read(&disks, &member.view().storage_root).await.unwrap();
+        for (ring, logs) in logs::find(&disks, &old).await.unwrap() {
+            for log in logs {
+                let mut payloads = BytesMut::new();
+                for step in log.steps() {
+                    payloads.extend(ring.payloads(&log, step).await.unwrap());
+                }
+                while let Some(record) = logs::take_record(&mut payloads) {
+                    rig.logged
+                        .extend(changes(&record).map(|it| (it.page.0 as usize, it.version.0)));
+                }
+            }
+        }
         drop(scope);
         rig.reset();
         (rig, old)
@@ -150,6 +174,8 @@ impl Rig {
         let bytes = pages.read(0, pages.size() as usize, Priority::Read).await.unwrap();
         let mark = |page: &[u8]| [&page[16..24], &page[..4]].concat().try_into().unwrap();
         let marks: Vec<[u8; 12]> = bytes.chunks(BLOCK_SIZE).map(mark).collect();
+        let has = |&(page, version): &(usize, u64)| number_at(&marks[page], 0) >= version;
+        assert!(self.logged.iter().all(has), "a page lacks what was logged");
         assert!(marks[339..].iter().any(|mark| *mark != [0; 12]), "one old sheet has all marks");
         for (number, marks) in (0..).zip(marks.chunks(SHEET_PAGES as usize)) {
             let heard = witness.read_editions(number..number + 1, Priority::Read).await.unwrap();
@@ -201,11 +227,11 @@ fn arm(cluster: &SimulatedCluster, writes: u64, fault: Fault) -> Arc<Mutex<u64>>
 }
 
 /// Each seed fails at one write, and together they must go beyond the last.
-fn fail_at_every_write(fault: Fault) {
+fn fail_at_every_write(fault: Fault, image: fn(&World) -> &'static Image) {
     const WRITES_MAX: u64 = 201;
     const UNHARMED: &str = "test: the upgrade ended before its fault";
     let coverage = simulate(0..WRITES_MAX, |world| async move {
-        let (rig, old) = Rig::start(&world).await;
+        let (rig, old) = Rig::start_from(&world, image(&world)).await;
         let left = arm(&rig.cluster, 1 + world.seed() % WRITES_MAX, fault);
         let first = rig.upgrade().await;
         if std::mem::take(&mut *left.lock()) > 0 {
@@ -232,17 +258,48 @@ fn fail_at_every_write(fault: Fault) {
 
 #[test]
 fn an_upgrade_can_be_killed_at_every_write() {
-    fail_at_every_write(Fault::Kill);
+    fail_at_every_write(Fault::Kill, Image::by_seed);
 }
 
 #[test]
 fn the_power_can_be_cut_at_every_write_of_an_upgrade() {
-    fail_at_every_write(Fault::PowerCut);
+    fail_at_every_write(Fault::PowerCut, Image::by_seed);
 }
 
 #[test]
 fn a_disk_can_fail_at_every_write_of_an_upgrade() {
-    fail_at_every_write(Fault::PowerCutOfOneDisk);
+    fail_at_every_write(Fault::PowerCutOfOneDisk, Image::by_seed);
+}
+
+#[test]
+fn an_upgrade_that_carries_logs_can_be_killed_at_every_write() {
+    fail_at_every_write(Fault::Kill, |_| &KILLED);
+}
+
+#[test]
+fn the_power_can_be_cut_at_every_write_of_an_upgrade_that_carries_logs() {
+    fail_at_every_write(Fault::PowerCut, |_| &KILLED);
+}
+
+/// The power fails at once, and then one vote disk loses all that it has.
+async fn upgrade_with_logs_to_carry(world: World) {
+    let (rig, _) = Rig::start_from(&world, &KILLED).await;
+    assert_eq!(rig.upgrade().await.unwrap().unwrap(), Outcome::Upgraded);
+    rig.cluster.disks().iter().for_each(|disk| disk.cut_power());
+    rig.cluster.drive(1 + world.seed() as u16 % 5).wipe();
+    rig.cluster.disks().iter().for_each(|disk| disk.revive());
+    rig.assert_whole().await;
+}
+
+#[test]
+fn logs_that_were_carried_are_recovered_without_any_one_disk() {
+    simulate(0..5, upgrade_with_logs_to_carry);
+    catch_bug_by(
+        Bug::UpgradeDropsLogs,
+        &["lacks what was logged"],
+        0..5,
+        upgrade_with_logs_to_carry,
+    );
 }
 
 /// One disk has dropped every write of marks and checksums, and its other small files have rotted.
