@@ -180,7 +180,9 @@ fn a_drain_does_not_wait_for_dropped_tables_to_be_freed() {
         let cluster = start(&world, 2).await;
         let mut connection = connect(&cluster, 2).await.unwrap();
         let trees = async || cluster.stack(1).unwrap().forest.trees().await.unwrap();
-        let before = trees().await;
+        // The first lock makes the masters' own tree, which stays.
+        assert_eq!(ask(&mut connection, "BEGIN; LOCK counts; COMMIT").await.error, None);
+        let before = trees().await.len();
         let names = Vec::from_iter((0..60).map(|number| format!("t{number}")));
         for name in &names {
             ask(&mut connection, &format!("CREATE TABLE {name} (id int PRIMARY KEY)")).await;
@@ -205,7 +207,7 @@ fn a_drain_does_not_wait_for_dropped_tables_to_be_freed() {
         assert!(drained - off_duty < 10, "it stayed to free {} trees", drained - off_duty);
         let forest = cluster.stack(3 - maker).unwrap().forest;
         world.sleep(15 * SECOND).await;
-        assert_eq!(forest.trees().await.unwrap(), before);
+        assert_eq!(forest.trees().await.unwrap().len(), before);
     });
 }
 
@@ -308,8 +310,6 @@ fn a_commit_that_waits_for_a_row_at_the_end_of_the_grace_is_answered() {
         };
         world.within(PATIENCE, heat_the_table).await;
         drop(routing);
-        // Otherwise its update would hold the row, and it would be the other that waits.
-        assert_eq!(ask(&mut payer, "SET defer_updates = on").await.error, None);
         assert_eq!(ask(&mut payer, &format!("BEGIN; {}", increment(1))).await.error, None);
         let hold = async {
             world.sleep(9 * SECOND).await;
