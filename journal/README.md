@@ -1,6 +1,7 @@
 # The journal
 
-One entry for each key decision: the problem, the options and their numbers, and the wrong guesses.
+`decisions/` has one entry for each key decision: the problem, the options and their numbers, and the wrong guesses.
+`bugs/` has one for each bug that was mended, and `checks/` the reviews, audits and measurements.
 
 ## Glossary
 
@@ -195,6 +196,43 @@ Entries stay as they were written, and many use words that the code has since gi
 - [203. What the next 20,000 seeds found](decisions/203-a-tombstone-that-was-a-row.md)
 - [260. Temporary tables, domains and generated columns](decisions/260-temporary-tables-and-domains.md)
 - [261. What other people's SQL found](decisions/261-what-others-sql-found.md)
+
+## Decisions of 0.2.0
+
+- [270. `sql` becomes `plan`, `execute` and `session`](decisions/270-three-crates-of-sql.md)
+- [271. A schema version for each table](decisions/271-a-version-for-each-table.md)
+- [272. `Work` by lifetime, `Executor` by job](decisions/272-work-stop-and-executor.md)
+- [Locks that exclude](decisions/280-locks-that-exclude.md)
+- [READ COMMITTED](decisions/281-read-committed.md)
+- [REPEATABLE READ keeps to its first query](decisions/282-repeatable-read.md)
+- [One layer of masters for locks and sequences](decisions/290-masters.md)
+- [Sequences count at a master](decisions/291-sequences-at-a-master.md)
+- [LOCK takes a lock, and then a hold](decisions/292-table-locks.md)
+- [Logs on a quorum of the vote disks](decisions/300-logs-on-a-quorum.md)
+- [Log blocks that are packed, and that may tear](decisions/301-packed-and-torn-log-blocks.md)
+- [The metadata, marks and checksums on the vote disks](decisions/310-metadata-and-marks-on-the-vote-disks.md)
+- [Sectors that tear](decisions/311-sectors-that-tear.md)
+- [New extents go to whole pairs](decisions/312-new-extents-go-to-whole-pairs.md)
+- [Seats in the epoch record](decisions/320-seats-in-the-epoch-record.md)
+- [Levels, and the way back](decisions/321-levels.md)
+- [Blank votes, and what an operator gives up](decisions/322-blank-votes-and-giving-up.md)
+- [What a layout can lose](decisions/323-what-a-layout-can-lose.md)
+- [Clients that vanish](decisions/324-vanished-clients.md)
+- [A commit is a value](decisions/330-a-commit-is-a-value.md)
+- [The row is the page's redo](decisions/331-the-row-is-the-redo.md)
+- [Positions that order every conflict](decisions/332-positions.md)
+- [Tree numbers, ages, and room in manifests](decisions/333-tree-numbers-and-ages.md)
+- [Upgrading the disks of 20d960c in place](decisions/340-upgrading-in-place.md)
+- [Converting old backups, and calling none good that cannot be served](decisions/341-converting-old-backups.md)
+- [350. The database's name, and an empty `postgres`](decisions/350-the-databases-name.md)
+
+## Checks of 0.2.0
+
+- [Exceptions in the documents that contradict the customer](checks/exceptions-to-the-promises.md)
+- [An independent review of the SQL layer](checks/review-of-sql.md)
+- [A review of the quorum of vote disks](checks/review-of-the-vote-disks.md)
+- [An independent review of upgrades, the redo record and the committer](checks/review-of-upgrades-and-commits.md)
+- [Seed 8303661: the test's fault](checks/seed-8303661.md)
 
 ## Bugs
 
@@ -531,3 +569,13 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Every way to a tree, against every rule of a commit](decisions/ways-to-a-tree.md)
 - [What disks can still lose, and why](decisions/what-can-still-be-lost.md)
 - [What the fixes cost payments](checks/what-the-fixes-cost.md)
+- [A bad sector heals into a second witness](bugs/a-bad-sector-heals-into-a-second-witness.md)
+- [`upgrade` refused after a clean stop](bugs/a-clean-stop-was-not-upgraded.md)
+- [A crash as a seat moves needs the operator](bugs/a-crash-as-a-seat-moves-needs-the-operator.md)
+- [A disk leaves during a compaction](bugs/a-disk-leaves-during-a-compaction.md)
+- [A forgotten flag gives up marks](bugs/a-forgotten-flag-gives-up-marks.md)
+- [A killed restore left its disk servers running](bugs/a-killed-restore-left-its-disk-servers.md)
+- [A schema version was given twice](bugs/a-schema-version-was-given-twice.md)
+- [The manifests could not be listed behind many empty leaves](bugs/empty-leaves-hid-the-manifests.md)
+- [One writer puts a sound vote disk out](bugs/one-writer-puts-a-sound-vote-disk-out.md)
+- [Seats move unasked, or unzeroed](bugs/seats-move-unasked-or-unzeroed.md)
