@@ -11,7 +11,7 @@ processors are free, the longest of nine clients' interactive transfers takes 12
 | cause | fix | test, which failed before |
 |---|---|---|
 | An interactive transaction stayed on a hub that was draining. It took hot pages back from the heir for 2 s, and was then stopped, with its rows, until that hub had gone. | Its next statement goes to the heir, which runs it again, as after a death. | `stalls::a_long_transaction_follows_a_draining_hubs_role` |
-| Whoever waited in a queue of the old hub noticed its departure only at the next look, up to 0.2 s later. So did the queues that a dead instance held up. | A new view brings the look forward. | `stalls::a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left` |
+| Whoever waited in a queue of the old hub noticed its departure only at the next look, up to 0.2 s later. So did the queues that a dead instance held up. | A new view brings the look forward. | `stalls::a_waiter_for_a_row_waits_only_for_its_holder_when_the_hub_has_left` |
 | A member whose heartbeats are late learns of an epoch from its peers. They told it only after 0.5 s, and all waited for it. | They tell it at once, if it says that its heartbeats are late. | `lanes::a_drain_keeps_its_bound_while_all_heartbeats_are_late` |
 
 **Afterwards.** With light payments and no trades, five drains of real processes stalled them for 0.07 to 0.12 s. Drains beside the trades were not measured again.

@@ -10,3 +10,5 @@
 the origin and was cancelled. It now makes the table hot first, and demands that the commit succeeds after more than 2.5 s.
 
 **Cost.** A client that reads nothing holds a drain up for 13 s instead of 2.
+
+Since journal 280 that commit is cancelled with 57P03 and has no effect. The test now shows that, and no longer needs the longer last call.

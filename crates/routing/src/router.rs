@@ -235,7 +235,7 @@ impl Router {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let Counts { commits, checks, conflicts } = self.database.counts();
+        let Counts { commits, checks, conflicts, .. } = self.database.counts();
         Statistics {
             commits,
             checks,

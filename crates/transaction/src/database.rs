@@ -63,6 +63,7 @@ pub struct Meters {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub commits: Counter,
+    pub client_commits: Counter,
     pub checks: Counter,
     pub conflicts: Counter,
 }
@@ -86,6 +87,8 @@ impl Counter {
 pub struct Counts {
     /// Transactions that wrote here, for this instance's clients or for another's.
     pub commits: u64,
+    /// Those less the system's own, such as a change of master.
+    pub client_commits: u64,
     /// Transactions that answered without, or before, a commit of writes.
     pub checks: u64,
     /// Runs that were thrown away.
@@ -243,8 +246,13 @@ impl Database {
     }
 
     pub fn counts(&self) -> Counts {
-        let Counters { commits, checks, conflicts } = &self.0.counters;
-        Counts { commits: commits.get(), checks: checks.get(), conflicts: conflicts.get() }
+        let Counters { commits, client_commits, checks, conflicts } = &self.0.counters;
+        Counts {
+            commits: commits.get(),
+            client_commits: client_commits.get(),
+            checks: checks.get(),
+            conflicts: conflicts.get(),
+        }
     }
 
     /// Bounds a wait for the disks, which lasts for as long as too many of them are away.

@@ -37,6 +37,10 @@ enum Payer {
 impl Share {
     pub const OF_SYSTEM: Self = Self { bytes: 0, payer: Payer::System };
 
+    pub fn is_of_system(&self) -> bool {
+        matches!(self.payer, Payer::System)
+    }
+
     /// 0 for an administrator, or the system.
     pub fn role(&self) -> u32 {
         if let Payer::Role(role) = self.payer { role } else { 0 }

@@ -80,7 +80,7 @@ impl Vitals {
     fn totals(&self) -> Progress {
         let stack = self.stack();
         Progress {
-            commits: stack.as_ref().map_or(0, |stack| stack.database.counts().commits),
+            commits: stack.as_ref().map_or(0, |stack| stack.database.counts().client_commits),
             blocked: stack.as_ref().map_or(0, |stack| stack.engine.blocked_requests()),
             refused: REFUSALS.into_iter().map(|kind| self.clients.errors(kind)).sum(),
             disk_ios: stack.map_or(0, |stack| stack.group.ios()),

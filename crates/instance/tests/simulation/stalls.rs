@@ -184,9 +184,9 @@ fn a_long_transaction_follows_a_draining_hubs_role() {
     .assert_reached(&["sql: an interactive transaction moved to the hub"]);
 }
 
-/// P31. Its queue has gone with the hub, and nobody is left to tell it.
+/// P31. The lock outlasts its master, and the next one knows of the waiter at once.
 #[test]
-fn a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left() {
+fn a_waiter_for_a_row_waits_only_for_its_holder_when_the_hub_has_left() {
     simulate(0..4, |world| async move {
         let cluster = start(&world).await;
         let hub = hub_of(&cluster);
@@ -202,11 +202,16 @@ fn a_waiter_for_a_row_goes_on_as_soon_as_the_hub_has_left() {
             world.within(PATIENCE, cluster.stop(hub, Stop::Drain)).await;
             world.sleep(2 * OWN_WORK).await;
         };
+        let mut waiting = std::pin::pin!(ask(&mut waiter, lock));
         tokio::select! {
             biased;
-            reply = ask(&mut waiter, lock) => assert_eq!(reply.error, None),
-            () = drain => panic!("it still waits for the hub"),
+            reply = &mut waiting => panic!("it overtook the holder: {:?}", reply.error),
+            () = drain => {}
         }
+        let released = world.elapsed();
+        let (reply, _) = tokio::join!(biased; waiting, ask(&mut holder, "ROLLBACK"));
+        assert_eq!(reply.error, None);
+        assert!(world.elapsed() - released < 2 * OWN_WORK, "it still waited for the hub");
     });
 }
 

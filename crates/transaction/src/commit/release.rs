@@ -33,6 +33,7 @@ pub struct Commit {
     _attached: Vec<FreshTree>,
     _patched: Vec<(TreeId, Patch)>,
     dropped_a_tree: bool,
+    pub(crate) is_of_system: bool,
     when_durable: Option<super::proposal::Action>,
 }
 
@@ -43,6 +44,7 @@ impl Commit {
             _attached: std::mem::take(&mut proposal.attached),
             _patched: std::mem::take(&mut proposal.patched),
             dropped_a_tree: proposal.dropped_a_tree,
+            is_of_system: false,
             when_durable: proposal.when_durable.take(),
         }
     }
@@ -81,6 +83,9 @@ impl Committer<'_> {
     pub async fn release(self, commit: Commit) -> Result<()> {
         self.await_release(&commit.validated).await?;
         self.shared().counters.commits.increment();
+        if !commit.is_of_system {
+            self.shared().counters.client_commits.increment();
+        }
         commit.when_durable.into_iter().for_each(|action| action());
         if commit.dropped_a_tree {
             self.shared().fresh.note_drop();

@@ -124,7 +124,8 @@ impl Transaction {
         if self.is_awaited() {
             self.database.0.pages.hurry(validated.logged_at());
         }
-        let commit = Commit::of(&mut self.attempt.proposal, validated);
+        let mut commit = Commit::of(&mut self.attempt.proposal, validated);
+        commit.is_of_system = self.memory.is_of_system();
         self.attempt = Attempt::default();
         Ok(Some(commit))
     }
