@@ -46,6 +46,8 @@ pub(crate) enum Message {
     Dismiss(SessionId),
     /// From the master: this owner holds something. Its keeper releases that if it knows no such owner.
     Holding(Owner, Option<Blockade>),
+    /// To a session's origin, from a hub that keeps locks for it: what those have cost others so far.
+    Blame(SessionId, Blockade),
 }
 
 #[cfg(test)]

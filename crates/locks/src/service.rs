@@ -170,13 +170,21 @@ impl Shared {
                 self.release_in(state, domain, owner, None);
                 return None;
             };
-            let blockade = blockade.filter(|_| owner.session.origin == self.me)?;
-            Some(ledger.blame.add(blockade, self.runtime.now()))
+            let (total, session) = (ledger.blame.add(blockade?, self.runtime.now()), owner.session);
+            if session.origin == self.me {
+                return Some(total);
+            }
+            let term = state.masters.get(&domain)?.term;
+            self.send(session.origin, domain, term, Message::Blame(session, total));
+            None
         });
-        total
-            .zip(self.on_blockade.get())
-            .into_iter()
-            .for_each(|(it, tell)| tell(owner.session, it));
+        total.into_iter().for_each(|total| self.blame(owner.session, total));
+    }
+
+    fn blame(&self, session: SessionId, total: Blockade) {
+        if let Some(tell) = self.on_blockade.get() {
+            tell(session, total);
+        }
     }
 
     /// Tells the domain's master. If that is another member, returns its receipt.
@@ -356,6 +364,7 @@ impl Service for Shared {
                 let receipt = self.state.lock().receipts.remove(&number);
                 receipt.into_iter().for_each(|(_, sender)| _ = sender.send(()));
             }
+            Message::Blame(session, total) => self.blame(session, total),
             Message::Dismiss(session) => self.change(|state| state.table.dismiss(session)),
             Message::Holding(owner, blockade) => self.hear_of_holding(domain, owner, blockade),
         }

@@ -25,6 +25,11 @@ impl LockMode {
     pub const FOR_NO_KEY_UPDATE: Self = Self::Exclusive;
     pub const FOR_UPDATE: Self = Self::AccessExclusive;
 
+    /// One who finds a unique key taken waits only for whoever is removing it.
+    pub const FINDS_KEY: Self = Self::AccessShare;
+    pub const ADDS_KEY: Self = Self::Exclusive;
+    pub const REMOVES_KEY: Self = Self::AccessExclusive;
+
     pub const ALL: [Self; 8] = [
         Self::AccessShare,
         Self::RowShare,
@@ -55,7 +60,7 @@ impl LockMode {
 pub enum LockKind {
     /// A row that exists, by its key in its table's tree.
     Row,
-    /// A unique key that is being inserted.
+    /// A unique key that is being inserted or removed.
     Key,
     Table,
     Advisory,

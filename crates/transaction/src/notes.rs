@@ -145,16 +145,15 @@ impl Notes {
         due.into_iter().for_each(|note| self.add(note));
     }
 
-    /// Whether a key that was only noted at a draw is that of a row which has since been deleted.
-    pub fn has_drawn_under_deleted_key(&self) -> bool {
+    /// Whether a key that was only noted at a draw has since been removed, or else `was_anothers`.
+    pub fn has_drawn_under_shared_key(&self, was_anothers: impl FnOnce() -> bool) -> bool {
+        let is_key = |mode| move |it: &&Note| it.lock.kind == LockKind::Key && it.mode == mode;
         let before_draw = self.list.get(self.real..self.drawn_under).unwrap_or_default();
-        let mut keys = before_draw.iter().filter(|it| it.lock.kind == LockKind::Key).peekable();
+        let mut keys = before_draw.iter().filter(is_key(LockMode::ADDS_KEY)).peekable();
         keys.peek().is_some() && {
-            let is_delete =
-                |it: &&Note| it.lock.kind == LockKind::Row && it.mode == LockMode::FOR_UPDATE;
-            let deleted = self.pending().filter(is_delete).map(|it| (it.lock.tree, &it.lock.key));
-            let deleted = conclave_types::HashSet::from_iter(deleted);
-            keys.any(|it| deleted.contains(&(it.lock.tree, &it.lock.key)))
+            let removed = self.pending().filter(is_key(LockMode::REMOVES_KEY));
+            let removed = conclave_types::HashSet::from_iter(removed.map(|it| &it.lock));
+            keys.any(|it| removed.contains(&it.lock)) || was_anothers()
         }
     }
 

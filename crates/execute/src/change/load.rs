@@ -276,13 +276,14 @@ impl Changer<'_, '_> {
             self.executor.require_draft(&[])?;
         }
         let is_cheap = match modify.is_insert() {
-            // A COPY would hold the table for as long as its client takes.
-            true if matches!(modify.source, Node::CopyIn(_))
-                && self.executor.work.title_to(table) == Title::Inserter =>
-            {
-                false
+            // It would keep others waiting for as long as its client takes over a COPY, or keeps another insert open.
+            true if self.executor.work.title_to(table) == Title::Inserter => false,
+            // A new tree would have to wait for them all.
+            true => {
+                !self.is_busy(table)
+                    && self.is_small(table).await?
+                    && !self.executor.locking().has_other_lockers(table).await?
             }
-            true => !self.is_busy(table) && self.is_small(table).await?,
             false => touches_every_row(modify),
         };
         if may_patch && !(may_load && is_cheap) {

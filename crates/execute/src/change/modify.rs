@@ -485,10 +485,13 @@ impl Changer<'_, '_> {
         frame: &mut Frame,
     ) -> Flow<Option<bool>> {
         self.check_row(&modify.table, modify.new_row(&frame.slots))?;
-        let Some(key) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
+        let Some((key, entry)) = self.read_obstacle(modify, &clause.arbiters, frame).await? else {
             return Ok(Some(false));
         };
-        let Some(assignments) = &clause.assignments else { return Ok(None) };
+        let Some(assignments) = &clause.assignments else {
+            self.executor.locking().note_obstacle(&modify.table, entry);
+            return Ok(None);
+        };
         // It is locked even if the condition leaves it as it is.
         let (lock, mode) =
             (Lock::row(modify.table.tree_for(&key), &key), LockMode::FOR_NO_KEY_UPDATE);
@@ -535,13 +538,14 @@ impl Changer<'_, '_> {
         Ok(row)
     }
 
-    /// Reads the row that is in the new one's way into the old one's slots, and returns its key.
+    /// Reads the row that is in the new one's way into the old one's slots. Returns its key, and the lock of the one
+    /// that they share.
     async fn read_obstacle(
         &mut self,
         modify: &Modify,
         arbiters: &[Path],
         frame: &mut Frame,
-    ) -> Flow<Option<Vec<u8>>> {
+    ) -> Flow<Option<(Vec<u8>, Lock)>> {
         let (table, mut key) = (&modify.table, Vec::new());
         for &path in arbiters {
             // A key with a null in it is never found: its entries go on with the row's key.
@@ -557,6 +561,7 @@ impl Changer<'_, '_> {
                     }
                 }
             }
+            let entry = Lock::key(table.tree_of(path), &key);
             if path != Path::Primary {
                 let Some(row_key) = self
                     .executor
@@ -576,7 +581,7 @@ impl Changer<'_, '_> {
                     |_| true,
                     &mut frame.slots[modify.old..][..table.width()],
                 )?;
-                return Ok(Some(key));
+                return Ok(Some((key, entry)));
             }
         }
         Ok(None)

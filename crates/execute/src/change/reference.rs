@@ -17,6 +17,7 @@ use super::patch::Unchecked;
 use super::write::differ;
 use crate::executor::{Deferred, Duty, Frame, Principal};
 use crate::large::draft::Concern;
+use crate::locks::rows::lock_of_row;
 use crate::query::TableReader;
 
 /// What follows a statement's changes, in their order: for each row its keys and its triggers.
@@ -532,6 +533,7 @@ impl Changer<'_, '_> {
                 continue;
             }
             if only_refuses {
+                self.executor.locking().note_obstacle(child, lock_of_row(child, row));
                 return Err(self.still_referenced(referrer, old)?.into());
             }
             children.push(row.iter().cloned(), self.executor.engine)?;

@@ -10,11 +10,12 @@ use conclave_plan::catalog::{Object, Oid, RoutineId, Table, Trigger};
 use conclave_plan::plan::{Expression, Modify};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_runtime::Bug;
-use conclave_transaction::Savepoint;
+use conclave_transaction::{LockMode, Savepoint};
 use conclave_value::{Type, Value};
 
 use super::Changer;
 use crate::executor::{Duty, Frame, RowStore};
+use crate::locks::rows::lock_of_row;
 
 /// What a change of rows adds to the depth of calls, in the units of a plan's nesting.
 const NESTING: usize = 32;
@@ -172,6 +173,17 @@ impl Changer<'_, '_> {
             table.generated.iter().for_each(|(column, _)| new[*column] = Value::Null);
         }
         for trigger in self.fired(table, event_of(old, new.as_deref()), true, true) {
+            // It stays locked even if the trigger calls the change off.
+            if let Some(old) = old {
+                let mode =
+                    if new.is_some() { LockMode::FOR_NO_KEY_UPDATE } else { LockMode::FOR_UPDATE };
+                self.executor.locking().note_change(
+                    table,
+                    lock_of_row(table, old),
+                    mode,
+                    self.returns_rows,
+                );
+            }
             let arguments = arguments(table, old, new.as_deref())?;
             if !self.is_wanted(trigger, &arguments).await? {
                 continue;

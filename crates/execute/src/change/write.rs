@@ -4,7 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Index, Path, Table};
-use conclave_plan::stop::{Flow, error, fail};
+use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_transaction::{Intent, KEY_LENGTH_MAX, Lock, LockMode, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlError, Value};
 
@@ -153,10 +153,13 @@ impl Changer<'_, '_> {
             self.executor.locking().note_change(table, lock, mode, self.returns_rows);
             if !stays {
                 self.executor.work.transaction.delete(table.tree_for(&key), &key)?;
+                if !table.key.is_empty() {
+                    self.note_removal(table, Lock::key(table.tree_for(&key), &key));
+                }
             }
             for index in &table.indexes {
                 if !stays || new.is_some_and(|new| moves(index, row, new)) {
-                    Box::pin(self.remove_entry(index, row, &key)).await?;
+                    Box::pin(self.remove_entry(table, index, row, &key)).await?;
                 }
             }
         }
@@ -169,9 +172,11 @@ impl Changer<'_, '_> {
                 if !table.key.is_empty()
                     && is_taken(transaction, table.tree_for(&key), &key, self.is_batch).await?
                 {
-                    return Err(table
-                        .duplicate_key(Path::Primary, &key, &self.executor.work.context)
-                        .into());
+                    return Err(self.duplicate(
+                        table,
+                        Path::Primary,
+                        Lock::key(table.tree_for(&key), &key),
+                    ));
                 }
                 if !table.key.is_empty() {
                     self.note_insert(table, Lock::key(table.tree_for(&key), &key));
@@ -197,7 +202,13 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    async fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Flow<()> {
+    async fn remove_entry(
+        &mut self,
+        table: &Table,
+        index: &Index,
+        row: &[Value],
+        row_key: &[u8],
+    ) -> Flow<()> {
         let interrupts = self.executor.interrupts();
         let (transaction, key) =
             (&mut self.executor.work.transaction, &mut self.executor.work.value);
@@ -208,7 +219,12 @@ impl Changer<'_, '_> {
         if !value.is_empty() {
             transaction.get(index.tree, key, Intent::Write).await?;
         }
-        Ok(transaction.delete(index.tree, key)?)
+        transaction.delete(index.tree, key)?;
+        if !value.is_empty() {
+            let lock = Lock::key(index.tree, key);
+            self.note_removal(table, lock);
+        }
+        Ok(())
     }
 
     async fn add_entry(
@@ -229,9 +245,8 @@ impl Changer<'_, '_> {
         };
         check_key_length(table, Path::Index(position), key)?;
         if !value.is_empty() && is_taken(transaction, index.tree, key, self.is_batch).await? {
-            return Err(table
-                .duplicate_key(Path::Index(position), key, &self.executor.work.context)
-                .into());
+            let lock = Lock::key(index.tree, key);
+            return Err(self.duplicate(table, Path::Index(position), lock));
         }
         transaction.put(index.tree, key, value)?;
         if !value.is_empty() {
@@ -242,7 +257,17 @@ impl Changer<'_, '_> {
     }
 
     fn note_insert(&mut self, table: &Table, key: Lock) {
-        self.executor.locking().note_change(table, key, LockMode::Exclusive, self.returns_rows);
+        self.executor.locking().note_change(table, key, LockMode::ADDS_KEY, self.returns_rows);
+    }
+
+    fn note_removal(&mut self, table: &Table, key: Lock) {
+        self.executor.locking().note_change(table, key, LockMode::REMOVES_KEY, self.returns_rows);
+    }
+
+    fn duplicate(&mut self, table: &Table, path: Path, lock: Lock) -> Stop {
+        let error = table.duplicate_key(path, &lock.key, &self.executor.work.context);
+        self.executor.locking().note_obstacle(table, lock);
+        error.into()
     }
 
     /// For a row of a bulk change that is returned to the client, which takes it for locked.

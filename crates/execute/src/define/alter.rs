@@ -430,6 +430,8 @@ impl Definer<'_, '_> {
 
     async fn rename_table(&mut self, old: &Arc<Table>, name: &str) -> Flow<()> {
         self.claim_name(name, false)?;
+        // Its lockers know it by its name, which another table may get.
+        self.executor.work.transaction.outwait_lockers_of(old.storage_id());
         let has_row_type = |it: &&Object| {
             matches!(it, Object::Routine(_)) && it.prerequisites().contains(&&*old.name)
         };

@@ -13,7 +13,7 @@ mod bulk;
 pub mod held;
 pub mod hold;
 pub mod oversight;
-mod rows;
+pub(crate) mod rows;
 mod tables;
 pub(crate) mod taking;
 pub mod waiting;

@@ -16,6 +16,12 @@ use crate::locks::taking::Locking;
 /// A draft's rows are compared with the latest so many at a time.
 const WAVE: usize = 256;
 
+pub(crate) fn lock_of_row(table: &Table, row: &[Value]) -> Lock {
+    let mut key = Vec::new();
+    table.encode_key(row, &mut key);
+    Lock::row(table.tree_for(&key), &key)
+}
+
 impl Locking<'_, '_> {
     #[inline]
     pub fn note_table_lock(&mut self, table: &Table, mode: LockMode) {
@@ -33,7 +39,7 @@ impl Locking<'_, '_> {
         }
         let is_shown = is_returned && self.executor.depth == 0;
         if self.executor.work.attempt.configuration.defers_updates
-            && lock.kind == LockKind::Row
+            && (lock.kind == LockKind::Row || mode == LockMode::REMOVES_KEY)
             && !is_shown
         {
             self.executor.work.transaction.notes_mut().defer(Note {
@@ -43,6 +49,22 @@ impl Locking<'_, '_> {
             });
         } else if is_shown || !self.is_beyond_row_locks() {
             self.note_lock(lock, mode);
+        }
+    }
+
+    /// For a key or a row that stands in a change's way. If another is removing it, the outcome of that counts.
+    pub fn note_obstacle(&mut self, table: &Table, lock: Lock) {
+        if self.executor.needs_locks(table) && !self.is_beyond_row_locks() {
+            let mode = if lock.kind == LockKind::Key {
+                LockMode::FINDS_KEY
+            } else {
+                LockMode::FOR_KEY_SHARE
+            };
+            self.executor.work.transaction.notes_mut().add(Note {
+                lock,
+                mode,
+                tenure: Tenure::Momentary,
+            });
         }
     }
 

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use conclave_locks::{Claim, Manner};
 use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Flow, fail};
 use conclave_transaction::{Lock, LockMode};
@@ -19,6 +20,15 @@ impl Locking<'_, '_> {
             Box::pin(self.lock_now(Lock::table(table.storage_id()), mode, true)).await?;
         }
         Ok(())
+    }
+
+    /// Whether another session has written or locked in the table, and is still open.
+    pub(crate) async fn has_other_lockers(&mut self, table: &Table) -> Flow<bool> {
+        let locker =
+            self.executor.engine.locks().for_transaction(self.executor.work.locks.session());
+        let pass = Claim::pass(Lock::table(table.storage_id()), LockMode::Exclusive);
+        let outcome = locker.take(&[pass], Manner { only_tries: true, ..Manner::default() }).await;
+        Ok(self.judge_outcome(outcome)?.is_none())
     }
 
     /// `LOCK`.

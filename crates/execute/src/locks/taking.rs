@@ -54,6 +54,7 @@ impl Locking<'_, '_> {
         }
         claims.extend(next);
         let taken = self.take(&claims, false).await?.expect("only a try is refused");
+        self.require_keys_kept()?;
         if self.executor.work.is_draft() {
             self.require_latest_rows().await?;
         }
@@ -104,7 +105,8 @@ impl Locking<'_, '_> {
         self.executor.engine.runtime().probe("sql: a commit queued for passes");
         let pending = self.executor.work.transaction.notes().pending();
         let passes = Vec::from_iter(pending.map(|it| Claim::pass(it.lock.clone(), it.mode)));
-        self.take(&passes, false).await.map(drop)
+        self.take(&passes, false).await?;
+        self.require_keys_kept()
     }
 
     /// Must precede each draw from a sequence or the clock, which has to lie within the tenure of the locks so far.
@@ -133,13 +135,15 @@ impl Locking<'_, '_> {
         self.make_locks_real().await
     }
 
-    /// A key that is inserted and deleted again serves as a mutex, so the next attempt takes it before it draws.
+    /// A key that is inserted and deleted again serves as a mutex, whether this transaction deletes it or one that it
+    /// has waited for. So the next attempt takes it before it draws.
     #[inline]
     fn require_keys_kept(&mut self) -> Flow<()> {
         let work = &mut *self.executor.work;
+        let has_waited = || work.locks.locker().is_some_and(|it| it.has_waited_for_key());
         if work.locks.gives_keys_back
             || !work.strategy.is_replayable
-            || !work.transaction.notes().has_drawn_under_deleted_key()
+            || !work.transaction.notes().has_drawn_under_shared_key(has_waited)
         {
             return Ok(());
         }

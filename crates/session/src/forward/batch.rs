@@ -36,6 +36,10 @@ async fn ask_for_verdict(
     identity: &Identity,
     commits: bool,
 ) -> Flow<Option<bool>> {
+    // Only what has a locker can be abandoned.
+    if commits && !identity.locks.is_empty() {
+        work.locks.make_locker(engine);
+    }
     let (router, pid, locker) = (engine.router(), work.locks.session().pid, work.locks.locker());
     let locks = |transaction: &Transaction| {
         let pending = transaction.notes().pending();
@@ -50,7 +54,9 @@ async fn ask_for_verdict(
     };
     loop {
         let propose = pin!(router.propose(&mut work.transaction, &proposed));
-        match keeping_locks(engine, (locker, identity), proposed.owner, propose).await {
+        match keeping_locks(engine, (locker.filter(|_| commits), identity), proposed.owner, propose)
+            .await
+        {
             Ok(Verdict::Queued) => {
                 engine.runtime().probe("sql: a batch is still queued on the hub");
                 go_on_queueing(identity, engine)?;

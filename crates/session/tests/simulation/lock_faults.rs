@@ -253,3 +253,26 @@ fn many_locks_outlive_their_master_but_not_their_origin() {
         assert_eq!(other.run(free).await, "1 9999 20000 20001");
     });
 }
+
+#[test]
+fn a_sessions_lock_is_kept_while_its_batch_is_in_doubt() {
+    simulate(0..3, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, ..) = crate::remote_sessions::hot_table(&world).await;
+        let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+        let (mut holder, mut next) =
+            (connect(&cluster, hub % 2 + 1).await, connect(&cluster, hub).await);
+        holder.run("SELECT pg_advisory_lock(1)").await;
+        let pages = cluster.next_life(hub).await.layers.database().forest().pages().clone();
+        let full_log = pages.hold_log();
+        let batch = holder.query("INSERT INTO t SELECT generate_series(10, 59), 0");
+        world.runtime().timeout(Duration::from_millis(100), batch).await.unwrap_err();
+        drop(holder);
+        let seen =
+            next.run("SELECT pg_advisory_lock(1); SELECT count(*) FROM t WHERE id = 10").await;
+        drop(full_log);
+        world.sleep(Duration::from_millis(500)).await;
+        assert_eq!(next.run("SELECT; SELECT count(*) FROM t WHERE id = 10").await, seen);
+    })
+    .assert_reached(&["sql: a hub abandoned a commit in doubt"]);
+}

@@ -262,3 +262,144 @@ fn a_silent_holder_loses_its_session_once_others_have_waited_thirty_seconds_in_s
         });
     }
 }
+
+#[test]
+fn a_key_or_a_child_that_is_being_removed_is_waited_for() {
+    with_two(async |world, a, b| {
+        a.run("CREATE UNIQUE INDEX ON t (n) WHERE n > 5; INSERT INTO child (t) VALUES (3)").await;
+        a.run("BEGIN; SELECT FROM t FOR UPDATE").await;
+        assert!(!waits(b, "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING").await);
+        a.run("ROLLBACK").await;
+        for (removal, text) in [
+            ("DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"),
+            ("DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (1, 1, 'a')"),
+            ("DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (4, 1, 'a')"),
+            ("UPDATE t SET code = id", "INSERT INTO t VALUES (5, 1, 'a') ON CONFLICT DO NOTHING"),
+            ("UPDATE t SET n = 0", "INSERT INTO t VALUES (6, 9) ON CONFLICT DO NOTHING"),
+            ("DELETE FROM child", "DELETE FROM t WHERE id = 3"),
+        ] {
+            a.run(&format!("BEGIN; {removal}")).await;
+            assert!(waits(b, text).await, "{text}");
+            let text = format!("{text} RETURNING 1");
+            assert_eq!(join(b.run(&text), later(world, 500, a, "COMMIT")).await.0, "1");
+        }
+    });
+}
+
+#[test]
+fn a_row_is_locked_before_its_trigger_is_called() {
+    with_two(async |_, a, b| {
+        a.run(
+            "CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+             CREATE TRIGGER skip BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION skip()",
+        )
+        .await;
+        a.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1; DELETE FROM t WHERE id = 2").await;
+        assert_eq!(b.run(FREE).await, "3");
+        assert!(!waits(b, "INSERT INTO child (t) VALUES (1)").await);
+        assert!(waits(b, "INSERT INTO child (t) VALUES (2)").await);
+    });
+}
+
+/// A lock is named by its table's tree.
+#[test]
+fn a_table_is_not_replaced_under_a_lock() {
+    for change in [
+        "ALTER TABLE t ALTER n TYPE text",
+        "INSERT INTO t SELECT generate_series(10, 4000)",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old; ALTER TABLE t ADD PRIMARY KEY (id)",
+    ] {
+        for lock in [
+            "SELECT FROM t WHERE id = 1 FOR UPDATE",
+            "INSERT INTO t VALUES (7) ON CONFLICT DO NOTHING",
+            "LOCK t IN SHARE UPDATE EXCLUSIVE MODE",
+        ] {
+            simulate(0..1, move |world| async move {
+                let cluster = crate::large_work::start(&world).await;
+                let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+                let mut c = connect(&cluster, 1).await;
+                a.run(TABLES).await;
+                a.run(&format!("BEGIN; {lock}")).await;
+                let rival = async {
+                    let text = format!("BEGIN; SET LOCAL lock_timeout = 1000; {lock}");
+                    let outcome = later(&world, 5000, &mut c, &text).await;
+                    assert_eq!(outcome, Err("55P03".into()), "{change}; {lock}");
+                    a.run("COMMIT").await;
+                };
+                join(b.run(change), rival).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_upload_to_a_small_table_waits_for_no_other_rows() {
+    with_two(async |_, a, b| {
+        a.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1").await;
+        b.run("INSERT INTO t SELECT generate_series(10, 4000)").await;
+        assert!(waits(b, "DELETE FROM t WHERE id = 1").await);
+        a.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn one_who_has_waited_for_a_key_draws_after_its_holder() {
+    with_two(async |world, a, b| {
+        const DRAW: &str = "SELECT nextval('child_id_seq')";
+        a.run("BEGIN; INSERT INTO t VALUES (7)").await;
+        let (first, second) = (
+            format!("{DRAW}; DELETE FROM t WHERE id = 7; COMMIT"),
+            format!("INSERT INTO t VALUES (7); {DRAW}"),
+        );
+        let (second, first) = join(b.query(&second), later(world, 500, a, &first)).await;
+        assert!(first.unwrap() < second.unwrap());
+    });
+}
+
+#[test]
+#[should_panic(expected = "out of order")]
+fn known_issue_draws_are_ordered_by_a_key_that_a_later_transaction_deletes() {
+    with_two(async |world, a, b| {
+        let enter = "INSERT INTO t VALUES (7); SELECT nextval('child_id_seq')";
+        a.run("SELECT pg_advisory_lock(1)").await;
+        let slow = format!("{enter}; SELECT pg_advisory_xact_lock(1)");
+        let quick = async {
+            let drawn = later(world, 300, a, enter).await;
+            a.run("DELETE FROM t WHERE id = 7").await;
+            a.run("SELECT pg_advisory_unlock(1)").await;
+            drawn
+        };
+        let (second, first) = join(b.query(&slow), quick).await;
+        let (first, second) = (first.unwrap(), second.unwrap());
+        assert!(first < second, "out of order");
+    });
+}
+
+/// Its locks are then the hub's to keep, since they go to the origin only with an answer.
+#[test]
+fn one_who_waits_on_the_hub_with_a_row_loses_its_session_too() {
+    for begin in ["BEGIN;", ""] {
+        simulate(0..2, move |world| async move {
+            world.configure(|settings| settings.buggify = false);
+            let (cluster, mut idler, _) = crate::remote_sessions::hot_table(&world).await;
+            let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+            let mut blocker = connect(&cluster, hub % 2 + 1).await;
+            idler.run("BEGIN; UPDATE t SET n = 0 WHERE id = 2").await;
+            let text =
+                format!("{begin} UPDATE t SET n = 0 WHERE id = 1; SELECT pg_advisory_xact_lock(7)");
+            idler.run("SELECT pg_advisory_xact_lock(7)").await;
+            let pay = async |_| {
+                let mut client = connect(&cluster, hub).await;
+                later(&world, 3000, &mut client, "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1")
+                    .await
+                    .unwrap();
+                client.run("COMMIT").await;
+            };
+            let block = async move { blocker.refusal(&text).await };
+            let all = join(block, join_all((0..16).map(pay)));
+            let ended = world.runtime().timeout(Duration::from_secs(10), all).await;
+            assert_eq!(ended.expect("the payments still wait").0, "25P03");
+        })
+        .assert_reached(&["sql: a transaction is still queued on the hub"]);
+    }
+}

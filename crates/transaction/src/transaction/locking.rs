@@ -2,7 +2,7 @@
 
 use super::Transaction;
 use crate::commit::Proposal;
-use crate::{Claimant, Error, Notes, ReadMark, TreeId};
+use crate::{Claimant, Error, Lock, LockMode, Note, Notes, ReadMark, Tenure, TreeId};
 
 /// While a contended row is held, its holder's next statement should not wait behind those of others.
 const ALERT_THREADS: usize = 3;
@@ -37,6 +37,12 @@ impl Transaction {
             self.attempt.unconfirmed = true;
         }
         self.notes_mut().claimant = claimant;
+    }
+
+    /// Has the commit wait for all who have written or locked in the table with this tree.
+    pub fn outwait_lockers_of(&mut self, tree: TreeId) {
+        let (lock, mode) = (Lock::table(tree), LockMode::Exclusive);
+        self.notes_mut().defer(Note { lock, mode, tenure: Tenure::Momentary });
     }
 
     /// Must precede taking a real lock. Its answers then set the pace for others, so they wait for no more than they must.

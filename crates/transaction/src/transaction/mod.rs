@@ -478,8 +478,7 @@ impl Transaction {
     pub fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
         self.attempt.proposal.dropped_a_tree = true;
         // Locks are named after their trees, so those of others must not be left behind.
-        let (lock, mode) = (crate::Lock::table(tree), crate::LockMode::Exclusive);
-        self.notes_mut().defer(crate::Note { lock, mode, tenure: crate::Tenure::Momentary });
+        self.outwait_lockers_of(tree);
         self.write(TreeId::ROOT, &fresh::reference_key(tree), None)
     }
 
