@@ -13,3 +13,6 @@ An independent review found these by reading, and by running the same interleavi
 | A row whose `BEFORE` trigger called the change off was not locked, and the trigger's draws lay outside the lock. | The lock was noted with the write. | It is noted before the trigger. |
 | One who had waited for a key committed a value that it had drawn before the holder's. | Keys order no draws. | After such a wait it runs again. A narrower case is a known issue: ending it would take a master for every table that payments insert into. |
 | An upload into a small table waited for every open writer, and all new lockers waited behind it. | It gave the table a new tree. | It is a patch if the table has other lockers, or if its role may only insert. |
+
+In `READ COMMITTED`, a cursor of a transaction that had written showed one half of a transfer: each `FETCH` forgot what the last had read.
+That was seen with real processes. Reads are now kept while a cursor is unfinished (`read_committed::a_cursor_shows_no_half_of_a_transfer`).

@@ -50,7 +50,10 @@ impl Work {
             (self.strategy.wants_snapshot, self.strategy.expects_writes) = (false, false);
             self.forget_catalog(engine);
             self.read_catalog(engine).await?;
-        } else if self.transaction.is_on_snapshot() {
+        } else if self.transaction.is_on_snapshot()
+            || self.attempt.portals.iter().any(|it| it.stored.is_none())
+        {
+            // All the rows of a cursor are of one instant, so those that it has given must stand until it has read the rest.
             return Ok(None);
         } else {
             self.transaction.forget_reads_of_other_rows();

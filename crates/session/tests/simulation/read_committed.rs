@@ -115,3 +115,22 @@ fn clients_that_read_and_then_add_lose_nothing_and_never_fail() {
         crate::assert_sound(&cluster, 1).await;
     });
 }
+
+#[test]
+fn a_cursor_shows_no_half_of_a_transfer() {
+    for before in ["", "INSERT INTO copy VALUES (0)"] {
+        simulate(0..2, move |world| async move {
+            let (cluster, _, mut other) = pair(&world).await;
+            other.run(&format!("{TABLES}; {GRANT}")).await;
+            other.run("INSERT INTO t SELECT generate_series(3, 1500), 0").await;
+            let mut client = log_in(&cluster, 1).await;
+            let declare = "DECLARE c CURSOR FOR SELECT n FROM t ORDER BY id";
+            assert_eq!(client.run(&format!("BEGIN; {before}; {declare}; FETCH c")).await, "0");
+            other.run("UPDATE t SET n = sign(id - 2) WHERE id IN (1, 1500)").await;
+            match client.query("MOVE 1498 IN c; FETCH c").await {
+                Ok(last) => assert_eq!(last, ["0"]),
+                Err(state) => assert_eq!(state, "40001"),
+            }
+        });
+    }
+}

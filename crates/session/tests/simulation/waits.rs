@@ -163,7 +163,7 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
     simulate(0..1, |world| async move {
         let (_cluster, mut a, mut b) = pair(&world).await;
         a.run(TABLES).await;
-        a.run(&format!("BEGIN; {UNDONE_INSERT}; SAVEPOINT s")).await;
+        a.run(&format!("BEGIN; {UNDONE_INSERT}; INSERT INTO rows VALUES (2); SAVEPOINT s")).await;
         b.run("BEGIN; LOCK t").await;
         let canceller = a.session.canceller().clone();
         let cancel = async {
@@ -173,7 +173,7 @@ fn a_savepoint_survives_a_cancel_that_meets_a_replay() {
         };
         assert_eq!(join(a.refusal("INSERT INTO u VALUES (1)"), cancel).await.0, "57014");
         a.run("ROLLBACK TO s; COMMIT").await;
-        assert_eq!(a.run("SELECT (SELECT count(*) FROM t), count(*) FROM u").await, "0|0");
+        assert_eq!(a.run("SELECT (SELECT count(*) FROM rows), count(*) FROM u").await, "2|0");
     });
 }
 
