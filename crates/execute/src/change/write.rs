@@ -88,8 +88,13 @@ fn moves(index: &Index, old: &[Value], new: &[Value]) -> bool {
     }
 }
 
-fn may_be_referred_to(index: &Index) -> bool {
-    index.is_unique && index.is_plain()
+/// If there is a `new` row, it has the same primary key.
+fn mode_of_change(table: &Table, old: &[Value], new: Option<&[Value]>) -> LockMode {
+    let mut referable = table.indexes.iter().filter(|it| it.is_unique && it.is_plain());
+    match new.is_some_and(|new| !referable.any(|it| moves(it, old, new))) {
+        true => LockMode::FOR_NO_KEY_UPDATE,
+        false => LockMode::FOR_UPDATE,
+    }
 }
 
 /// [`Index::encode`], whose expressions may take long.
@@ -143,12 +148,7 @@ impl Changer<'_, '_> {
         let mut key = take(&mut self.executor.work.key);
         if let Some(row) = old {
             table.encode_key(row, &mut key);
-            let keeps_keys =
-                |new| !table.indexes.iter().any(|it| may_be_referred_to(it) && moves(it, row, new));
-            let mode = match stays && new.is_some_and(keeps_keys) {
-                true => LockMode::FOR_NO_KEY_UPDATE,
-                false => LockMode::FOR_UPDATE,
-            };
+            let mode = mode_of_change(table, row, new.filter(|_| stays));
             let lock = Lock::row(table.tree_for(&key), &key);
             self.executor.locking().note_change(table, lock, mode, self.returns_rows);
             if !stays {

@@ -113,6 +113,11 @@ impl Trial {
             let evidence = format!("{} took {waited:.2?}, and the holder got {held:?}", self.what);
             crowd.object(Claim::Exclusive, evidence);
         }
+        // It may find its connection closed before it reads the reason.
+        ensure!(
+            held.as_ref().err().and_then(|it| it.code()).is_none_or(|it| it == "25P03"),
+            "{held:?}"
+        );
         Ok(i64::from(held.is_ok()) + i64::from(statements.contains(&COUNT)))
     }
 }
