@@ -302,6 +302,22 @@ fn logs_that_were_carried_are_recovered_without_any_one_disk() {
     );
 }
 
+#[test]
+fn a_log_whose_copies_end_differently_is_left_to_the_old_release() {
+    simulate(0..4, async |world| {
+        let (rig, old) = Rig::start_from(&world, &KILLED).await;
+        let ring = old.catalog.named("db/redo-1").unwrap();
+        let copy = |block| places(&old, &ring.extents, block)[world.seed() as usize % 2];
+        let logged = (0..ring.size / BLOCK).map(copy).filter(|&it| rig.peek(it)[4] == b'L');
+        let last = logged.max_by_key(|&it| number_at(&rig.peek(it), 16)).unwrap();
+        match world.seed() / 2 % 2 {
+            0 => rig.forge(last, |block| block[4] = b'F'),
+            _ => rig.cluster.drive(last.0).corrupt(last.1),
+        }
+        assert!(matches!(rig.upgrade().await, Some(Err(Error::NotClean(_)))));
+    });
+}
+
 /// One disk has dropped every write of marks and checksums, and its other small files have rotted.
 async fn upgrade_beside_a_bad_disk(world: World) {
     let (rig, old) = Rig::start(&world).await;
