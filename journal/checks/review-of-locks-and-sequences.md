@@ -15,12 +15,12 @@ is in no snapshot. A new tree waits for the old one's lockers, though not for `A
 | About 60 interleavings of three sessions beside PostgreSQL 15: on one instance, on three, and beside a hot table | [nine bugs](../bugs/locks-that-were-not-taken-or-not-blamed.md), with those found by reading |
 | 18 cases of applications | 17 give PostgreSQL's output, on each of three instances. `REPEATABLE READ` was not built yet |
 | 31 reproductions of earlier bugs: locks, sequences, reruns, roles | none shows |
-| 150 random sessions, 100 random interleavings, 40 seeds of migrations | none differs. 10 of 144 migrations did not commit, which was not traced |
+| 150 random sessions, 100 random interleavings, 40 seeds of migrations | none differs. 11 of 166 migrations got 40001 beside another client; 20d960c lost 14 of 199 |
 | 14 clients in `READ COMMITTED`, through three pauses, two kills and a drain of one instance | 7,863 tenures, none overlapping; 15,560 entries and 2,657 draws in order; no orphan; no lock left |
 | 16 sequences stored by 20d960c: unused, set, restarted, cycling, exhausted, cached | each goes on where it should |
 | A role asks for `READ COMMITTED` in five ways, for a larger budget, and for locks without rights | it gets none |
 
-The reproductions and random checks ran before the fixes.
+The reproductions ran before the fixes; the random checks both before and after those of locks.
 
 ## Differences that stay
 
