@@ -37,3 +37,18 @@ Every test name that has gone from these crates was compared with the authors' l
 | `liar` | It counts every restart as a fault, and so excuses most stops. It still fails on silence, and `budget` is strict about stops. |
 
 So three votes stop in some histories that the last release came through: one disk rots or drops a filler, and another is away.
+
+## A second reading of the three weaker tests
+
+Their diffs were read against the budget. None excuses a wrong answer, but none was as strict as before: each gave up service that the last release promised.
+
+| test | verdict |
+|---|---|
+| `damage_to_the_checksums_loses_nothing` | Not accepted. Rot beside a rollback on three votes can be survived, since the liar is known. [The system is mended](../bugs/zeros-pass-for-checksums.md), and the test runs on three votes again. |
+| `no_page_is_lost_on_sectors_that_heal`, `nor_is_any_with_two_failure_groups` | Accepted on five votes, where it runs unaided. **Weaker than need be on three:** the operator trusts damaged marks in every seed, without a check that any was in doubt. So it would miss a needless stop. It should try unaided first. Every page is still verified. |
+| The instance's `rot`, `rot_before_outages`, `lose_writes_without_mirror` | Accepted as the budget's price, but **not replaced by tests as strict.** See below. |
+
+- They were narrowed after 2 of 70 seeds needed the operator. The histories were removed, where they could have been kept and judged as "may stop, never silent". Beyond the budget these scenes no longer test that through SQL. The `budget` simulations of storage, pages and redo do, each for its layer.
+- `disks_within_the_budget` charges for a restart, which the budget makes free. With under five groups no disk of another group restarts, so these scenes no longer have one rotten log beside a power cut of everything. That is a single fault, and must need no operator.
+- `rot_in_what_vouches_loses_nothing_whichever_other_disks_leave` is true to its name only in five groups. In fewer, either what vouches is spared, or no other group leaves.
+- `is_of_a_log` guesses from a block's bytes, so it may spare other blocks too.

@@ -97,7 +97,7 @@ impl Import {
         self.list(name.to_owned(), options, size, extents)
     }
 
-    /// The checksums of a plain file that is kept. The caller zeroes their extents, and writes those that are not zero.
+    /// The checksums of a plain file that is kept. The caller writes every block of their extents.
     pub fn sums_of(&mut self, name: &str) -> Result<Arc<FileMap>, Error> {
         self.list_kept()?;
         let sums = self.catalog.named(name).and_then(|file| self.catalog.sums_of(file.id));
@@ -110,11 +110,6 @@ impl Import {
         let register = Register::of(map, self.root.salt).expect("only a register has editions");
         register.encode(number, edition, &mut block);
         self.write_block(map, number, &block.into())
-    }
-
-    /// The same for zeros, which are a sound block of checksums.
-    pub fn write_zeros(&self, map: &FileMap, number: u64) -> Vec<DiskWrite> {
-        self.write_block(map, number, &Bytes::from_static(&[0; BLOCK_SIZE]))
     }
 
     /// What [`crate::File::identity`] will be.
@@ -194,8 +189,13 @@ impl Import {
             self.allocate(if options.kind == Kind::Plain { sums::size_for(size) } else { 0 })?;
         let zeroing =
             Zeroing { began_in: self.epoch, stamp: Stamp { epoch: self.epoch, count: 0 } };
+        let blocks = 0..sums.len() * self.root.extent_size / BLOCK_SIZE as u64;
+        let file = self.catalog.next_file();
         let (request, extents) = (RequestId::NOBODYS, NewExtents { data, sums, zeroing });
         self.catalog.apply(&Record::Create { request, name: name.clone(), options, size, extents });
+        if !blocks.is_empty() {
+            self.catalog.apply(&Record::Label { file: file.next(), blocks });
+        }
         Ok(self.catalog.named(&name).expect("it was just made").clone())
     }
 }

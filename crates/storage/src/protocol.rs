@@ -1,5 +1,6 @@
 //! What members ask each other. Every answer is a `Result<T, Error>`, with `T` as noted.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub(crate) enum ControlRequest {
     Leave(Estate),
     /// `()`, once the catalog says that a disk has missed these blocks.
     Miss(Absence, Blocks),
+    /// [`FileState`], once these blocks of a file of checksums have labels.
+    Label(FileId, Range<u64>),
     /// `u64`: about how many bytes are left to move.
     Reshape(Reshape),
 }

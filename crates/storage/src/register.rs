@@ -131,14 +131,18 @@ impl<'a> Register<'a> {
         let sector = &block[index * SECTOR_BYTES..][..SECTOR_BYTES];
         let (label, part) = sector.split_last_chunk().expect("a whole sector");
         let floor = sums::first_version(self.map.tenure.last_cut(number));
+        if sums::is_hidden(self.map)
+            && self.map.tenure.first_unlabelled(&(number..number + 1)).is_some()
+        {
+            return Some((floor, &BLANK));
+        }
         if label[4..8] == self.tag.to_le_bytes()
             && label[..4] == self.checksum((number, index), sector)
         {
             let version = u64::from_le_bytes(*label.last_chunk().expect("a whole label"));
             return Some(if version > floor { (version, part) } else { (floor, &BLANK) });
         }
-        let is_unwritten = sums::is_hidden(self.map) && label == [0; LABEL_BYTES] && *part == BLANK;
-        is_unwritten.then_some((floor, &BLANK))
+        None
     }
 
     /// Judges block `number`, which is at `position` among those that were read.
@@ -180,12 +184,14 @@ impl<'a> Register<'a> {
     }
 
     /// What a disk that is catching up should hold in place of `found`. Unless `is_suspect`, it has missed
-    /// no write of the block. Its copy will count as a second opinion, so it is never made from a single one.
+    /// no write of the block. Its copy will count as a second opinion, so it is never made from a single one,
+    /// unless another group is known to be the `liar`.
     pub fn remedy(
         &self,
         (number, found): (u64, &[u8]),
         (answers, position): (&Answers, usize),
         is_suspect: bool,
+        liar: Option<u16>,
     ) -> Vec<u8> {
         let mut wanted = Vec::with_capacity(BLOCK_SIZE);
         for (index, sector) in found.chunks(SECTOR_BYTES).enumerate() {
@@ -195,13 +201,12 @@ impl<'a> Register<'a> {
             });
             let (offered, held) =
                 (SmallVec::<[_; 5]>::from_iter(offered), self.part_of(place, found));
-            let is_certain = span_of(offered.iter().map(|it| it.0)) >= answers.groups_needed;
+            let is_certain =
+                span_of(offered.iter().map(|it| it.0).chain(liar)) >= answers.groups_needed;
             match offered.iter().map(|it| it.1).max_by_key(|it| it.0).filter(|_| is_certain) {
-                Some(best) if held.is_none_or(|held| held.0 < best.0) => match best {
-                    // That keeps a sparse device sparse.
-                    (0, _) if sums::is_hidden(self.map) => wanted.extend([0; SECTOR_BYTES]),
-                    _ => self.encode_part(place, best, &mut wanted),
-                },
+                Some(best) if held.is_none_or(|held| held.0 < best.0) => {
+                    self.encode_part(place, best, &mut wanted);
+                }
                 None if is_suspect && held.is_some() => {
                     wanted.extend(sector[..4].iter().map(|byte| !byte));
                     wanted.extend_from_slice(&sector[4..]);

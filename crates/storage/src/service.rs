@@ -105,6 +105,7 @@ async fn answer_as_control(
         ControlRequest::Change { request, name, change } => {
             reply(control.change(request, &name, change).await)
         }
+        ControlRequest::Label(file, blocks) => reply(control.label(file, blocks).await),
         ControlRequest::FindName(name) => reply(control.find_name(&name)),
         ControlRequest::FindId(file) => reply(Ok(control.find_id(file))),
         ControlRequest::Reshape(request) => reply(control.reshape(request).await),

@@ -1,5 +1,7 @@
 //! Finding new extents for a file, and clearing them.
 
+use std::ops::Range;
+
 use conclave_cluster::View;
 use conclave_disk::Priority;
 use conclave_runtime::Bug;
@@ -7,18 +9,21 @@ use conclave_types::{BLOCK_SIZE, DiskId, codec};
 
 use super::Control;
 use crate::headroom::leave_headroom;
-use crate::metadata::catalog::{Catalog, NewExtents};
+use crate::metadata::catalog::{Catalog, NewExtents, Record};
 use crate::metadata::layout::Geometry;
-use crate::metadata::map::{ExtentMap, Run};
+use crate::metadata::map::{ExtentMap, FileId, Run};
 use crate::metadata::space::Space;
 use crate::metadata::sums;
 use crate::mirror::{Payload, Put, Span};
+use crate::protocol::FileState;
 use crate::register::Register;
 use crate::{Edition, Error, FileMap, Kind, Mirrors, Placement, Purpose, Room};
 
 /// For so many extents that are free on all disks together, each vote disk keeps one. That is enough for the
 /// marks or checksums of whatever fills them, so a vote disk that fills up early does not strand the others' space.
 const FREE_EXTENTS_PER_SPARED: u64 = 512;
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
 
 impl Control {
     /// Finds and clears the extents that `file` needs to reach `size`. They stay free until a record says
@@ -42,7 +47,11 @@ impl Control {
         let runs = [extents.data.runs_from(0), extents.sums.runs_from(0)].concat();
         let has_grown = !runs.is_empty();
         match Register::of(file, node.root.salt) {
-            Some(register) => self.blank(register, file.extents.len(), &extents.data).await?,
+            Some(register) => {
+                let (first, per_extent) = (file.extents.len(), node.root.extent_size / BLOCK);
+                let blocks = first * per_extent..(first + extents.data.len()) * per_extent;
+                self.blank(register, blocks, |index| extents.data.mirrors(index - first)).await?;
+            }
             None => self.zero(runs).await?,
         }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
@@ -132,22 +141,44 @@ impl Control {
         Ok(())
     }
 
-    /// Fills the `extents` that follow the first `old_count` of a register with sound blocks, so that zeros
-    /// there are damage like any other.
+    /// Gives labels to those of some `blocks` of a file of checksums that have none, and to the rest of their
+    /// extents. Nobody writes a block before the record, so a crash leaves nothing to undo.
+    pub async fn label(&self, file: FileId, blocks: Range<u64>) -> Result<FileState, Error> {
+        let (_changing, node) = (self.changing.lock().await, &self.node);
+        let per_extent = node.root.extent_size / BLOCK;
+        while let Some(map) = self.find_id(file).map {
+            let end = blocks.end.div_ceil(per_extent).min(map.extents.len());
+            let wanted = blocks.start / per_extent * per_extent..end * per_extent;
+            let Some(gap) = map.tenure.first_unlabelled(&wanted) else { break };
+            // What joins the last labelled stretch makes the catalog no longer.
+            let has_room = self.make_room(size_of::<Range<u64>>() as u64).await.is_ok();
+            let start = if has_room { gap.start.max(wanted.start) } else { gap.start };
+            let blocks = start..gap.end.min(wanted.end);
+            let register = Register::of(&map, node.root.salt).expect("checksums are a register");
+            self.blank(register, blocks.clone(), |index| map.extents.mirrors(index)).await?;
+            // A disk rolled back to before the labels must not pass for one that has them.
+            node.stamps.raise().await?;
+            self.commit(Record::Label { file, blocks }).await?;
+        }
+        Ok(self.find_id(file))
+    }
+
+    /// Fills some `blocks` of a register with sound ones, so that zeros there are damage like any other.
+    /// `mirrors` finds the copies of one of its extents.
     async fn blank(
         &self,
         register: Register<'_>,
-        old_count: u64,
-        extents: &ExtentMap,
+        blocks: Range<u64>,
+        mirrors: impl Fn(u64) -> Mirrors,
     ) -> Result<(), Error> {
         let (disks, extent_size, blank) =
             (&self.node.disks, self.node.root.extent_size, Edition::default());
-        for (index, bytes) in Span::cut(0..extents.len() * extent_size, extent_size) {
-            let (start, mut data) = ((old_count + index) * extent_size, Vec::new());
+        for (index, bytes) in Span::cut(blocks.start * BLOCK..blocks.end * BLOCK, extent_size) {
+            let (start, mut data) = (index * extent_size, Vec::new());
             for offset in bytes.clone().step_by(BLOCK_SIZE) {
                 register.encode((start + offset) / BLOCK_SIZE as u64, &blank, &mut data);
             }
-            let span = Span { mirrors: extents.mirrors(index), shadows: Mirrors::new(), bytes };
+            let span = Span { mirrors: mirrors(index), shadows: Mirrors::new(), bytes };
             let puts = Vec::from_iter(disks.puts(&span, Payload::Data(data.into())));
             disks.write(&puts, Priority::Read).await?;
         }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Change, DiskState, ProposeError, View};
+use conclave_cluster::{Change, DiskState, ProposeError, Stamp, View};
 use conclave_disk::Priority;
 use conclave_runtime::Task;
 use conclave_types::{DiskId, Epoch};
@@ -20,6 +20,7 @@ use super::Control;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::absences::Absence;
 use crate::metadata::map::{Location, Mirrors};
+use crate::metadata::sums;
 use crate::mirror::{Blocks, Changes, ChunkMask, Chunks, Span, Verifier};
 use crate::protocol::MemberRequest;
 use crate::{Error, File, FileMap, Placement, ResyncProgress};
@@ -379,6 +380,12 @@ impl Resync<'_> {
         let disk = &self.view()?.disks[&self.disk];
         let is_foreign = access.map.tenure.may_be_foreign(suspect.index, (self.disk, disk));
         let foreign_from = if is_foreign { 0 } else { u64::MAX };
+        // A blank disk proves nothing. Marks vouch for tables, and always take two groups.
+        let has_lied = disk
+            .behind
+            .is_some_and(|it| it.rolled_back && it.lowest_stamp > Some(Stamp::default()));
+        let seat = self.view()?.seats().into_iter().find(|seat| seat.disk == self.disk);
+        let liar = seat.filter(|_| has_lied && sums::is_hidden(&access.map)).map(|it| it.group);
         let absence = Absence::of(self.disk, &*self.view()?).filter(|_| suspect.is_listed);
         let missed =
             absence.map(|it| self.control.catalog.read(|all| all.contents().absences.missed(it)));
@@ -389,7 +396,7 @@ impl Resync<'_> {
         };
         let copy = async |bytes: Range<u64>| {
             let verifier = suspect.file.verifier(access, (suspect.index, &bytes), priority).await?;
-            let verifier = Verifier { foreign_from, missed: missed.as_ref(), ..verifier };
+            let verifier = Verifier { foreign_from, liar, missed: missed.as_ref(), ..verifier };
             let span = Span { mirrors: mirrors.clone(), shadows: Mirrors::new(), bytes };
             disks.copy_to(self.disk, (&span, &verifier), &suspect.blocks, announce, priority).await
         };

@@ -341,6 +341,7 @@ impl File {
             first: start / BLOCK,
             foreign_from: u64::MAX,
             missed: None,
+            liar: None,
             register: Register::of(&access.map, self.node.root.salt),
         })
     }

@@ -89,6 +89,10 @@ impl File {
         Ok(File { node: self.node.clone(), cached })
     }
 
+    fn knows_of_labels(&self, groups: &Range<u64>) -> bool {
+        self.cached.map().is_some_and(|map| map.tenure.first_unlabelled(groups).is_none())
+    }
+
     /// The checksums of some `bytes`, as far as the file reaches. They shrink only once `access` ends.
     pub(super) async fn read_sums(
         &self,
@@ -101,7 +105,12 @@ impl File {
         if groups.is_empty() {
             return Ok(Sums(Vec::new()));
         }
-        let heard = self.sums_file().await?.read_editions(groups.clone(), priority).await?;
+        let file = self.sums_file().await?;
+        // Another member may have had them labelled, and written them.
+        if !file.knows_of_labels(&groups) {
+            file.refresh().await?;
+        }
+        let heard = file.read_editions(groups.clone(), priority).await?;
         Ok(Sums(groups.zip(&heard).map(|(number, heard)| Group::parse(number, heard)).collect()))
     }
 
@@ -340,7 +349,13 @@ impl Turn<'_> {
     async fn write_sums(&self, sums: &mut Sums) -> Result<(), Error> {
         let editions = Vec::from_iter(sums.0.iter_mut().map(|it| it.next_edition(self.began_at)));
         let blocks = Vec::from_iter(sums.0.iter().map(|group| group.number).zip(&editions));
-        self.file.sums_file().await?.write_editions(&blocks, self.priority).await
+        let (file, first) = (self.file.sums_file().await?, blocks.first().map_or(0, |it| it.0));
+        let groups = first..first + blocks.len() as u64;
+        if !file.knows_of_labels(&groups) {
+            let state = file.node.ask_control(ControlRequest::Label(file.id(), groups)).await?;
+            file.node.maps.update(&state);
+        }
+        file.write_editions(&blocks, self.priority).await
     }
 
     /// Writes one copy after another. The copy that is read comes last, so whatever a reader has seen

@@ -119,6 +119,11 @@ pub(crate) enum Record {
         file: FileId,
         extents: ExtentMap,
     },
+    /// These blocks of a file of checksums have been given labels, and may now be written.
+    Label {
+        file: FileId,
+        blocks: Range<u64>,
+    },
 }
 
 /// What a checkpoint holds.
@@ -301,6 +306,7 @@ impl Catalog {
                 self.take(*file, &extents.runs_beyond(&old));
                 self.vacate(*file, old.runs_beyond(extents));
             }
+            Record::Label { file, blocks } => self.remap(*file).tenure.note_labels(blocks.clone()),
             Record::BeginMove { file, planned } => {
                 assert!(
                     self.moving_file().is_none() && self.contents.vacated.is_none(),

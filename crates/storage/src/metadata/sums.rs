@@ -4,8 +4,9 @@
 //! adds the new one, then writes the data, and then drops the old one. So a block matches at whichever
 //! step its writer dies, and a copy that has lost a finished write does not.
 //!
-//! The sum of zeros is zero, and in this register a sector of zeros is sound, so new space needs no writing.
-//! A disk that turns such a sector to zeros has therefore gone back, and counts as one that lies.
+//! The sum of zeros is zero, and new space needs no writing: a block of this register is blank, whatever the
+//! disks hold, until the catalog says that it has labels. That precedes its first write. From then on zeros
+//! there are damage like any other.
 
 use std::ops::Range;
 

@@ -7,6 +7,7 @@
 //! A disk that was back when a growth began has zeros in all that the file gained, also within its last extent.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use conclave_cluster::{Behind, Disk, Stamp};
 use conclave_types::{DiskId, Epoch};
@@ -28,6 +29,8 @@ pub(crate) struct Tenure {
     /// The first block that each truncation of a register cut off, in order. What is older than that counts as
     /// blank there, so no disk can bring it back.
     cuts: Vec<(u64, Sequence)>,
+    /// The blocks of a file of checksums that have been given labels, in order and apart.
+    labelled: Vec<Range<u64>>,
 }
 
 /// When some new extents were zeroed.
@@ -64,6 +67,24 @@ impl Tenure {
     pub fn note_cut(&mut self, first: u64, record: Sequence) {
         self.cuts.retain(|(earlier, _)| *earlier < first);
         self.cuts.push((first, record));
+        self.labelled.retain(|blocks| blocks.start < first);
+        self.labelled.iter_mut().for_each(|blocks| blocks.end = blocks.end.min(first));
+    }
+
+    pub fn note_labels(&mut self, blocks: Range<u64>) {
+        let first = self.labelled.partition_point(|it| it.end < blocks.start);
+        let end = self.labelled.partition_point(|it| it.start <= blocks.end);
+        let touched = self.labelled.drain(first..end);
+        let joined = touched.fold(blocks, |all, it| all.start.min(it.start)..all.end.max(it.end));
+        self.labelled.insert(first, joined);
+    }
+
+    /// The first stretch without labels that `blocks` touch, whole.
+    pub fn first_unlabelled(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
+        let next = self.labelled.partition_point(|it| it.start <= blocks.start);
+        let start = self.labelled[..next].last().map_or(0, |it| it.end);
+        let end = self.labelled.get(next).map_or(u64::MAX, |it| it.start);
+        (start.max(blocks.start) < blocks.end).then_some(start..end)
     }
 
     /// The last record that cut off a register's block `number`, or zero.
@@ -93,4 +114,20 @@ fn behind(disk: &Disk) -> Behind {
 
 fn has_shown_less(behind: Behind, stamp: Stamp) -> bool {
     behind.lowest_stamp.is_some_and(|shown| shown < stamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labelled_blocks_join_and_are_cut() {
+        let mut tenure = Tenure::default();
+        [8..12, 0..2, 20..24, 4..8].into_iter().for_each(|blocks| tenure.note_labels(blocks));
+        assert_eq!(tenure.labelled, [0..2, 4..12, 20..24]);
+        let gaps = [4..12, 1..5, 13..14, 13..13].map(|blocks| tenure.first_unlabelled(&blocks));
+        assert_eq!(gaps, [None, Some(2..4), Some(12..20), None]);
+        tenure.note_cut(9, Sequence(1));
+        assert_eq!(tenure.first_unlabelled(&(4..10)), Some(9..u64::MAX));
+    }
 }

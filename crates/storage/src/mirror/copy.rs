@@ -35,6 +35,8 @@ pub(crate) struct Verifier<'a> {
     pub foreign_from: u64,
     /// If it is known, all that the disk has missed of this file; see `metadata::absences`.
     pub missed: Option<&'a Blocks>,
+    /// The failure group of the disk that is being resynced, if it is taken for the one that lies.
+    pub liar: Option<u16>,
     pub register: Option<Register<'a>>,
 }
 
@@ -206,7 +208,9 @@ impl Disks {
                 Sources::Mirrors(copies) => verifier.remedy(index, (found, copies), is_suspect),
                 Sources::Seats(register, answers) => {
                     let number = verifier.first + index as u64;
-                    register.remedy((number, found), (answers, index), is_suspect).into()
+                    register
+                        .remedy((number, found), (answers, index), is_suspect, verifier.liar)
+                        .into()
                 }
             }
         };

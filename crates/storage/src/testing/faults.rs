@@ -35,8 +35,6 @@ struct Target {
     server: Process,
     drive: Drive,
     images: Vec<Snapshot>,
-    /// Where checksums of plain files have been seen.
-    sums: Mutex<BTreeSet<u64>>,
 }
 
 struct Account {
@@ -92,14 +90,7 @@ impl DiskFaults {
         });
         let target = |&id: &DiskId| {
             let (server, drive) = machine(id.0);
-            Target {
-                id,
-                group: group_of(view, id),
-                server,
-                sums: Mutex::default(),
-                images: vec![drive.snapshot()],
-                drive,
-            }
+            Target { id, group: group_of(view, id), server, images: vec![drive.snapshot()], drive }
         };
         Self {
             world: world.clone(),
@@ -168,8 +159,7 @@ impl DiskFaults {
                 (target, fault)
             })
         };
-        let Some((Target { id, server, drive, images, sums, .. }, fault)) = (0..50).find_map(draw)
-        else {
+        let Some((Target { id, server, drive, images, .. }, fault)) = (0..50).find_map(draw) else {
             return;
         };
         tracing::info!(disk = %id, ?fault, "a disk is struck");
@@ -187,7 +177,6 @@ impl DiskFaults {
         old.restore(image);
         for offset in drive.used_blocks().into_iter().filter(|it| *it >= RESERVED_BYTES) {
             let block = drive.peek(offset, BLOCK_SIZE);
-            sums.lock().extend((block[4..8] == *b"sum2").then_some(offset));
             match fault {
                 _ if !at_risk(&block) || !world.chance(share) => {}
                 FlippedBits => drive.corrupt(offset),
@@ -197,8 +186,7 @@ impl DiskFaults {
                     if !self.do_lies_show
                         && old.peek(offset, BLOCK_SIZE) == [0; BLOCK_SIZE][..] => {}
                 DroppedWrites => drive.poke(offset, &old.peek(offset, BLOCK_SIZE)),
-                // For the checksums of plain files zeros are earlier contents, and so a lie.
-                Zeros if !sums.lock().contains(&offset) => drive.poke(offset, &[0; BLOCK_SIZE]),
+                Zeros => drive.poke(offset, &[0; BLOCK_SIZE]),
                 _ => drive.poke(offset, &[0xa5; BLOCK_SIZE]),
             }
         }

@@ -115,8 +115,11 @@ fn a_block_that_is_bad_everywhere_is_an_error_until_it_is_written_whole() {
 
 #[test]
 fn damage_to_the_checksums_loses_nothing() {
-    simulate(0..12, |world| async move {
-        let cluster = Cluster::with_five_votes(&world).await;
+    simulate(0..24, |world| async move {
+        let cluster = match world.seed() % 24 < 12 {
+            true => Cluster::with_five_votes(&world).await,
+            false => Cluster::small(&world, 2, 4).await,
+        };
         let file =
             cluster.group(1).await.create("file", 2 * BLOCK, Options::plain()).await.unwrap();
         file.write(0, sealed_block(1), Priority::Read).await.unwrap();
@@ -212,7 +215,10 @@ fn blocks_of_file(drive: &Drive) -> (u64, u64) {
     let find = |is_it: fn(Bytes) -> bool| {
         drive.used_blocks().into_iter().find(|at| is_it(drive.peek(*at, BLOCK_SIZE))).unwrap()
     };
-    (find(|block| block == sealed_block(1)), find(|block| block[4..8] == *b"sum2"))
+    (
+        find(|block| block == sealed_block(1)),
+        find(|block| block[4..8] == *b"sum2" && block[8..16] != [0; 8]),
+    )
 }
 
 /// Cuts a file while a disk is away, grows it again then or later, and reads what was cut off.
@@ -349,14 +355,39 @@ fn what_was_cut_off_does_not_return_with_a_disk_that_has_dropped_the_zeros() {
 }
 
 #[test]
-#[should_panic(expected = "zeros are served")]
-fn known_issue_zeros_over_a_block_and_its_checksums_are_an_error() {
-    simulate(0..1, |world| async move {
+fn zeros_over_a_block_and_its_checksums_are_an_error() {
+    simulate(0..2, |world| async move {
         let (cluster, file) = on_one_pair(&world).await;
         cluster.drive(3).poke(blocks_of_file(&cluster.drive(3)).0, &block_of(0));
         for (disk, offset) in copies_of_sums(&cluster) {
-            cluster.drive(disk).poke(offset, &block_of(if disk == 1 { 77 } else { 0 }));
+            cluster
+                .drive(disk)
+                .poke(offset, &block_of(if u64::from(disk) == world.seed() { 77 } else { 0 }));
         }
-        assert!(first_block(&file).await != Ok(block_of(0)), "zeros are served");
+        assert!(first_block(&file).await.is_err(), "zeros are served");
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(first_block(&cluster.file(1, "file").await).await.is_err(), "zeros are served");
+    });
+}
+
+#[test]
+fn also_for_a_member_that_last_saw_the_block_unwritten() {
+    simulate(0..2, |world| async move {
+        let cluster = Cluster::small(&world, 2, 4).await;
+        let file = cluster.group(1).await.create("file", BLOCK, Options::plain()).await.unwrap();
+        let other = cluster.file(2, "file").await;
+        assert!(first_block(&other).await == Ok(block_of(0)));
+        assert_eq!(copies_of_sums(&cluster), [], "new space needs no writing");
+        file.write(0, sealed_block(1), Priority::Read).await.unwrap();
+        for drive in (1..=4).map(|disk| cluster.drive(disk)) {
+            for at in drive.used_blocks() {
+                let block = drive.peek(at, BLOCK_SIZE);
+                if block == sealed_block(1) || block[4..8] == *b"sum2" {
+                    drive.poke(at, &block_of(0));
+                }
+            }
+        }
+        assert!(first_block(&other).await.is_err(), "zeros are served");
     });
 }

@@ -33,7 +33,7 @@ const _: () = assert!(PART_BYTES.is_multiple_of(CHECKSUM_BYTES), "checksums fill
 #[derive(Clone, Copy, PartialEq)]
 pub enum Contents {
     Marks,
-    /// Zeros are a sound block of them, in both formats.
+    /// Zeros are a sound block of them in the old format.
     Checksums,
 }
 
@@ -84,7 +84,6 @@ impl Register<'_> {
                 Contents::Marks => {
                     import.write(&self.new, number, &sheet_of_marks(entries.as_chunks().0))
                 }
-                Contents::Checksums if is_zeros(entries) => import.write_zeros(&self.new, number),
                 Contents::Checksums => {
                     let mut edition = Edition { version: 1, ..Edition::default() };
                     edition.parts.as_flattened_mut()[..entries.len()].copy_from_slice(entries);
