@@ -33,7 +33,7 @@ The runs are of the same build, on three instances of one machine, one of each.
 | doubt | verdict |
 |---|---|
 | A cache that holds under a few seconds of growth collapses ([232](../decisions/232-wide-rows-and-random-keys.md)) | A limit of speed. With 16 MiB, wide rows and 400 clients in a closed loop, 1,180 transfers a second were settled for 300 s. None waited over 2.6 s, and the books were right. The knee at 120,000 a second is still not profiled. |
-| `check` may not end then ([146](146-why-check-was-slow.md)) | It took 58 s of those 300. Its tries are bounded, but a scan could still chase rows that are appended faster than it reads. We have never seen that, and the warning stays. |
+| `check` may not end then ([146](../decisions/146-the-slow-check.md)) | It took 58 s of those 300. Its tries are bounded, but a scan could still chase rows that are appended faster than it reads. We have never seen that, and the warning stays. |
 | A foreign key and a `NOT EXISTS` report did not end ([250](../decisions/250-large-work-beside-payments.md)) | One cause is mended above. Beside 10,900 a second they took 25 and 4 s, and the books were right. Not repeated between machines, or at 40,000. |
 | The file of pages never shrinks ([156](../decisions/156-headroom-for-deletes.md)) | Real: a known issue, with its test. |
 | An instance that first joins on full disks has no reserve ([147](../decisions/147-emptying-full-disks.md)) | Unless its log just fits it does not even start, and says why. A known issue, with its test. |
