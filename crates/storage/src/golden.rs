@@ -131,3 +131,15 @@ fn every_kind_of_record_and_the_checkpoint_that_they_lead_to() {
          0301000000000100802001000001000201020102020301010201020101040507080001010401010001"
     );
 }
+
+#[test]
+fn a_move_whose_file_is_deleted_counts_towards_the_goal() {
+    let mut catalog = Catalog::new(4096, Contents::default()).unwrap();
+    let records = every_kind_of_record();
+    let begun = records.iter().take_while(|it| !matches!(it, Record::SwitchMove { .. }));
+    begun.for_each(|record| catalog.apply(record));
+    let moved = |catalog: &Catalog| catalog.contents().goal.as_ref().unwrap().moved_extents;
+    let before = moved(&catalog);
+    catalog.apply(&Record::Delete { request: RequestId::NOBODYS, file: FileId(1) });
+    assert_eq!(moved(&catalog), before + 1);
+}

@@ -322,8 +322,7 @@ impl Catalog {
                 assert!(!moving.has_switched, "storage invariant 7: file {file} switches twice");
                 extents.relocate(moving.rows, &moving.to);
                 moving.has_switched = true;
-                let copies = u64::from(moving.rows.count) * moving.gained().count() as u64;
-                self.contents.goal.iter_mut().for_each(|goal| goal.moved_extents += copies);
+                self.count_move(*file);
             }
             Record::EndMove { file } => self.end_move(*file),
             Record::ReleaseMove => {
@@ -331,6 +330,12 @@ impl Catalog {
                 self.space.give_back(&runs);
             }
         }
+    }
+
+    fn count_move(&mut self, file: FileId) {
+        let moving = self.contents.files[&file].moving.as_ref().expect("a move has begun");
+        let copies = u64::from(moving.rows.count) * moving.gained().count() as u64;
+        self.contents.goal.iter_mut().for_each(|goal| goal.moved_extents += copies);
     }
 
     fn end_move(&mut self, file: FileId) {
@@ -386,6 +391,8 @@ impl Catalog {
         let file = self.remap(id);
         assert!(!file.is_switching(), "storage invariant 7: file {id} shrank during a switch");
         if file.moving.as_ref().is_some_and(|moving| moving.rows.last() >= count) {
+            // Otherwise a rebalancing could chase short-lived files for ever.
+            self.count_move(id);
             self.end_move(id);
         }
         let file = self.resize(id, size);

@@ -125,7 +125,7 @@ pub(crate) struct Goal {
     /// The only mirror pairs that are to remain. Every disk that stays is in one.
     pub pairs: Vec<[DiskId; 2]>,
     pub bytes_per_second: u64,
-    /// These count each copy that is made.
+    /// These count each copy that is made, or whose data is deleted while it is being made.
     pub moved_extents: u64,
     pub total_extents: u64,
 }
