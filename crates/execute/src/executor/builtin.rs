@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_plan::catalog::parse_name;
 use conclave_plan::configuration::{Configuration, Isolation};
-use conclave_plan::plan::{Builtin, Expression, Task};
+use conclave_plan::plan::{Builtin, Expression, Operation, Task};
 use conclave_plan::stop::{Flow, fail};
 use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
@@ -17,6 +17,19 @@ use crate::replay::signal::signal;
 use crate::sequence::Naming;
 use crate::{activity, query};
 
+/// The sequence that a default draws from. Evaluating its name would count a reference that all threads share.
+fn stored_draw<'e>(task: &Task, operands: &'e [Expression]) -> Option<(&'e str, Naming)> {
+    let naming = match task {
+        Task::Identity => Naming::Identity,
+        Task::Builtin(Builtin::StoredNextValue) => Naming::Stored,
+        _ => return None,
+    };
+    match &operands.first()?.operation {
+        Operation::Constant(Value::Text(name)) => Some((name, naming)),
+        _ => None,
+    }
+}
+
 impl Executor<'_> {
     pub(crate) async fn perform(
         &mut self,
@@ -24,6 +37,9 @@ impl Executor<'_> {
         operands: &[Expression],
         frame: &mut Frame,
     ) -> Flow<Value> {
+        if let Some((name, naming)) = stored_draw(task, operands) {
+            return self.drawing().next_value(name, naming).await.map(Value::Int);
+        }
         match task {
             Task::Subquery(subquery) => {
                 Box::pin(query::subquery(self, subquery, operands, frame)).await

@@ -113,17 +113,19 @@ pub struct Drawing<'e, 'a> {
 impl Drawing<'_, '_> {
     /// The role needs one of the `privileges`.
     pub(crate) fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
-        let sequence = self
-            .executor
-            .catalog()
-            .sequence(&self.executor.catalog().resolve(&parse_name(text)))?
-            .clone();
-        self.authorize_any(&sequence, privileges).map(|()| sequence)
+        let catalog = self.executor.catalog();
+        let key = catalog.resolve_text(text);
+        // All threads share the reference count, so the catalog's own object is the one to be checked.
+        let object = catalog.relation(&key)?;
+        let sequence = match object {
+            Object::Sequence(sequence) => sequence,
+            _ => catalog.sequence(&key)?,
+        };
+        self.authorize_any(object, privileges).map(|()| sequence.clone())
     }
 
-    fn authorize_any(&self, sequence: &Arc<Sequence>, privileges: &[Privilege]) -> Flow<()> {
-        let allows =
-            |&privilege| self.executor.authorize(&Object::Sequence(sequence.clone()), privilege);
+    fn authorize_any(&self, sequence: &Object, privileges: &[Privilege]) -> Flow<()> {
+        let allows = |&privilege| self.executor.authorize(sequence, privilege);
         privileges.iter().map(allows).reduce(Result::or).unwrap_or(Ok(()))
     }
 
@@ -204,7 +206,10 @@ impl Drawing<'_, '_> {
                     .ok_or_else(undefined)?
             }
         };
-        self.authorize_any(sequence, &[Privilege::Usage, Privilege::Select])?;
+        self.authorize_any(
+            &Object::Sequence(sequence.clone()),
+            &[Privilege::Usage, Privilege::Select],
+        )?;
         let (id, tree) = (sequence.id, sequence.tree);
         self.executor.work.note_sequence_in_draft(tree);
         Ok(self.recall(|drawn| drawn.value_of(id))?.ok_or_else(undefined)?)

@@ -68,15 +68,21 @@ pub fn is_temporary(schema: &str) -> bool {
     schema.starts_with(TEMPORARY_PREFIX)
 }
 
+/// Whether a text spells just itself.
+fn is_plain(text: &str) -> bool {
+    text.len() <= NAME_LENGTH_MAX
+        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+}
+
+fn plain_in_public(text: &str) -> Option<&str> {
+    text.strip_prefix("public.").filter(|name| is_plain(name))
+}
+
 /// The name that a text such as `public."Orders"` spells.
 pub fn parse_name(text: &str) -> Cow<'_, str> {
-    let is_plain = |it: &str| {
-        it.len() <= NAME_LENGTH_MAX
-            && it.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-    };
     if is_plain(text) {
         return text.into();
-    } else if let Some(name) = text.strip_prefix("public.").filter(|name| is_plain(name)) {
+    } else if let Some(name) = plain_in_public(text) {
         return qualified(PUBLIC, name).into();
     }
     match &split_names(text, '.')[..] {
@@ -187,6 +193,15 @@ impl Catalog {
     /// key that has nothing.
     pub fn resolve<'n>(&'n self, name: &'n str) -> Cow<'n, str> {
         self.resolve_as(name, self.candidates(name), |key| self.is_name_taken(key))
+    }
+
+    /// The same for a text that has yet to be parsed. The usual one of a default needs no allocation.
+    pub fn resolve_text<'n>(&'n self, text: &'n str) -> Cow<'n, str> {
+        match plain_in_public(text) {
+            Some(name) => key_in(PUBLIC, name),
+            None if is_plain(text) => self.resolve(text),
+            None => self.resolve(&parse_name(text)).into_owned().into(),
+        }
     }
 
     pub fn resolve_routine<'n>(&'n self, name: &'n str) -> Cow<'n, str> {

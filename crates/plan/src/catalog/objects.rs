@@ -450,6 +450,7 @@ number_type! {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[repr(align(64))] // Keeps the hot reference count off the fields' cache lines.
 pub struct Sequence {
     pub oid: Oid,
     pub id: SequenceId,
