@@ -8,13 +8,16 @@ use std::sync::Weak;
 
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    Admission, Claimant, LockCheck, LockKind, Note, Notes, Result, SessionId, Tenure, Watch,
+    Admission, Claimant, Lock, LockCheck, LockKind, Note, Notes, Result, SessionId, Tenure, Watch,
 };
+use smallvec::SmallVec;
 
 use crate::Locks;
 use crate::claim::{Domain, Modes};
 use crate::service::{Shared, State};
 use crate::slots::{Slots, slot_of};
+
+type Few<T> = SmallVec<[T; 8]>;
 
 pub(crate) struct Check(pub Weak<Shared>);
 
@@ -40,13 +43,13 @@ impl Shared {
             if notes.watches.is_empty() && notes.pending().all(is_vacant) {
                 return Admission::Admitted;
             }
-            let slots = &mut *self.slots.lock();
+            let slots = self.slots.read();
             if notes.pending().all(|note| slots.is_surely_free(note)) {
                 return slots.end_notes(notes);
             }
         }
         let state = self.state.lock();
-        let slots = &mut *self.slots.lock();
+        let slots = self.slots.read();
         let principal = claimant.principal.map(|number| (claimant.session.origin, number));
         if principal.is_some_and(|it| state.abandoned.contains(&it)) {
             return Admission::Abandoned;
@@ -84,10 +87,15 @@ impl Slots {
         domain.is_none_or(|it| it.term.is_some() && !self.may_be_opposed(slot_of(lock), *mode))
     }
 
+    /// Present if its domain is served here.
+    fn term_of(&self, lock: &Lock) -> Option<u64> {
+        Some(self.domains.get(&Domain::of(lock))?.term?.0)
+    }
+
     /// How things stand, if its domain is served here.
     fn watch(&self, position: usize, Note { lock, mode, .. }: &Note) -> Option<Watch> {
-        let term = self.domains.get(&Domain::of(lock))?.term?.0;
-        Some(Watch { note: position, term, endings: self.opposing_endings(slot_of(lock), *mode) })
+        let term = self.term_of(lock)?;
+        Some(Watch { note: position, term, endings: self.endings(slot_of(lock)).opposing(*mode) })
     }
 
     fn is_overtaken(&self, notes: &[Note], watches: &[Watch]) -> bool {
@@ -98,22 +106,35 @@ impl Slots {
         watches.iter().any(has_moved)
     }
 
-    /// Checks and counts in one step.
-    fn end_notes(&mut self, notes: &mut Notes) -> Admission {
-        if self.is_overtaken(notes.all(), &notes.watches) {
+    /// Checks and counts in one step: it has all the slots concerned from before the first check to the last count.
+    fn end_notes(&self, notes: &mut Notes) -> Admission {
+        let ending =
+            notes.pending().filter(|it| orders_draws(it) && self.term_of(&it.lock).is_some());
+        let ending: Few<_> = ending.map(|it| (slot_of(&it.lock), it.mode)).collect();
+        let mut watched = Few::new();
+        for watch in &notes.watches {
+            let Note { lock, mode, .. } = &notes.all()[watch.note];
+            if self.term_of(lock) != Some(watch.term) {
+                return Admission::Overtaken;
+            }
+            watched.push((slot_of(lock), *mode));
+        }
+
+        let mut slots: Few<_> = ending.iter().chain(&watched).map(|it| it.0).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        let mut endings: Few<_> = slots.iter().map(|&slot| self.endings(slot)).collect();
+        let at = |slot| slots.binary_search(&slot).expect("it has been listed");
+
+        let mut watches = notes.watches.iter().zip(&watched);
+        if watches.any(|(then, &(slot, mode))| endings[at(slot)].opposing(mode) != then.endings) {
             return Admission::Overtaken;
         }
-        for Note { lock, mode, .. } in notes.pending().filter(|note| orders_draws(note)) {
-            if self.domains.get(&Domain::of(lock)).is_some_and(|it| it.term.is_some()) {
-                self.count_ending(slot_of(lock), *mode);
-            }
-        }
+        ending.into_iter().for_each(|(slot, mode)| endings[at(slot)].count(mode));
         // The commit may yet lack a page and come again, and must not then be overtaken by itself.
-        let mut watches = std::mem::take(&mut notes.watches);
-        for watch in &mut watches {
-            *watch = self.watch(watch.note, &notes.all()[watch.note]).expect("it has not moved");
+        for (watch, (slot, mode)) in notes.watches.iter_mut().zip(watched) {
+            watch.endings = endings[at(slot)].opposing(mode);
         }
-        notes.watches = watches;
         Admission::Admitted
     }
 }
@@ -131,7 +152,7 @@ impl Locks {
     /// Whether another session holds one of the noted locks that are mastered here, so that a draw would be in vain.
     pub fn is_any_held(&self, session: SessionId, notes: &Notes) -> bool {
         let mut unseen = notes.all()[notes.drawn_under..].iter().filter(|it| orders_draws(it));
-        let slots = self.0.slots.lock();
+        let slots = self.0.slots.read();
         if unseen.clone().all(|note| slots.is_surely_free(note)) {
             return false;
         }
@@ -144,11 +165,11 @@ impl Locks {
 
     /// Must precede a draw. Returns false if some lock is not mastered here, so that it has to be made real.
     pub fn watch(&self, notes: &mut Notes) -> bool {
-        let slots = &mut *self.0.slots.lock();
+        let slots = self.0.slots.read();
         while Self::needs_watch(notes) {
             let note = &notes.all()[notes.drawn_under];
             let Some(watch) = slots.watch(notes.drawn_under, note) else { return false };
-            slots.domains.get_mut(&Domain::of(&note.lock)).expect("it is served").is_watched = true;
+            slots.domains[&Domain::of(&note.lock)].note_watch();
             notes.watches.push(watch);
             notes.drawn_under += 1;
         }
@@ -158,7 +179,7 @@ impl Locks {
     /// For notes that have been made real. Returns whether nobody has had their locks since the draws.
     pub fn end_watches(&self, notes: &mut Notes) -> bool {
         let watches = std::mem::take(&mut notes.watches);
-        watches.is_empty() || !self.0.slots.lock().is_overtaken(notes.all(), &watches)
+        watches.is_empty() || !self.0.slots.read().is_overtaken(notes.all(), &watches)
     }
 
     /// Until then no commit with notes is admitted, since any domain may have a master.

@@ -8,7 +8,7 @@ use conclave_pages::{Clock, Reading};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
 use conclave_types::{HashMap, HashSet, Member};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::Blockade;
@@ -39,7 +39,7 @@ pub(crate) struct Shared {
     pub masters: Masters<Self>,
     /// Taken before `slots`.
     pub state: Mutex<State>,
-    pub slots: Mutex<Slots>,
+    pub slots: RwLock<Slots>,
     pub taken: TakenDomains,
     on_blockade: OnceLock<BlockadeHandler>,
 }
@@ -89,7 +89,7 @@ impl Locks {
             database: database.clone(),
             masters,
             state: Mutex::default(),
-            slots: Mutex::default(),
+            slots: RwLock::default(),
             taken: TakenDomains::new(),
             on_blockade: OnceLock::new(),
         });
@@ -125,7 +125,7 @@ impl Shared {
         let outcome = change(state);
         let effects = &mut state.table.effects;
         if !effects.changes.is_empty() {
-            let slots = &mut *self.slots.lock();
+            let slots = &mut *self.slots.write();
             effects.changes.drain(..).for_each(|change| slots.apply(change));
         }
         for Reply { owner, request, domain, verdict } in effects.replies.drain(..) {
@@ -262,8 +262,8 @@ impl Shared {
         let state = &mut *self.state.lock();
         let in_use = state.table.domains_in_use();
         for (&domain, master) in state.masters.iter_mut().filter(|it| it.1.serves_here) {
-            let take = |it: &mut Mastered| std::mem::take(&mut it.is_watched);
-            let is_watched = self.slots.lock().domains.get_mut(&domain).is_some_and(take);
+            let take = |it: &mut Mastered| std::mem::take(it.is_watched.get_mut());
+            let is_watched = self.slots.write().domains.get_mut(&domain).is_some_and(take);
             let is_used = is_watched || in_use.contains(&domain);
             if is_used {
                 master.used_at = now;
@@ -293,7 +293,7 @@ impl Service for Shared {
     fn adopt(&self, domain: Domain, Mastership { term, master }: Mastership) -> Self::Report {
         self.change(|state| {
             // Commits must stop trusting the slots before those lose their holders.
-            let slots = &mut *self.slots.lock();
+            let slots = &mut *self.slots.write();
             if let Some(member) = master {
                 slots.domains.insert(domain, Mastered::default());
                 let new = Master { member, term, serves_here: false, used_at: self.runtime.now() };
@@ -328,7 +328,7 @@ impl Service for Shared {
                     state.table.restore(owner, claim);
                 }
             }
-            let slots = &mut *self.slots.lock();
+            let slots = &mut *self.slots.write();
             slots.serve(domain, term);
             state.table.effects.changes.drain(..).for_each(|change| slots.apply(change));
             state.ledgers.values_mut().for_each(|ledger| ledger.ask_again_in(domain));

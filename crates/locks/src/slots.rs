@@ -1,14 +1,18 @@
 //! A digest of the table, small enough for every commit to look at.
 //!
 //! Locks share slots by a hash. That can only send a commit to the table in vain, or have it run again.
+//!
+//! Commits and draws share the digest, and exclude each other only on the slots whose endings they use. Grants,
+//! releases and changes of master have all of it to themselves.
 
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use conclave_masters::Term;
 use conclave_transaction::{Lock, LockMode};
 use conclave_types::HashMap;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxBuildHasher;
 
 use crate::claim::{Domain, Modes, modes_in};
@@ -51,12 +55,18 @@ impl TakenDomains {
     }
 }
 
-/// For each mode.
-#[derive(Clone, Copy, Default)]
-struct Slot {
-    holders: [u32; 8],
-    /// Also those of locks that were only noted.
-    endings: [u32; 8],
+/// How many locks of each mode have ended in one slot, also those that were only noted.
+#[derive(Default)]
+pub(crate) struct Endings([u32; 8]);
+
+impl Endings {
+    pub fn count(&mut self, mode: LockMode) {
+        self.0[mode as usize] = self.0[mode as usize].wrapping_add(1);
+    }
+
+    pub fn opposing(&self, mode: LockMode) -> u32 {
+        modes_in(mode.opponents()).map(|it| self.0[it as usize]).fold(0, u32::wrapping_add)
+    }
 }
 
 /// A domain that has a master.
@@ -65,45 +75,53 @@ pub(crate) struct Mastered {
     /// Present while it is served here.
     pub term: Option<Term>,
     /// Whether a value has lately been drawn under one of its locks.
-    pub is_watched: bool,
+    pub is_watched: AtomicBool,
 }
 
+impl Mastered {
+    /// It seldom writes, since every commit reads this cache line.
+    pub fn note_watch(&self) {
+        if !self.is_watched.load(Relaxed) {
+            self.is_watched.store(true, Relaxed);
+        }
+    }
+}
+
+/// Its slots are absent until this member first serves.
 #[derive(Default)]
+#[repr(align(64))] // Keeps the hot count of readers off the fields' cache lines.
 pub(crate) struct Slots {
     pub domains: HashMap<Domain, Mastered>,
-    /// Empty until this member first serves.
-    slots: Vec<Slot>,
+    /// For each slot and mode.
+    holders: Vec<[u32; 8]>,
+    endings: Vec<Mutex<Endings>>,
 }
 
 impl Slots {
     pub fn serve(&mut self, domain: Domain, term: Term) {
-        self.slots.resize(SLOTS, Slot::default());
-        self.domains.insert(domain, Mastered { term: Some(term), is_watched: false });
+        self.holders.resize(SLOTS, [0; 8]);
+        self.endings.resize_with(SLOTS, Mutex::default);
+        self.domains.insert(domain, Mastered { term: Some(term), ..Mastered::default() });
     }
 
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::Began(slot, modes) => {
-                modes.iter().for_each(|mode| self.slots[slot].holders[mode as usize] += 1);
+                modes.iter().for_each(|mode| self.holders[slot][mode as usize] += 1);
             }
             Change::Ended(slot, modes) => modes.iter().for_each(|mode| {
-                self.slots[slot].holders[mode as usize] -= 1;
-                self.count_ending(slot, mode);
+                self.holders[slot][mode as usize] -= 1;
+                self.endings[slot].get_mut().count(mode);
             }),
         }
     }
 
-    pub fn count_ending(&mut self, slot: usize, mode: LockMode) {
-        let count = &mut self.slots[slot].endings[mode as usize];
-        *count = count.wrapping_add(1);
-    }
-
     pub fn may_be_opposed(&self, slot: usize, mode: LockMode) -> bool {
-        modes_in(mode.opponents()).any(|other| self.slots[slot].holders[other as usize] > 0)
+        modes_in(mode.opponents()).any(|other| self.holders[slot][other as usize] > 0)
     }
 
-    pub fn opposing_endings(&self, slot: usize, mode: LockMode) -> u32 {
-        let counts = modes_in(mode.opponents()).map(|it| self.slots[slot].endings[it as usize]);
-        counts.fold(0, u32::wrapping_add)
+    /// Whoever needs several at once takes them in the order of their slots.
+    pub fn endings(&self, slot: usize) -> MutexGuard<'_, Endings> {
+        self.endings[slot].lock()
     }
 }
