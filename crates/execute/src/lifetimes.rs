@@ -17,6 +17,8 @@ use crate::sequence::Drawn;
 /// The steps that the client has sent last, and awaits answers to.
 #[derive(Default)]
 pub struct Request {
+    /// It is a whole transaction that a hub could run, and has been routed only once. `Retry::Queued` has it routed again.
+    pub may_be_rerouted: bool,
     /// Its client will see answers before it has said all that the transaction is to do.
     pub is_interactive: bool,
     /// How long it may wait for a row, if it is another instance's.

@@ -79,6 +79,11 @@ impl Router {
         self.placement.route(access_set)
     }
 
+    /// Whether work on the tree is being sent to the hub.
+    pub fn is_hot(&self, tree: TreeId) -> bool {
+        self.placement.is_hot(tree)
+    }
+
     /// Whether small transactions are likely to be using the tree all the time.
     pub fn is_busy(&self, tree: TreeId) -> bool {
         self.placement.is_hot(tree) || self.database.committer().is_busy()

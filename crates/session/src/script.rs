@@ -212,18 +212,30 @@ impl Script {
             .last()
             .is_some_and(|step| step.runs(|control| *control == TransactionControl::Rollback));
         let will_commit = !self.work.request.is_interactive && !rolls_back && !self.block.is_failed;
-        if will_commit
-            && !stays
-            && (self.first == 0 || self.work.transaction.has_writes())
-            && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
-        {
-            return Ok(ended);
+        let may_travel =
+            will_commit && !stays && (self.first == 0 || self.work.transaction.has_writes());
+        let mut may_be_rerouted = may_travel && self.first == 0;
+        loop {
+            if may_travel
+                && let Some(ended) = self.travel(engine, &mut origin, None, access_set).await?
+            {
+                return Ok(ended);
+            }
+            if self.phase == Phase::InDoubt {
+                // The hub has said, or its log has shown, that nothing happened there.
+                (self.phase, may_be_rerouted) = (Phase::Running, false);
+            }
+            self.work.request.may_be_rerouted =
+                std::mem::take(&mut may_be_rerouted) && self.work.strategy.is_brief;
+            match self.run(engine, Some(origin.reborrow()), access_set).await {
+                Err(Stop::Retry(Retry::Queued)) if self.work.request.may_be_rerouted => {}
+                outcome => return outcome,
+            }
+            engine.runtime().probe("sql: left the queue of a row that had become hot");
+            self.work.locks.release_all();
+            self.start_over(engine);
+            access_set.clear();
         }
-        if self.phase == Phase::InDoubt {
-            // The hub has said, or its log has shown, that nothing happened there.
-            self.phase = Phase::Running;
-        }
-        self.run(engine, Some(origin), access_set).await
     }
 
     /// A replay may come before any of the new steps, but is on behalf of the first that is no `SET`.

@@ -217,6 +217,25 @@ impl Locking<'_, '_> {
         Ok(outcome.map(|_| Taken::Later))
     }
 
+    /// Whether the rows that it waits for have become hot since it was routed. Here it would keep each for several
+    /// round trips, and so would all that queue with it. On the hub it need only note them.
+    fn belongs_on_hub(&self, claims: &[Claim]) -> bool {
+        let (work, router) = (&*self.executor.work, self.executor.engine.router());
+        let is_hot_elsewhere = |Claim { lock, .. }: &Claim| {
+            lock.is_of_row_or_key()
+                && router.is_hot(lock.tree)
+                && router.other_owner(lock.tree, &lock.key).is_some()
+        };
+        let has_left_no_trace = work.strategy.is_replayable
+            && work.answers.given().is_none()
+            && !work.locks.are_told
+            && work.tape.has_only_draws();
+        work.request.may_be_rerouted
+            && has_left_no_trace
+            && !work.transaction.is_on_snapshot()
+            && claims.iter().filter(|it| it.is_real()).any(is_hot_elsewhere)
+    }
+
     async fn await_locks(
         &mut self,
         locker: &Locker,
@@ -238,6 +257,9 @@ impl Locking<'_, '_> {
                     return if is_lost { Err(Stop::Retry(Retry::Conflict)) } else { Ok(outcome) };
                 }
                 self.executor.check_interrupts()?;
+                if identity.locks.is_empty() && self.belongs_on_hub(claims) {
+                    return Err(Stop::Retry(Retry::Queued));
+                }
                 if self.is_deadlocked(&mut wait).await? {
                     return Ok(Err(Refusal::Deadlock));
                 }

@@ -403,3 +403,34 @@ fn one_who_waits_on_the_hub_with_a_row_loses_its_session_too() {
         .assert_reached(&["sql: a transaction is still queued on the hub"]);
     }
 }
+
+#[test]
+fn one_that_waits_to_draw_under_a_row_goes_to_the_hub_once_that_is_hot() {
+    const POST: &str = "UPDATE t SET n = n + 1 WHERE id = 1;
+        INSERT INTO entries (n) SELECT n FROM t WHERE id = 1";
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, 2).await;
+        let mut holder = connect(&cluster, 1).await;
+        holder.run(&format!("{TABLES}; SET lock_blocking_budget = 0")).await;
+        holder.run("CREATE TABLE entries (id serial PRIMARY KEY, n int)").await;
+        holder.run("BEGIN; UPDATE t SET n = 10 WHERE id = 1").await;
+        let post = async |node| connect(&cluster, node).await.run(POST).await;
+        let heat = async |node| {
+            let mut client = connect(&cluster, node).await;
+            world.sleep(Duration::from_millis(500)).await;
+            for _ in 0..100 {
+                later(&world, 10, &mut client, "UPDATE t SET n = n + 1 WHERE id = 2")
+                    .await
+                    .unwrap();
+            }
+        };
+        let release = async {
+            join_all([1, 2].map(heat)).await;
+            assert_eq!(holder.run("SELECT count(*) FROM entries").await, "0");
+            holder.run("COMMIT").await;
+        };
+        join(join_all([1, 2, 1, 2].map(post)), release).await;
+        assert_eq!(holder.run("SELECT n FROM entries ORDER BY id").await, "11 12 13 14");
+    })
+    .assert_reached(&["sql: left the queue of a row that had become hot"]);
+}
