@@ -225,6 +225,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Upgrading the disks of 20d960c in place](decisions/340-upgrading-in-place.md)
 - [Converting old backups, and calling none good that cannot be served](decisions/341-converting-old-backups.md)
 - [350. The database's name, and an empty `postgres`](decisions/350-the-databases-name.md)
+- [What serial keys cost](decisions/293-what-serial-keys-cost.md)
 
 ## Checks of 0.2.0
 
@@ -233,6 +234,8 @@ Entries stay as they were written, and many use words that the code has since gi
 - [A review of the quorum of vote disks](checks/review-of-the-vote-disks.md)
 - [An independent review of upgrades, the redo record and the committer](checks/review-of-upgrades-and-commits.md)
 - [Seed 8303661: the test's fault](checks/seed-8303661.md)
+- [Fault tests that changed for 0.2.0](checks/changed-tests-0.2.0.md)
+- [A review of masters, locks and sequences](checks/review-of-locks-and-sequences.md)
 
 ## Bugs
 
@@ -580,3 +583,6 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The manifests could not be listed behind many empty leaves](bugs/empty-leaves-hid-the-manifests.md)
 - [One writer puts a sound vote disk out](bugs/one-writer-puts-a-sound-vote-disk-out.md)
 - [Seats move unasked, or unzeroed](bugs/seats-move-unasked-or-unzeroed.md)
+- [A rebalancing chases short-lived files](bugs/a-rebalancing-chases-short-lived-files.md)
+- [Locks that were not taken, kept or blamed](bugs/locks-that-were-not-taken-or-not-blamed.md)
+- [Zeros pass for checksums](bugs/zeros-pass-for-checksums.md)
