@@ -1,7 +1,7 @@
 # Checking the promises of 0.2.0
 
 An independent check of the logs on the vote disks, the locks, the sequences and the database's name, against [the list](../../testing/promises.md).
-All runs used a debug build, `--lenient --clients 2 --thinking 20ms` and no history, on a machine at a load of 50 to 100. So **no bound on waits was judged,**
+Unless the table says otherwise, runs used a debug build, `--lenient --clients 2 --thinking 20ms` and no history, on a machine at a load of 50 to 100. So **no bound on waits was judged,**
 nor were Settled, Earned and Spared, and the data hardly outgrew the caches.
 
 ## The new judges can fail
@@ -36,6 +36,8 @@ Wrong guesses on the way:
 | | `add-disk` and `drain-hub`, judged strictly | the drain stalled for 0.53 s, against 0.25 |
 | dcef6757 | `old-vote-majority` twice; the eleven of the short form; ten faults of vote disks and cold starts | held |
 | | `kill-in-migrations`, beside the back office | **3** |
+| a914cf93 | with every trade: two storms, `kill-hub`, `old-disk-without-two`, `pause-hub`, `drain-hub` | held |
+| | `kill-in-migrations` beside the back office; `kill-lock-holders`, `old-vote-majority`; the short form's test, at its own load | held |
 
 ¹ But for Exercised: the audit's own client took 3D000 for a lost connection.
 
@@ -45,6 +47,6 @@ Wrong guesses on the way:
 2. **A change of schema was seen in part:** the new function beside the old table, on two instances. After another, its table's readers waited 9 s and got 57P03.
    Both changes were interactive, and began just before another session's `LOCK` ended. That is the condition of the bug that af74b8bf mends. It did not come again.
 3. **A whole migration got no answer for 94 s,** and committed when the load stopped. It dropped a serial column, inserted a row and added the column again, beside writers
-   and large jobs. No data was wrong. It has not been traced.
+   and large jobs. No data was wrong. **It has not been traced.** One later round passed, which does not show that it is mended.
 
-Not run: the faults of lanes, slow links and late heartbeats; `kill-lock-holders`, `pause-in-migrations` and those in large work; those of age and of clocks; most of those of backups; a second build for upgrades.
+Not run: the faults of lanes, slow links and late heartbeats; `pause-in-migrations` and those in large work; those of age and of clocks; most of those of backups; a second build for upgrades.
