@@ -236,6 +236,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Seed 8303661: the test's fault](checks/seed-8303661.md)
 - [Fault tests that changed for 0.2.0](checks/changed-tests-0.2.0.md)
 - [A review of masters, locks and sequences](checks/review-of-locks-and-sequences.md)
+- [What 0.2.0 costs](checks/what-0.2.0-costs.md)
 
 ## Bugs
 
