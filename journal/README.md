@@ -587,3 +587,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A rebalancing chases short-lived files](bugs/a-rebalancing-chases-short-lived-files.md)
 - [Locks that were not taken, kept or blamed](bugs/locks-that-were-not-taken-or-not-blamed.md)
 - [Zeros pass for checksums](bugs/zeros-pass-for-checksums.md)
+- [An empty record spun while the log was held](bugs/an-empty-record-spun-on-a-held-log.md)

@@ -138,12 +138,13 @@ impl Changes {
         result
     }
 
+    /// Never zero, which as a need would mean that there is no room to wait for.
     pub fn log_size(&self, commit: Option<&Logging>) -> usize {
         let tagged = commit.map_or(0, |Logging { attachments, note, .. }| {
             let bytes: usize = attachments.iter().map(Vec::len).sum();
             record_size(attachments.len() + 2, CommitHeader::SIZE_MAX + bytes + note.len())
         });
-        record_size(self.spans.len(), self.bytes.len()) + tagged
+        (record_size(self.spans.len(), self.bytes.len()) + tagged).max(1)
     }
 }
 
@@ -206,5 +207,15 @@ impl Forest {
             claim.release();
             held = Some(self.pages().reserve(bytes).await?);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_without_changes_waits_for_room_like_any_other() {
+        assert!(Changes::default().log_size(None) > 0);
     }
 }
