@@ -1,6 +1,6 @@
 # On Debian with Rust, `make demo` and `make test` install whatever else they need.
 
-.PHONY: build deb try-installs check test-runner demo scorecard audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
+.PHONY: build deb try-installs check test-runner demo scorecard instructions audit soak scenario-1 scenario-2 scenario-3 auditor model test simulate sweep fuzz lint compiler test-tools
 
 build: compiler
 	cargo build --release --locked --package conclave
@@ -21,6 +21,13 @@ demo: build
 scorecard: build
 	cargo build --release --locked --package conclave-scorecard
 	target/release/conclave-scorecard $(FLAGS) $(AGAINST) target/release/conclave
+
+# What each stage of a transfer and a read costs, against limits that may only fall. It takes about five minutes.
+# After a gain, lower them with: make instructions FLAGS=--lower
+instructions: build
+	@scripts/require.sh valgrind valgrind --version
+	@scripts/require.sh python3-psycopg /usr/bin/python3 -c 'import psycopg'
+	scripts/instructions.py --cases all --check $(FLAGS) target/release/conclave
 
 # .config/nextest.toml says which tests each profile has, and how long one may take.
 check: lint test-runner
