@@ -72,6 +72,7 @@ pub enum Channel {
     Witness,
     Locks,
     Sequences,
+    Stream,
 }
 
 /// The other end of a call, or this end, is no longer a member. The call may or may not have run.

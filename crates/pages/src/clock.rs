@@ -6,6 +6,12 @@
 //! The clock lives in memory, and what only a dead member had seen of it is lost. But nobody gets that
 //! member's locks before adopting a generation without it, and by then it is fenced: nothing that it does in that
 //! generation becomes durable. So generation and timestamp together order conflicts through any failure.
+//!
+//! A reading also has the latest time of day that any commit was given. So while nobody dies, the later of two
+//! conflicting commits never has the earlier time, however wrong the machines' clocks are.
+//!
+//! The change stream needs a little more. A record is in its log before any page that it had latched can leave,
+//! and the reading that goes with that page is taken later still. So it covers all earlier records of that log too.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -18,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub struct Clock {
     generation: AtomicU64,
     timestamp: AtomicU64,
+    unix_micros: AtomicU64,
 }
 
 /// What a message carries, so that work after its receipt is ordered after work before its sending.
@@ -25,6 +32,7 @@ pub struct Clock {
 pub struct Reading {
     generation: Epoch,
     timestamp: u64,
+    unix_micros: u64,
 }
 
 /// A commit's place among those of all logs. Of two that conflict, the later has the greater.
@@ -62,13 +70,20 @@ impl Clock {
         raise(&self.generation, generation.0);
     }
 
+    /// The time for a commit that is made when this machine's clock shows `unix_micros`.
+    pub(crate) fn date(&self, unix_micros: u64) -> u64 {
+        self.unix_micros.fetch_max(unix_micros, Ordering::SeqCst).max(unix_micros)
+    }
+
     pub fn reading(&self) -> Reading {
-        Reading { generation: self.generation(), timestamp: self.now() }
+        let unix_micros = self.unix_micros.load(Ordering::SeqCst);
+        Reading { generation: self.generation(), timestamp: self.now(), unix_micros }
     }
 
     pub fn observe(&self, reading: Reading) {
         self.enter(reading.generation);
         self.advance(reading.timestamp);
+        raise(&self.unix_micros, reading.unix_micros);
     }
 }
 

@@ -13,7 +13,7 @@
 //! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
-//! | `pins` | keeping replaced runs a while for a backup |
+//! | `pins` | keeping replaced runs a while for a backup, or for the change stream |
 //! | `verify` | checking and mending a run |
 //!
 //! # Invariants
@@ -64,6 +64,7 @@ pub use file::{Flaws, verify_block};
 pub use layout::{Digest, FORMAT, RunId, RunMeta};
 pub use levels::{Edit, Levels, Listed, Rank};
 pub use pace::Pace;
+pub use pins::Keeper;
 pub use policy::Compaction;
 pub use run::Run;
 pub use scan::Scan;

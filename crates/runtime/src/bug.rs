@@ -265,6 +265,28 @@ bugs! {
     BackupRemovesEarlierRuns,
     /// A backup shares a page with the one before although it has changed.
     BackupSharesChangedPages,
+
+    // The change stream.
+    /// A commit's time is that of its own instance, although it has seen a commit with a later one.
+    CommitTimeIsLocal,
+    /// A sequence's values do not bring their master's clock with them.
+    DrawsWithoutClock,
+    /// The collector takes one log after the other, whatever their positions.
+    StreamIgnoresPositions,
+    /// A tick takes each log to wherever it ended when its writer was asked.
+    TickEndsRaggedly,
+    /// The collector passes over redo that has been overwritten.
+    StreamSkipsLostRedo,
+    /// A new collector does not know which runs the segments have attached.
+    StreamForgetsAttachments,
+    /// A reader does not look whether a segment follows the one before.
+    ReaderIgnoresLinks,
+    /// A restore notes how far it has come before those rows are written.
+    AppliedBeforeWritten,
+    /// A restore gives out again the names of members that joined after its backup.
+    RestoreRepeatsMembers,
+    /// Of several changes of a row in one batch, the applier keeps the first.
+    ApplierKeepsFirstChange,
 }
 
 impl Bug {

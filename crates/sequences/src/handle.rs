@@ -330,7 +330,10 @@ impl Service for Local {
                 let master = entries.get(&tree).and_then(|entry| entry.master.as_ref());
                 master.inspect(|master| master.receive(from, number, request));
             }
-            Message::Answer(number, answer) => {
+            Message::Answer(number, answer, reading) => {
+                if !self.database.runtime().planted(Bug::DrawsWithoutClock) {
+                    self.database.forest().pages().clock().observe(reading);
+                }
                 let mut entries = self.entries.write();
                 let asker = entries.get_mut(&tree).and_then(|it| it.unanswered.remove(&number));
                 let Some(Unanswered { is_in_doubt, answer: asker, .. }) = asker else { return };

@@ -171,7 +171,9 @@ impl Master {
     }
 
     fn reply(&self, to: &Waiter, answer: Result<Answer>) {
-        self.masters.send(to.member, self.tree, self.term, Message::Answer(to.number, answer));
+        let message =
+            Message::Answer(to.number, answer, self.database.forest().pages().clock().reading());
+        self.masters.send(to.member, self.tree, self.term, message);
     }
 
     /// From now on it answers nothing.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_pages::Reading;
 use conclave_transaction::Error as TransactionError;
 use serde::{Deserialize, Serialize};
 
@@ -86,7 +87,8 @@ pub(crate) enum Answer {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     Request(u64, Request),
-    Answer(u64, Result<Answer>),
+    /// With the master's clock, so that a commit which uses a value comes after that of its ceiling.
+    Answer(u64, Result<Answer>, Reading),
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use conclave_tree::{Row, TreeId};
 use conclave_types::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Transaction};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct LoggedCommit<'a> {
@@ -30,6 +30,14 @@ pub enum Attachment {
         /// Runs with all the rows that they replace or delete, if those are known.
         replaced: Option<Vec<RunMeta>>,
     },
+}
+
+impl Transaction {
+    /// Sets a row to its value as another cluster has stored it, or deletes it. Any key may be written, and a
+    /// long value's pieces are rows like others.
+    pub fn replay(&mut self, tree: TreeId, key: &[u8], stored: Option<&[u8]>) -> Result<()> {
+        self.write(tree, key, stored)
+    }
 }
 
 /// The commits of one redo record.

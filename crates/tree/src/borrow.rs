@@ -179,7 +179,7 @@ impl Forest {
         let Stretch { tree, level, .. } = stretch;
         self.0.inner_cache.with_parent(tree, level, stretch.first().place(), |_, parent| {
             let is_root = parent.node().level() <= level;
-            if is_root { vec![tree.root] } else { stretch.children(parent.node(), count) }
+            if is_root { vec![self.root_of(tree)] } else { stretch.children(parent.node(), count) }
         })
     }
 

@@ -158,7 +158,7 @@ impl Forest {
 
     /// At most `count` ascending keys that divide `tree` into parts of roughly equal size.
     pub async fn dividers(&self, tree: TreeId, count: usize) -> Result<Vec<Vec<u8>>> {
-        let (mut keys, mut pages) = (Vec::new(), vec![tree.root]);
+        let (mut keys, mut pages) = (Vec::new(), vec![self.root_of(tree)]);
         while (1..count).contains(&pages.len()) {
             let borrows: Vec<_> = pages.drain(..).map(|page| self.pages().borrow(page)).collect();
             for copy in try_join_all(borrows).await? {
@@ -177,7 +177,7 @@ impl Forest {
     }
 
     async fn check_tree(&self, tree: TreeId, seen: &Arc<PageSet>) -> Result<TreeReport> {
-        let root = self.borrow_page(tree.root).await?;
+        let root = self.borrow_page(self.root_of(tree)).await?;
         let level = Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?.level();
         let report = TreeReport { levels: level + 1, ..TreeReport::default() };
         let mut walk = Walk { forest: self.clone(), tree, seen: seen.clone(), report };
@@ -429,7 +429,7 @@ impl Walk {
             return Ok(());
         }
         // While a tree is destroyed, parents outlive their children.
-        let root = forest.borrow_page(tree.root).await?;
+        let root = forest.borrow_page(forest.root_of(tree)).await?;
         Node::of(root.body(), tree).ok_or(Error::Destroyed(tree))?;
         if self.report.problems.len() < PROBLEMS_MAX {
             self.report

@@ -50,13 +50,13 @@ impl Forest {
         // The level that is being freed, and a node above it whose children come next.
         let mut guide = (usize::MAX, None);
         loop {
-            let root = self.borrow_page(tree.root).await?;
+            let root = self.borrow_page(self.root_of(tree)).await?;
             if let Some(root) = Node::of(root.body(), tree) {
                 self.condemn(root).await?;
                 continue;
             }
             let Some(condemned) = Condemned::of(root.body(), tree) else { break };
-            let mut pages = vec![SPACE_PAGE, tree.root];
+            let mut pages = vec![SPACE_PAGE, self.root_of(tree)];
             if let Some((level, start)) = condemned.next() {
                 if guide.0 != level {
                     guide = (level, condemned.starts.get(level + 1).copied().flatten());
@@ -67,7 +67,7 @@ impl Forest {
             let free = |latches: &Latches, changes: &mut Changes| self.free(tree, latches, changes);
             self.rewrite(&mut self.claim(), &pages, free).await?;
         }
-        self.0.inner_cache.forget(tree.root);
+        self.0.inner_cache.forget(self.root_of(tree));
         self.unregister(tree).await
     }
 
@@ -85,9 +85,11 @@ impl Forest {
             }
         }
         let condemned = Condemned { tree, starts };
-        self.rewrite(&mut self.claim(), &[tree.root], |latches, changes| {
-            if Node::of(latches.body(tree.root), tree).is_some_and(|root| root.level() == height) {
-                condemned.write(tree.root, changes);
+        self.rewrite(&mut self.claim(), &[self.root_of(tree)], |latches, changes| {
+            if Node::of(latches.body(self.root_of(tree)), tree)
+                .is_some_and(|root| root.level() == height)
+            {
+                condemned.write(self.root_of(tree), changes);
             }
         })
         .await
@@ -124,7 +126,9 @@ impl Forest {
     /// Frees nodes from the start of the lowest level for as long as they are latched, or the root
     /// if no node is left.
     fn free(&self, tree: TreeId, latches: &Latches, changes: &mut Changes) {
-        let Some(mut condemned) = Condemned::of(latches.body(tree.root), tree) else { return };
+        let Some(mut condemned) = Condemned::of(latches.body(self.root_of(tree)), tree) else {
+            return;
+        };
         let (mut space, batch) = (Space::of(latches.body(SPACE_PAGE)), self.0.settings.batch_pages);
         if let Some((level, _)) = condemned.next() {
             while let Some(page) = condemned.starts[level].filter(|&page| latches.holds(page)) {
@@ -132,9 +136,9 @@ impl Forest {
                 condemned.starts[level] = node.next().map(|(_, right)| right);
                 space.free(page, batch, changes);
             }
-            condemned.write(tree.root, changes);
+            condemned.write(self.root_of(tree), changes);
         } else {
-            space.free(tree.root, batch, changes);
+            space.free(self.root_of(tree), batch, changes);
         }
         space.write(SPACE_PAGE, changes);
     }

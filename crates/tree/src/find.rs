@@ -369,7 +369,8 @@ impl Forest {
         mut shared: Option<&FreshNodes>,
     ) -> Result<PageId> {
         let (tree, place) = (want.tree, want.place());
-        let (mut page, mut expected_level, mut search) = (tree.root, None, Search::default());
+        let (mut page, mut expected_level, mut search) =
+            (self.root_of(tree), None, Search::default());
         loop {
             let fresh = shared.filter(|_| how == Descent::Fresh);
             let mut cached_node = fresh.and_then(|fresh| fresh.lock().get(&(tree, page)).cloned());
@@ -394,14 +395,14 @@ impl Forest {
                     self.crossed(Boundary { tree, level, fence: fence.to_vec() }, page, right);
                     page = right;
                 }
-                Bearing::Stray if how == Descent::Fresh && page == tree.root => {
+                Bearing::Stray if how == Descent::Fresh && page == self.root_of(tree) => {
                     return Err(Error::Destroyed(tree));
                 }
                 Bearing::Right(..) | Bearing::Stray => {
                     search.went_astray(tree)?;
                     // It may be a shared copy that a merge has overtaken.
                     shared = shared.filter(|_| how == Descent::Cached);
-                    (page, expected_level, how) = (tree.root, None, Descent::Fresh);
+                    (page, expected_level, how) = (self.root_of(tree), None, Descent::Fresh);
                 }
             }
         }
@@ -435,7 +436,8 @@ impl Forest {
             self.cache_inner_node(page).await?;
         }
         let copy = self.borrow_page(page).await?;
-        let node = Node::of(copy.body(), tree).filter(|node| node.level() > 0 || page == tree.root);
+        let node = Node::of(copy.body(), tree)
+            .filter(|node| node.level() > 0 || page == self.root_of(tree));
         if node.is_none() {
             inner_cache.forget(page);
         }

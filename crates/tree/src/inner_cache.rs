@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::announce::{Boundary, News};
 use crate::key::{Key, Place};
 use crate::node::{self, Bearing, Node, Shape, child_value, entry_size};
+use crate::roots::Roots;
 use crate::{TreeId, Want};
 
 const WAYS: usize = 8;
@@ -109,6 +110,7 @@ impl Set {
 pub(crate) type Turn = tokio::sync::OwnedMutexGuard<()>;
 
 pub(crate) struct InnerNodeCache {
+    pub roots: Roots,
     sets: Box<[Set]>,
     /// Held for every change to `sets`.
     writer: Mutex<()>,
@@ -118,7 +120,8 @@ pub(crate) struct InnerNodeCache {
 impl InnerNodeCache {
     pub fn new(bytes: usize) -> Self {
         let sets = (0..(bytes / size_of::<CachedNode>() / WAYS).max(1)).map(|_| Set::default());
-        Self { sets: sets.collect(), writer: Mutex::default(), fetches: Mutex::default() }
+        let (roots, writer, fetches) = Default::default();
+        Self { roots, sets: sets.collect(), writer, fetches }
     }
 
     /// The page that probably holds the node of `level` that covers `place`.
@@ -126,7 +129,7 @@ impl InnerNodeCache {
         self.with_parent(tree, level, place, |_, parent| {
             let parent = parent.node();
             let is_root = parent.level() <= level;
-            if is_root { tree.root } else { parent.child(parent.child_index(place)) }
+            if is_root { self.roots.of(tree) } else { parent.child(parent.child_index(place)) }
         })
     }
 
@@ -165,7 +168,7 @@ impl InnerNodeCache {
         place: Place,
         look: impl FnOnce(PageId, &CachedNode) -> R,
     ) -> Option<R> {
-        let (mut page, mut expected_level) = (tree.root, None);
+        let (mut page, mut expected_level) = (self.roots.of(tree), None);
         for _ in 0..STEPS_MAX {
             let guard = self.load(page)?;
             let cached_node = guard.as_ref()?;
@@ -229,7 +232,7 @@ impl InnerNodeCache {
         let _writer = self.writer.lock();
         match news {
             News::Grew { tree, level, child } => {
-                self.put(tree.root, Arc::new(CachedNode::above(*tree, *level, *child)));
+                self.put(self.roots.of(*tree), Arc::new(CachedNode::above(*tree, *level, *child)));
             }
             News::Split { boundary, left, right } => {
                 let is_outgrown = self.add_child(boundary, *right);

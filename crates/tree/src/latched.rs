@@ -216,13 +216,18 @@ impl Latched<'_> {
             let edit = || changes.add(page, |output| edit_in_place(node, edits, rows, output));
             match cut.is_none().then(edit).flatten() {
                 Some(size) => effects.note_size(node, size),
-                None => splits.push((page, Split::new(node, edits, rows, cut))),
+                None => {
+                    let split = Split::new(node, edits, rows, cut);
+                    let pushes_down =
+                        split.piece_count() > 1 && page == forest.root_of(node.tree());
+                    splits.push(Splitting { page, split, pushes_down });
+                }
             }
         }
 
-        let spare_pages = splits.iter().map(|(page, split)| new_page_count(*page, split)).sum();
+        let spare_pages = splits.iter().map(Splitting::new_page_count).sum();
         // Nothing can be dropped or emptied without a change to these.
-        let is_vital = |(page, _): &(PageId, _)| {
+        let is_vital = |Splitting { page, .. }: &Splitting| {
             TreeId::FIXED.contains(&Node::new(self.latches.body(*page)).tree())
         };
         supplies.spares.allowance = if supplies.only_deletes || splits.iter().all(is_vital) {
@@ -233,9 +238,9 @@ impl Latched<'_> {
         let spares = forest.latch_spares(&mut supplies.spares, spare_pages);
         let spares = spares.ok_or(Needs { spare_pages, log_bytes: 0 })?;
         let mut new_pages = spares.iter().map(|latch| latch.page());
-        for (page, split) in splits {
-            let new_pages = new_pages.by_ref().take(new_page_count(page, &split));
-            effects.note_split(page, &split, new_pages, &mut changes);
+        for splitting in splits {
+            let new_pages = new_pages.by_ref().take(splitting.new_page_count());
+            effects.note_split(splitting, new_pages, &mut changes);
         }
 
         let log_bytes = changes.log_size(commit);
@@ -307,13 +312,17 @@ impl Latched<'_> {
 
 type Groups = SmallVec<[(PageId, Range<usize>); 8]>;
 
-/// A root that splits moves all its pieces to new pages; another node keeps the first.
-fn pushes_down(page: PageId, split: &Split) -> bool {
-    page == split.node().tree().root && split.piece_count() > 1
+struct Splitting<'a> {
+    page: PageId,
+    split: Split<'a>,
+    /// A root that splits moves all its pieces to new pages; another node keeps the first.
+    pushes_down: bool,
 }
 
-fn new_page_count(page: PageId, split: &Split) -> usize {
-    split.piece_count() - usize::from(!pushes_down(page, split))
+impl Splitting<'_> {
+    fn new_page_count(&self) -> usize {
+        self.split.piece_count() - usize::from(!self.pushes_down)
+    }
 }
 
 impl Effects {
@@ -326,13 +335,12 @@ impl Effects {
 
     fn note_split(
         &mut self,
-        page: PageId,
-        split: &Split,
+        Splitting { page, split, pushes_down }: Splitting,
         new_pages: impl Iterator<Item = PageId>,
         changes: &mut Changes,
     ) {
         let (tree, level) = (split.node().tree(), split.node().level());
-        let kept = (!pushes_down(page, split)).then_some(page);
+        let kept = (!pushes_down).then_some(page);
         let homes: Vec<PageId> = kept.into_iter().chain(new_pages).collect();
         if kept.is_some() {
             changes.add(page, |output| split.shrink(&homes, output));

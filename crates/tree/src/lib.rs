@@ -11,7 +11,7 @@
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
 //! | `space`, `spares` | free pages |
-//! | `registry`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
+//! | `registry`, `roots`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
 //!
 //! # Invariants
 //!
@@ -31,7 +31,7 @@
 //!    only after it was seen in use. Every tree is in the registry from the record that makes its
 //!    root until its last page is free. So a crash leaks nothing.
 //! 7. A [`TreeId`] holds the version that its root page had before, and versions never restart, so
-//!    no id repeats.
+//!    no id repeats. Once trees of another cluster have been adopted, it is raised above all of theirs.
 //! 8. Latches are awaited only in the order of their pages. Spare pages are merely tried.
 //! 9. No page is used, listed as a spare or pointed at before it has had a change, and the pages
 //!    that have had none are listed exactly. So one that has lost its contents is an error, even if
@@ -57,6 +57,7 @@ mod muster;
 mod node;
 mod pursuit;
 mod registry;
+mod roots;
 mod row;
 mod sample;
 mod space;
@@ -77,6 +78,7 @@ use conclave_runtime::Runtime;
 pub use conclave_types::Direction;
 use conclave_types::Member;
 pub use find::Want;
+use futures::TryFutureExt;
 pub use key::{Key, Side};
 pub use latched::{Latched, Logging, Needs, Supplies, Write};
 pub use leaf::{Entries, Leaf, LeafCopy};
@@ -103,8 +105,8 @@ const _: () = {
 
 /// A tree's number, by which pages, rows and logs name it. No two trees ever have the same.
 ///
-/// It is made from the address of the tree's root, and so finds that. A copy of the tree in another cluster
-/// keeps the number, and the registry there names its root.
+/// It is made from the address of the tree's root, but only `Forest::root_of` finds that. A copy of the tree
+/// in another cluster keeps the number, and the registry there names its root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TreeId {
     root: PageId,
@@ -120,7 +122,7 @@ impl TreeId {
     pub const MANIFESTS: Self = Self { root: PageId(2), birth: 0 };
 
     /// The tree that lists all trees but the fixed ones.
-    const REGISTRY: Self = Self { root: PageId(1), birth: 0 };
+    pub const REGISTRY: Self = Self { root: PageId(1), birth: 0 };
 
     /// The trees that are never made or destroyed, and never have runs.
     pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
@@ -238,7 +240,7 @@ impl Forest {
         forest.listen_for_news();
         forest.serve_pursuits();
         loop {
-            match forest.lay_out().await {
+            match forest.lay_out().and_then(|()| forest.find_adopted_trees()).await {
                 Err(Error::Pages(conclave_pages::Error::Unavailable)) => {}
                 outcome => break outcome?,
             }
@@ -251,6 +253,10 @@ impl Forest {
 
     pub fn pages(&self) -> &Pages {
         &self.0.pages
+    }
+
+    fn root_of(&self, tree: TreeId) -> PageId {
+        self.0.inner_cache.roots.of(tree)
     }
 
     fn claim(&self) -> Claim {

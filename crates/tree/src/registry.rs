@@ -1,7 +1,7 @@
 //! Making trees, and the list of them.
 //!
 //! A row of the registry has a [`TreeId`] for its key. Its value is the tree's creator, and then any
-//! number of [`Field`]s.
+//! number of [`Field`]s. Once a tree has been adopted, there is also a row under the registry's own id.
 
 use conclave_pages::{Mode, PageId, WriteLatch};
 use conclave_types::{Member, codec};
@@ -26,18 +26,18 @@ pub struct TreeEntry {
 enum Field {
     /// The tree got its number in another cluster, and here its root is this page.
     Root(PageId),
+    /// In the registry's own row: no tree that was ever adopted has so great a birth.
+    BirthFloor(u64),
 }
 
 impl TreeEntry {
-    fn decode(key: &[u8], value: &[u8]) -> Result<Self> {
+    fn decode(key: &[u8], value: &[u8]) -> Result<(Self, Option<Field>)> {
         let malformed = |error| Error::Damaged(format!("the registry of trees has a {error}"));
         let id = codec::decode(key).map_err(malformed)?;
         let (creator, fields) = codec::decode_prefix(value).map_err(malformed)?;
-        if fields.is_empty() {
-            return Ok(Self { id, creator });
-        }
-        let (field, _) = codec::decode_prefix::<Field>(fields).map_err(malformed)?;
-        Err(Error::Damaged(format!("tree {id} needs a later release, as it has {field:?}")))
+        let field = (!fields.is_empty()).then(|| codec::decode(fields)).transpose();
+        let unknown = |_| Error::Damaged(format!("tree {id} needs a later release"));
+        Ok((Self { id, creator }, field.map_err(unknown)?))
     }
 }
 
@@ -49,22 +49,60 @@ impl Forest {
 
     /// The same, with a root page that `allowance` permits.
     pub async fn create_tree_within(&self, allowance: Allowance) -> Result<TreeId> {
+        self.plant_tree(allowance, None).await
+    }
+
+    /// Makes an empty tree with the number and the creator that it has in another cluster, durably.
+    /// It must not exist here. Only a restore may do this, and for one tree at a time.
+    pub async fn adopt_tree(&self, tree: TreeEntry) -> Result<()> {
+        let (membership, roots) = (self.pages().membership(), &self.0.inner_cache.roots);
+        let is_alone = membership.is_restore() && membership.view().members == [self.0.me];
+        assert!(is_alone, "other members would not find the tree's root");
+        if tree.id.birth >= roots.birth_floor() {
+            let row = codec::encode(&(self.0.me, Field::BirthFloor(tree.id.birth + 1)));
+            self.write(TreeId::REGISTRY, &[(&codec::encode(&TreeId::REGISTRY), Some(&row))])
+                .await?;
+            roots.raise_birth_floor(tree.id.birth + 1);
+        }
+        self.plant_tree(Allowance::Ordinary, Some(tree)).await.map(drop)
+    }
+
+    pub(crate) async fn find_adopted_trees(&self) -> Result<()> {
+        if !self.pages().membership().is_restore() {
+            return Ok(());
+        }
+        let (roots, mut adopted) = (&self.0.inner_cache.roots, Vec::new());
+        for (tree, field) in self.registry_rows().await? {
+            match field {
+                Some(Field::Root(page)) => adopted.push((tree.id, page)),
+                Some(Field::BirthFloor(floor)) => roots.raise_birth_floor(floor),
+                None => {}
+            }
+        }
+        roots.add(&adopted);
+        Ok(())
+    }
+
+    async fn plant_tree(&self, allowance: Allowance, adopted: Option<TreeEntry>) -> Result<TreeId> {
         let (mut claim, mut supplies) = (self.claim(), Supplies::default());
         let mut root = Supplies::default();
         root.spares.allowance = allowance;
-        let creator = codec::encode(&self.0.me);
         loop {
             self.provide(Needs { spare_pages: 1, log_bytes: 0 }, &mut root).await?;
-            let Some(tree) = self.latch_root(&mut root).map(|(tree, _)| tree) else { continue };
+            let Some(own) = self.latch_root(&mut root).map(|(tree, _)| tree) else { continue };
+            let (tree, row) = match adopted {
+                Some(it) => (it.id, codec::encode(&(it.creator, Field::Root(own.root)))),
+                None => (own, codec::encode(&self.0.me)),
+            };
             let key = codec::encode(&tree);
             let mut wants = [Want::new(TreeId::REGISTRY, &key, Side::At, Mode::Exclusive)];
             self.acquire(&mut claim, &mut wants).await?;
             let outcome = self.latch(&wants).and_then(|mut latched| {
-                let (_, latch) = self.latch_root(&mut root).filter(|(now, _)| *now == tree)?;
+                let (_, latch) = self.latch_root(&mut root).filter(|(now, _)| *now == own)?;
                 latched.latches.extend([latch]);
                 let mut changes = Changes::default();
-                plant(tree, &mut changes);
-                let writes = [Write { want: 0, key: &key, value: Some(&creator) }];
+                plant(tree, own.root, &mut changes);
+                let writes = [Write { want: 0, key: &key, value: Some(&row) }];
                 let commit = latched.plain_commit();
                 Some(latched.apply_with(changes, &writes, Some(&commit), &mut supplies, drop))
             });
@@ -72,6 +110,7 @@ impl Forest {
             match outcome {
                 Some(Ok(position)) => {
                     root.spares.spend(1);
+                    adopted.inspect(|_| self.0.inner_cache.roots.add(&[(tree, own.root)]));
                     self.pages().durable(position).await?;
                     return Ok(tree);
                 }
@@ -84,11 +123,17 @@ impl Forest {
     /// Latches a spare page, and names the tree whose root it would be.
     fn latch_root(&self, root: &mut Supplies) -> Option<(TreeId, WriteLatch<'_>)> {
         let latch = self.latch_spares(&mut root.spares, 1)?.pop()?;
-        Some((TreeId { root: latch.page(), birth: latch.version().0 }, latch))
+        let birth = latch.version().0 + self.0.inner_cache.roots.birth_floor();
+        Some((TreeId { root: latch.page(), birth }, latch))
     }
 
     /// Every tree that existed throughout the call, except the fixed ones.
     pub async fn trees(&self) -> Result<Vec<TreeEntry>> {
+        let rows = self.registry_rows().await?.into_iter();
+        Ok(rows.map(|(tree, _)| tree).filter(|tree| tree.id != TreeId::REGISTRY).collect())
+    }
+
+    async fn registry_rows(&self) -> Result<Vec<(TreeEntry, Option<Field>)>> {
         let (mut trees, mut from) = (Vec::new(), Vec::new());
         loop {
             let count = self.0.settings.batch_pages;
@@ -118,7 +163,7 @@ mod tests {
     #[test]
     fn golden_bytes_of_the_registry() {
         let (key, value) = (b"\xac\x02\x07", b"\x02\x09");
-        let TreeEntry { id, creator } = TreeEntry::decode(key, value).unwrap();
+        let TreeEntry { id, creator } = TreeEntry::decode(key, value).unwrap().0;
         assert_eq!(
             (id, creator.to_string()),
             (TreeId { root: PageId(300), birth: 7 }, "2.9".into())
@@ -126,7 +171,10 @@ mod tests {
         assert_eq!(id.registration().1, key);
         let with_root = codec::encode(&(creator, Field::Root(PageId(70))));
         assert_eq!(with_root, b"\x02\x09\x00\x46");
-        let refusal = TreeEntry::decode(key, &with_root).unwrap_err().to_string();
+        let field_of = |value| TreeEntry::decode(key, value).map(|(_, field)| field);
+        assert_eq!(field_of(&with_root), Ok(Some(Field::Root(PageId(70)))));
+        assert_eq!(field_of(b"\x02\x09\x01\x46"), Ok(Some(Field::BirthFloor(70))));
+        let refusal = field_of(b"\x02\x09\x02\x46").unwrap_err().to_string();
         assert!(refusal.contains("needs a later release"), "{refusal}");
     }
 }

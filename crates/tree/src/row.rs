@@ -101,6 +101,11 @@ impl Describe for PlainRows {
 }
 
 impl<'a> Row<'a> {
+    /// Appends it as a step that changes no page, for [`crate::rows`] to read.
+    pub fn append_to(&self, output: &mut Vec<u8>) {
+        self.encode(Effect::None, output);
+    }
+
     pub(crate) fn encode(&self, effect: Effect, output: &mut Vec<u8>) {
         let (effect, slot) = match effect {
             Effect::None => (0, None),

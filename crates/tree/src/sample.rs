@@ -9,7 +9,7 @@ impl Forest {
     /// At most `count` leaves at even distances, in order, and roughly how many there are in all.
     /// A tree that changes meanwhile gives a worse sample.
     pub async fn sample_leaves(&self, tree: TreeId, count: usize) -> Result<(Vec<LeafCopy>, f64)> {
-        let (mut pages, mut total, mut leaves) = (vec![tree.root], 1.0, Vec::new());
+        let (mut pages, mut total, mut leaves) = (vec![self.root_of(tree)], 1.0, Vec::new());
         // No tree is this tall, but pages that are reused meanwhile could lead in a circle.
         for _ in 0..16 {
             let borrows: Vec<_> = pages.iter().map(|&page| self.pages().borrow(page)).collect();

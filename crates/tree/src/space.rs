@@ -121,6 +121,11 @@ impl Stored for Ledger {
 }
 
 impl Ledger {
+    /// A restore is node 0, and alone. It uses the ledger of node 1, which goes on with what is left.
+    pub fn owner(node: NodeId) -> NodeId {
+        node.max(NodeId(1))
+    }
+
     pub fn page(node: NodeId) -> PageId {
         let page = TreeId::ROOT.root.0 + u64::from(node.0);
         assert!(node.0 > 0 && page < FIRST_ALLOCATED_PAGE, "there is no ledger for node {node}");
@@ -158,7 +163,7 @@ impl Forest {
                 Space { format: FORMAT, frontier, ledgers, top_trunk: None, freed: Vec::new() }
                     .write(SPACE_PAGE, changes);
                 for tree in trees {
-                    plant(tree, changes);
+                    plant(tree, tree.root, changes);
                 }
             })
             .await?;
@@ -220,7 +225,7 @@ impl Forest {
 }
 
 /// Makes the root page of `tree` an empty leaf.
-pub(crate) fn plant(tree: TreeId, changes: &mut Changes) {
+pub(crate) fn plant(tree: TreeId, root: PageId, changes: &mut Changes) {
     let shape = Shape::whole(tree, 0);
-    changes.add(tree.root, |output| change::image(shape, std::iter::empty(), output));
+    changes.add(root, |output| change::image(shape, std::iter::empty(), output));
 }

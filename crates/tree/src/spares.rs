@@ -307,7 +307,7 @@ impl Forest {
     }
 
     async fn adopt_ledger(&self) -> Result<()> {
-        let node = self.0.me.node;
+        let node = Ledger::owner(self.0.me.node);
         if !Space::of(self.borrow_page(SPACE_PAGE).await?.body()).ledgers.contains(&node) {
             return Ok(());
         }
@@ -327,7 +327,8 @@ impl Forest {
     /// Gives some blank pages their first change, in the record that stops listing them as blank.
     /// That costs no write unless one is still unused at a checkpoint.
     async fn mark_blank_spares_free(&self) -> Result<()> {
-        let (state, ledger_page) = (&self.0.pool.state, Ledger::page(self.0.me.node));
+        let (state, ledger_page) =
+            (&self.0.pool.state, Ledger::page(Ledger::owner(self.0.me.node)));
         let blank: Vec<PageId> =
             state.lock().blank.iter().take(self.0.settings.batch_pages).map(|it| it.page).collect();
         self.pages().acquire_blank(&blank).await?;
@@ -375,7 +376,7 @@ impl Forest {
 
     /// Retires the batches that are used up, and takes another: freed pages if there are enough.
     async fn take_batch(&self, filler: &mut Filler, wanted: usize) -> Result<()> {
-        let (node, mut claim) = (self.0.me.node, self.claim());
+        let (node, mut claim) = (Ledger::owner(self.0.me.node), self.claim());
         self.retire_batches(&mut claim).await?;
         let mut pages = vec![SPACE_PAGE, Ledger::page(node)];
         let (batch, pages) = loop {
@@ -415,7 +416,7 @@ impl Forest {
         wanted: usize,
         capacity: u64,
     ) -> Taken {
-        let (node, batch_pages) = (self.0.me.node, self.0.settings.batch_pages);
+        let (node, batch_pages) = (Ledger::owner(self.0.me.node), self.0.settings.batch_pages);
         let mut space = Space::of(latches.body(SPACE_PAGE));
         let mut ledger = Ledger::of(latches.body(Ledger::page(node)));
         // A huge commit could fill the ledger with trunks, so from some point it gets one range.
@@ -479,7 +480,7 @@ impl Forest {
         let is_used_up = |(batch, unspent): (&Batch, &usize)| (*unspent == 0).then_some(*batch);
         let used_up: Vec<Batch> =
             state.lock().unspent.iter().filter_map(is_used_up).take(batch_pages).collect();
-        let ledger_page = Ledger::page(self.0.me.node);
+        let ledger_page = Ledger::page(Ledger::owner(self.0.me.node));
         let mut pages = vec![SPACE_PAGE, ledger_page];
         pages.extend(used_up.iter().filter_map(|batch| match batch {
             Batch::Trunk(page) => Some(page),

@@ -58,7 +58,7 @@ impl Tag {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommitHeader {
     pub position: Position,
-    /// The time of day, which only helps to find a position.
+    /// The time of day, or that of an earlier commit if that is later. See [`crate::Clock`].
     pub unix_micros: u64,
     /// The role that committed, or 0.
     pub role: u32,

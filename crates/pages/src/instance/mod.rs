@@ -192,7 +192,11 @@ impl Pages {
             position = Position { timestamp, ..Position::default() };
         }
         let time = self.runtime().wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-        CommitHeader { position, unix_micros: time.as_micros() as u64, role: 0, origin: 0 }
+        let mut unix_micros = time.as_micros() as u64;
+        if !self.runtime().planted(Bug::CommitTimeIsLocal) {
+            unix_micros = self.clock().date(unix_micros);
+        }
+        CommitHeader { position, unix_micros, role: 0, origin: 0 }
     }
 
     pub fn group(&self) -> &DiskGroup {

@@ -40,12 +40,14 @@ fn scramble(mut value: u64) -> u64 {
 /// The highest node number that can hold pages.
 pub const NODE_MAX: u16 = 64;
 
+/// Of the nodes up to [`NODE_MAX`], and of node 0, which is a restore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct NodeSet(u64);
+#[repr(C, packed(4))] // The directory has one for each cached page.
+pub(crate) struct NodeSet(u128);
 
 impl NodeSet {
     pub fn of(node: NodeId) -> Self {
-        Self(1 << (node.0 - 1))
+        Self(1 << node.0)
     }
 
     pub fn is_empty(self) -> bool {
@@ -66,7 +68,7 @@ impl NodeSet {
     }
 
     pub fn first(self) -> Option<NodeId> {
-        (!self.is_empty()).then(|| NodeId(self.0.trailing_zeros() as u16 + 1))
+        (!self.is_empty()).then(|| NodeId(self.0.trailing_zeros() as u16))
     }
 
     pub fn iter(mut self) -> impl Iterator<Item = NodeId> {
@@ -102,7 +104,7 @@ impl Roster {
     /// partitions of the nodes that came or went.
     pub fn new(generation: Epoch, mut members: Vec<Member>, on_duty: &[Member]) -> Self {
         members.sort_unstable();
-        assert!(members.iter().all(|member| (1..=NODE_MAX).contains(&member.node.0)));
+        assert!(members.iter().all(|member| member.node.0 <= NODE_MAX));
         let master = |partition: Partition| {
             let score = |node: &NodeId| scramble(u64::from(partition.0) << 16 | u64::from(node.0));
             on_duty.iter().map(|member| member.node).max_by_key(score).expect("a member")
