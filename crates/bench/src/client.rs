@@ -4,8 +4,12 @@
 //! several allocations on each request; here a request is one write and one read on reused buffers.
 
 use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use crate::ledger::Ledger;
 
 const SMALLEST_READ: usize = 1024;
 const LARGEST_READ: usize = 256 << 10;
@@ -61,6 +65,14 @@ pub struct Statement<'a> {
     pub parameters: &'static [Integer],
 }
 
+impl Statement<'_> {
+    fn put_name(&self, ledger: Ledger, body: &mut Vec<u8>) {
+        body.extend_from_slice(self.name.as_bytes());
+        body.extend(ledger.0.filter(|_| !self.name.is_empty()).map(|number| b'0' + number));
+        body.push(0);
+    }
+}
+
 /// An SQL type, by its object id.
 #[derive(Clone, Copy)]
 pub enum Integer {
@@ -100,15 +112,20 @@ impl<'a> Row<'a> {
 pub struct Connection {
     socket: Box<dyn Socket>,
     output: Vec<u8>,
+    /// How much of `output` has been sent.
+    sent: usize,
     input: Vec<u8>,
     /// How much of `input` has been dealt with.
     consumed: usize,
     in_transaction: bool,
+    /// The first error of the reply that is being read.
+    error: Option<Failure>,
 }
 
 impl Connection {
     pub fn new(socket: Box<dyn Socket>) -> Self {
-        Self { socket, output: Vec::new(), input: Vec::new(), consumed: 0, in_transaction: false }
+        let (output, input) = Default::default();
+        Self { socket, output, sent: 0, input, consumed: 0, in_transaction: false, error: None }
     }
 
     pub fn send(&mut self, tag: Option<u8>, body: impl FnOnce(&mut Vec<u8>)) {
@@ -128,21 +145,21 @@ impl Connection {
         });
     }
 
-    pub fn prepare(&mut self, statement: &Statement) {
+    pub fn prepare(&mut self, statement: &Statement, ledger: Ledger) {
         self.send(Some(b'P'), |body| {
-            body.extend([statement.name, "\0", statement.sql, "\0"].concat().bytes());
+            statement.put_name(ledger, body);
+            body.extend(ledger.rename(statement.sql).bytes().chain([0]));
             body.extend((statement.parameters.len() as i16).to_be_bytes());
             body.extend(statement.parameters.iter().flat_map(|&kind| (kind as i32).to_be_bytes()));
         });
     }
 
-    pub fn execute(&mut self, statement: &Statement, values: &[i64]) {
+    pub fn execute(&mut self, statement: &Statement, ledger: Ledger, values: &[i64]) {
         const ALL_BINARY: [u8; 4] = [0, 1, 0, 1];
         assert_eq!(values.len(), statement.parameters.len());
         self.send(Some(b'B'), |body| {
             body.push(0);
-            body.extend_from_slice(statement.name.as_bytes());
-            body.push(0);
+            statement.put_name(ledger, body);
             body.extend(ALL_BINARY);
             body.extend((values.len() as i16).to_be_bytes());
             for (kind, value) in statement.parameters.iter().zip(values) {
@@ -155,9 +172,13 @@ impl Connection {
         self.send(Some(b'E'), |body| body.extend([0; 5]));
     }
 
+    pub fn queue_sync(&mut self) {
+        self.send(Some(b'S'), |_| ());
+    }
+
     /// Ends the queued statements with a Sync, and shows `on_row` all their rows.
     pub async fn sync(&mut self, on_row: impl FnMut(Row)) -> Result<(), Failure> {
-        self.send(Some(b'S'), |_| ());
+        self.queue_sync();
         self.finish(on_row).await
     }
 
@@ -206,15 +227,28 @@ impl Connection {
     /// Sends what is queued, and reads until the server is ready again.
     pub async fn finish(&mut self, mut on_row: impl FnMut(Row)) -> Result<(), Failure> {
         self.flush().await?;
-        let mut outcome = Ok(());
         loop {
-            match self.receive().await? {
+            if let Some(outcome) = self.take_reply(&mut on_row) {
+                return outcome;
+            }
+            self.exchange().await?;
+        }
+    }
+
+    /// Goes through what has been received, up to the end of a reply. `None` if more must come.
+    pub fn take_reply(&mut self, mut on_row: impl FnMut(Row)) -> Option<Result<(), Failure>> {
+        loop {
+            let (tag, start) = match self.take_message() {
+                Ok(message) => message?,
+                Err(failure) => return Some(Err(failure)),
+            };
+            match (tag, &self.input[start..self.consumed]) {
                 (b'D', row) => on_row(Row(row)),
-                (b'E', fields) if is_fatal(fields) => return Err(fatal(fields)),
-                (b'E', fields) => outcome = outcome.and(Err(Failure::parse(fields))),
+                (b'E', fields) if is_fatal(fields) => return Some(Err(fatal(fields))),
+                (b'E', fields) => _ = self.error.get_or_insert_with(|| Failure::parse(fields)),
                 (b'Z', status) => {
                     self.in_transaction = status != b"I";
-                    return outcome;
+                    return Some(self.error.take().map_or(Ok(()), Err));
                 }
                 _ => {}
             }
@@ -233,33 +267,67 @@ impl Connection {
 
     /// Sends what is queued.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.socket.write_all(&self.output).await?;
-        self.output.clear();
-        self.socket.flush().await
+        std::future::poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while self.sent < self.output.len() {
+            let unsent = &self.output[self.sent..];
+            match ready!(Pin::new(&mut self.socket).poll_write(context, unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.sent += count,
+            }
+            // A full pipeline may add to the output as fast as it leaves.
+            if self.sent >= self.output.len() / 2 {
+                self.output.drain(..std::mem::take(&mut self.sent));
+            }
+        }
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    /// Sends what is queued until something is received, so that neither side of a long pipeline
+    /// waits for the other to read. Dropping it loses nothing.
+    pub async fn exchange(&mut self) -> io::Result<()> {
+        // The buffer grows only on connections that fill it.
+        let room = (2 * self.input.len()).clamp(SMALLEST_READ, LARGEST_READ);
+        self.input.drain(..std::mem::take(&mut self.consumed));
+        self.input.reserve(room);
+        std::future::poll_fn(|context| {
+            let sending = self.poll_flush(context);
+            // A server that has hung up may have answered first.
+            match pin!(self.socket.read_buf(&mut self.input)).poll(context)? {
+                Poll::Ready(0) => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+                Poll::Ready(_) => Poll::Ready(Ok(())),
+                Poll::Pending if matches!(sending, Poll::Ready(Err(_))) => sending,
+                Poll::Pending => Poll::Pending,
+            }
+        })
+        .await
     }
 
     /// The next message: its tag, and its body.
     pub async fn receive(&mut self) -> Result<(u8, &[u8]), Failure> {
         loop {
-            if let [tag, a, b, c, d, rest @ ..] = &self.input[self.consumed..] {
-                let length = (u32::from_be_bytes([*a, *b, *c, *d]) as usize).wrapping_sub(4);
-                if length > LARGEST_MESSAGE {
-                    return Err(Failure::garbled("the server sent a message of absurd length"));
-                }
-                if rest.len() >= length {
-                    let (tag, start) = (*tag, self.consumed + 5);
-                    self.consumed = start + length;
-                    return Ok((tag, &self.input[start..self.consumed]));
-                }
+            if let Some((tag, start)) = self.take_message()? {
+                return Ok((tag, &self.input[start..self.consumed]));
             }
-            // The buffer grows only on connections that fill it.
-            let room = (2 * self.input.len()).clamp(SMALLEST_READ, LARGEST_READ);
-            self.input.drain(..std::mem::take(&mut self.consumed));
-            self.input.reserve(room);
-            if self.socket.read_buf(&mut self.input).await? == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
-            }
+            self.exchange().await?;
         }
+    }
+
+    /// If a whole message has been received: its tag, and where in the input its body starts.
+    fn take_message(&mut self) -> Result<Option<(u8, usize)>, Failure> {
+        let [tag, a, b, c, d, rest @ ..] = &self.input[self.consumed..] else { return Ok(None) };
+        let length = (u32::from_be_bytes([*a, *b, *c, *d]) as usize).wrapping_sub(4);
+        if length > LARGEST_MESSAGE {
+            return Err(Failure::garbled("the server sent a message of absurd length"));
+        }
+        if rest.len() < length {
+            return Ok(None);
+        }
+        let start = self.consumed + 5;
+        self.consumed = start + length;
+        Ok(Some((*tag, start)))
     }
 }
 

@@ -1,6 +1,7 @@
 //! One thread's requests: what is sent next, and what each answer means. It does no I/O.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use conclave_runtime::Instant;
@@ -28,10 +29,23 @@ const LONGEST_QUEUE: usize = 1 << 16;
 pub(crate) enum Request {
     /// With its sequence number.
     Transfer(Transfer, usize),
+    /// So many transfers from this one on, as one transaction. It is only ever resent whole.
+    Batch(Serial, usize),
     Overdraft(Transfer),
     /// A transfer that another instance has acknowledged.
     Duplicate(Transfer),
     Read(Read),
+}
+
+impl Request {
+    /// The sequence numbers of the transfers that it should settle.
+    fn sequences(&self) -> Range<usize> {
+        match *self {
+            Self::Transfer(_, sequence) => sequence..sequence + 1,
+            Self::Batch(first, count) => first.sequence as usize..first.sequence as usize + count,
+            Self::Overdraft(_) | Self::Duplicate(_) | Self::Read(_) => 0..0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +110,7 @@ pub(crate) struct Desk {
     workload: Workload,
     history: u64,
     full_mix: bool,
+    batch: usize,
     window: Window,
     random: SmallRng,
     /// `None` in a closed loop.
@@ -103,8 +118,8 @@ pub(crate) struct Desk {
     retries: VecDeque<Job>,
     /// The last transfer that each instance acknowledged.
     latest: Vec<Option<Transfer>>,
-    /// The job that each connection has begun but not ended.
-    in_flight: Vec<Option<Job>>,
+    /// The jobs that each connection has begun but not ended, in order.
+    in_flight: Vec<VecDeque<Job>>,
     pub journal: Journal,
     pub tally: Tally,
 }
@@ -116,6 +131,8 @@ pub(crate) struct Brief {
     /// How many past transfers were loaded.
     pub history: u64,
     pub full_mix: bool,
+    /// Transfers in each request.
+    pub batch: usize,
     /// Transfers a second.
     pub rate: Option<f64>,
     /// Each second's arrivals come so many times as fast, and then there are none.
@@ -129,7 +146,7 @@ impl Desk {
         let share =
             if brief.full_mix { f64::from(TRANSFERS) / f64::from(ALL_REQUESTS) } else { 1.0 };
         let schedule = brief.rate.map(|rate| Schedule {
-            mean_gap_nanos: 1e9 * share / rate,
+            mean_gap_nanos: 1e9 * share * brief.batch as f64 / rate,
             start: window.start,
             bursts: brief.bursts,
             next: window.start,
@@ -139,12 +156,13 @@ impl Desk {
             workload: brief.workload,
             history: brief.history,
             full_mix: brief.full_mix,
+            batch: brief.batch,
             window,
             random: SmallRng::seed_from_u64(mix(journal.series) ^ u64::from(journal.worker)),
             schedule,
             retries: VecDeque::new(),
             latest: vec![None; brief.hosts],
-            in_flight: vec![None; brief.connections],
+            in_flight: vec![VecDeque::new(); brief.connections],
             journal,
             tally: Tally::new(window, brief.hosts),
         }
@@ -169,18 +187,16 @@ impl Desk {
         self.window.end = self.window.end.min(now);
         while let Some(scheduled) = self.next_due(now) {
             if self.is_transfer() {
-                self.tally.unfinished(scheduled, now, false);
+                (0..self.batch).for_each(|_| self.tally.unfinished(scheduled, now, false));
             }
         }
     }
 
     /// Gives up on all that is unfinished. Each counts with the time that it has waited so far.
     pub fn abandon(&mut self, now: Instant) {
-        for job in self.retries.drain(..).chain(self.in_flight.iter_mut().filter_map(Option::take))
-        {
-            if let Request::Transfer(..) = job.request {
-                self.tally.unfinished(job.scheduled, now, true);
-            }
+        let in_flight = self.in_flight.iter_mut().flat_map(std::mem::take);
+        for job in self.retries.drain(..).chain(in_flight) {
+            job.request.sequences().for_each(|_| self.tally.unfinished(job.scheduled, now, true));
         }
     }
 
@@ -190,7 +206,7 @@ impl Desk {
 
     pub fn is_idle(&self) -> bool {
         let is_queue_empty = self.schedule.as_ref().is_none_or(|schedule| schedule.due.is_empty());
-        is_queue_empty && self.retries.is_empty() && self.in_flight.iter().all(Option::is_none)
+        is_queue_empty && self.retries.is_empty() && self.in_flight.iter().all(VecDeque::is_empty)
     }
 
     /// The next request for `connection`, which leads to `host`.
@@ -203,14 +219,19 @@ impl Desk {
             let request = self.make_up(host);
             Some(Job { request, scheduled, may_have_happened: false, first_host: host })
         })?;
-        self.in_flight[connection] = Some(job);
+        self.in_flight[connection].push_back(job);
         Some(job.request)
     }
 
-    /// Takes the answer to `connection`'s request, if it has one. Returns whether that is now
-    /// queued to be sent again.
+    /// The requests of `connection` that await their answers, from the oldest.
+    pub fn in_flight(&self, connection: usize) -> impl ExactSizeIterator<Item = &Request> {
+        self.in_flight[connection].iter().map(|job| &job.request)
+    }
+
+    /// Takes the answer to `connection`'s oldest request, if it has one. Returns whether that is
+    /// now queued to be sent again.
     pub fn end(&mut self, connection: usize, host: usize, answer: Answer, now: Instant) -> bool {
-        let Some(mut job) = self.in_flight[connection].take() else { return false };
+        let Some(mut job) = self.in_flight[connection].pop_front() else { return false };
         let counts = &mut self.tally.counts;
         match (job.request, answer) {
             (_, answer @ (Answer::Conflict | Answer::Unavailable | Answer::Unknown)) => {
@@ -222,21 +243,22 @@ impl Desk {
                 self.retries.push_back(job);
                 return true;
             }
-            (Request::Transfer(transfer, sequence), Answer::Done) => {
+            (Request::Transfer(transfer, _), Answer::Done) => {
                 self.latest[host] = Some(transfer);
-                self.settled(sequence, job, now);
+                self.settled(&job, now);
             }
-            (Request::Transfer(_, sequence), Answer::DuplicateKey) if job.may_have_happened => {
-                self.settled(sequence, job, now);
+            (Request::Batch(..), Answer::Done) => self.settled(&job, now),
+            (Request::Transfer(..) | Request::Batch(..), Answer::DuplicateKey)
+                if job.may_have_happened =>
+            {
+                self.settled(&job, now);
             }
             (Request::Overdraft(_), Answer::CheckViolated) => counts.overdrafts += 1,
             (Request::Duplicate(_), Answer::DuplicateKey) => counts.duplicates += 1,
             (Request::Read(_), Answer::Done) => self.tally.read(job.scheduled, now),
             (request, answer) => {
-                if let Request::Transfer(_, sequence) = request
-                    && !job.may_have_happened
-                {
-                    self.journal.fates[sequence] = Fate::Refused;
+                if !job.may_have_happened {
+                    self.journal.fates[request.sequences()].fill(Fate::Refused);
                 }
                 self.tally.problem(match answer {
                     Answer::Error(failure) => format!("{request:?} failed: {failure}"),
@@ -247,9 +269,11 @@ impl Desk {
         false
     }
 
-    fn settled(&mut self, sequence: usize, job: Job, now: Instant) {
-        self.journal.fates[sequence] = Fate::Settled;
-        self.tally.settled(job.scheduled, job.first_host, now);
+    fn settled(&mut self, job: &Job, now: Instant) {
+        for sequence in job.request.sequences() {
+            self.journal.fates[sequence] = Fate::Settled;
+            self.tally.settled(job.scheduled, job.first_host, now);
+        }
     }
 
     fn next_due(&mut self, now: Instant) -> Option<Instant> {
@@ -262,8 +286,13 @@ impl Desk {
     }
 
     fn make_up(&mut self, host: usize) -> Request {
+        let next = self.journal.fates.len();
+        if self.batch > 1 {
+            self.journal.fates.resize(next + self.batch, Fate::Unknown);
+            return Request::Batch(self.journal.serial(next), self.batch);
+        }
         if self.is_transfer() {
-            return Request::Transfer(self.fresh(Fate::Unknown), self.journal.fates.len() - 1);
+            return Request::Transfer(self.fresh(Fate::Unknown), next);
         }
         let pick = self.random.random_range(0..READS + OVERDRAFTS + DUPLICATES);
         if pick < OVERDRAFTS {
@@ -276,7 +305,7 @@ impl Desk {
         {
             return Request::Duplicate(transfer);
         }
-        let account = self.workload.account(&mut self.random);
+        let account = self.workload.account(next as u64, &mut self.random);
         Request::Read(match self.random.random_range(0..3) {
             0 => Read::LastEntries(account),
             1 => {
@@ -315,12 +344,13 @@ mod tests {
         Instant::from_nanos(millis * 1_000_000)
     }
 
-    fn desk(rate: Option<f64>) -> Desk {
+    fn desk(rate: Option<f64>, batch: usize) -> Desk {
         let workload = Workload::new(Case::Banks, 1000);
         let brief = Brief {
             workload,
             history: 0,
             full_mix: false,
+            batch,
             rate,
             bursts: 1,
             hosts: 2,
@@ -333,7 +363,7 @@ mod tests {
 
     #[test]
     fn a_stall_counts_against_every_arrival_that_it_held_up() {
-        let mut desk = desk(Some(1000.0));
+        let mut desk = desk(Some(1000.0), 1);
         desk.admit(at(500));
         while desk.begin(0, 0, at(500)).is_some() {
             desk.end(0, 0, Answer::Done, at(500));
@@ -346,11 +376,29 @@ mod tests {
     }
 
     #[test]
+    fn answers_go_to_a_pipelines_batches_in_order_and_a_batch_is_resent_whole() {
+        let mut desk = desk(None, 2);
+        (0..3).for_each(|_| _ = desk.begin(0, 0, at(0)));
+        desk.end(0, 0, Answer::Unknown, at(1));
+        desk.end(0, 0, Answer::Done, at(1));
+        assert_eq!(desk.begin(0, 0, at(2)).unwrap().sequences(), 0..2);
+        desk.end(0, 0, Answer::Conflict, at(3));
+        desk.end(0, 0, Answer::DuplicateKey, at(3));
+        desk.abandon(at(4));
+        assert_eq!(
+            desk.journal.fates,
+            [[Fate::Settled; 2], [Fate::Settled; 2], [Fate::Unknown; 2]].concat()
+        );
+        let counts = desk.tally.counts;
+        assert_eq!((counts.settled, counts.unanswered, counts.problems), (4, 2, 0));
+    }
+
+    #[test]
     fn a_duplicate_key_settles_a_transfer_only_after_an_unknown_outcome() {
         for (first, fate) in
             [(Answer::Unknown, Fate::Settled), (Answer::Unavailable, Fate::Refused)]
         {
-            let mut desk = desk(None);
+            let mut desk = desk(None, 1);
             desk.begin(0, 0, at(0));
             assert!(desk.end(0, 0, first, at(1)));
             desk.begin(0, 1, at(2));

@@ -229,9 +229,9 @@ impl Bench {
         openings: &[Sum],
         books: &Books,
     ) -> Result<()> {
-        let (table, columns) = match pass.table {
-            Table::Transfers => ("transfers (bank, reference, payer, payee, amount)", 5),
-            Table::Entries => ("entries", 6),
+        let (table, names, columns) = match pass.table {
+            Table::Transfers => ("transfers", " (bank, reference, payer, payee, amount)", 5),
+            Table::Entries => ("entries", "", 6),
         };
         let mut connection = self.connect(instance).await?;
         for slice in slices {
@@ -243,7 +243,14 @@ impl Bench {
                 }));
             rows.sort_unstable();
             let write = |row: Row, text: &mut Vec<u8>| put(text, &row[..columns]);
-            copy(&mut connection, table, rows.into_iter(), &books.rows, write).await?;
+            let ledger = |row: &Row| match pass.table {
+                Table::Transfers => self.workload.ledger_of_bank(row[0]),
+                Table::Entries => self.workload.ledger_of_account(row[0]),
+            };
+            for rows in Vec::from_iter(rows.chunk_by(|a, b| ledger(a) == ledger(b))) {
+                let table = format!("{table}{}{names}", ledger(&rows[0]));
+                copy(&mut connection, &table, rows.iter().copied(), &books.rows, write).await?;
+            }
         }
         Ok(())
     }

@@ -27,18 +27,24 @@ pub struct Journal {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Traffic {
     pub popular_sets: u32,
+    /// For how many of a thread's transfers the same accounts stay popular.
     pub drift: Option<u64>,
+    /// How many transfers pay another tenant.
+    #[serde(default)]
+    pub crossing_per_million: u32,
+    /// The first and the last tenant that pay, from 1.
+    pub only: Option<(u32, u32)>,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { popular_sets: 1, drift: None }
+        Self { popular_sets: 1, drift: None, crossing_per_million: 0, only: None }
     }
 }
 
 impl Traffic {
     pub fn on(self, ledger: Workload) -> Workload {
-        ledger.varied(self.popular_sets, self.drift)
+        ledger.varied(self)
     }
 }
 

@@ -17,6 +17,7 @@ mod desk;
 mod history;
 mod hosts;
 mod journal;
+mod ledger;
 mod load;
 mod options;
 mod report;
@@ -136,7 +137,8 @@ impl Bench {
         target: Target,
         on_start: Arc<dyn Fn() + Send + Sync>,
     ) -> Result<Report> {
-        let Options { case, form, full_mix, connections, history, .. } = options;
+        options.check()?;
+        let Options { case, form, full_mix, connections, pipeline, batch, history, .. } = options;
         let workload = Workload::new(case, options.accounts.unwrap_or(case.accounts()));
         let (instances, dialer) = (target.hosts.len(), Arc::new(Dialer::new(target)?));
         let journals = Arc::new(read_journals(&options.acknowledged)?);
@@ -167,6 +169,8 @@ impl Bench {
             full_mix,
             instances,
             connections,
+            pipeline,
+            batch,
             load_seconds,
             run,
             search,
@@ -177,12 +181,12 @@ impl Bench {
 
     /// Takes the size of the ledger from the bench that loaded it, if one did.
     async fn adopt_ledger(&mut self) -> Result<()> {
-        let mark = match load::read_mark(&mut self.connect(0).await?).await? {
+        let case = self.options.case;
+        let mark = match load::read_mark(&mut self.connect(0).await?, case).await? {
             Some(Some(mark)) => mark,
             Some(None) => bail!("the last bench did not finish loading its ledger"),
             None => return Ok(()),
         };
-        let case = self.options.case;
         ensure!(mark.is_of(case), "the ledger was loaded for another case: pass the same --case");
         (self.workload, self.history) = (Workload::new(case, mark.accounts), mark.history);
         Ok(())

@@ -8,18 +8,13 @@ use anyhow::{Context, Result, bail};
 
 use crate::client::Connection;
 use crate::share::Share;
+use crate::workload::Workload;
 use crate::{Bench, Case};
 
 const SCHEMA: &str = include_str!("../../../workload/schema.sql");
 
-/// The table that marks a ledger as the bench's own. Real ledgers have tables named like the
-/// workload's, so nothing is dropped without it.
-const MARK: &str = "CREATE TABLE bench_ledger (accounts bigint, history bigint, skewed int);";
-
 const DROP: &str = "DROP PROCEDURE IF EXISTS settle; DROP PROCEDURE IF EXISTS post; \
-    DROP PROCEDURE IF EXISTS open_accounts; \
-    DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts; \
-    DROP TABLE bench_ledger;";
+    DROP TABLE IF EXISTS entries; DROP TABLE IF EXISTS transfers; DROP TABLE IF EXISTS accounts;";
 
 const UNDEFINED_TABLE: &str = "42P01";
 const DUPLICATE_TABLE: &str = "42P07";
@@ -30,23 +25,46 @@ const CHUNK_BYTES: usize = 64 << 10;
 pub(crate) struct Mark {
     pub accounts: u32,
     pub history: u64,
-    is_skewed: bool,
+    skew: u64,
+}
+
+impl Case {
+    /// The table that marks its tables as the bench's own. Real ledgers have tables named like the
+    /// workload's, so nothing is dropped without it.
+    fn mark(self) -> &'static str {
+        if self == Self::Ledgers { "bench_ledgers" } else { "bench_ledger" }
+    }
+
+    /// Cases with the same one make up the same history.
+    fn skew(self) -> u64 {
+        match self {
+            Self::Even => 0,
+            Self::Customers | Self::Banks => 1,
+            Self::Ledgers => 2,
+            Self::Tenants => 3,
+        }
+    }
 }
 
 impl Mark {
-    /// Whether the history is what `case` would have made up.
+    /// Whether the accounts and the history are what `case` would have made up.
     pub fn is_of(&self, case: Case) -> bool {
-        self.history == 0 || self.is_skewed == (case != Case::Even)
+        let is_divisible = Workload::new(case, self.accounts).accounts == self.accounts;
+        is_divisible && (self.history == 0 || self.skew == case.skew())
     }
 }
 
 /// `None` if the bench has made no ledger here; `Some(None)` if it did not finish loading it.
-pub(crate) async fn read_mark(connection: &mut Connection) -> Result<Option<Option<Mark>>> {
+pub(crate) async fn read_mark(
+    connection: &mut Connection,
+    case: Case,
+) -> Result<Option<Option<Mark>>> {
     let mut mark = None;
-    let outcome = connection.run("SELECT accounts, history, skewed FROM bench_ledger", |row| {
+    let sql = format!("SELECT accounts, history, skewed FROM {}", case.mark());
+    let outcome = connection.run(&sql, |row| {
         let numbers = row.columns().filter_map(|text| str::from_utf8(text).ok()?.parse().ok());
-        if let [accounts, history, skewed] = numbers.collect::<Vec<u64>>()[..] {
-            mark = Some(Mark { accounts: accounts as u32, history, is_skewed: skewed == 1 });
+        if let [accounts, history, skew] = numbers.collect::<Vec<u64>>()[..] {
+            mark = Some(Mark { accounts: accounts as u32, history, skew });
         }
     });
     match outcome.await {
@@ -62,16 +80,23 @@ impl Bench {
             return self.copy_ledger(None).await;
         }
         let (workload, history) = (self.workload, self.history);
+        let (case, ledgers) = (self.options.case, workload.ledgers());
+        let for_all = |sql| String::from_iter(ledgers.iter().map(|ledger| ledger.rename(sql)));
+        let mark = case.mark();
         let schema = match &self.options.ledger {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read {}", path.display()))?,
-            None => SCHEMA.into(),
+            None => for_all(SCHEMA),
         };
         let mut first = self.connect(0).await?;
-        if read_mark(&mut first).await?.is_some() {
-            first.run(DROP, |_| ()).await.context("cannot drop the last bench's ledger")?;
+        if read_mark(&mut first, case).await?.is_some() {
+            let opener =
+                if case == Case::Ledgers { "" } else { "DROP PROCEDURE IF EXISTS open_accounts;" };
+            let sql = format!("{opener}{} DROP TABLE {mark}", for_all(DROP));
+            first.run(&sql, |_| ()).await.context("cannot drop the last bench's ledger")?;
         }
-        match first.run(&format!("{MARK}{schema}"), |_| ()).await {
+        let columns = "accounts bigint, history bigint, skewed int";
+        match first.run(&format!("CREATE TABLE {mark} ({columns});{schema}"), |_| ()).await {
             Err(failure) if failure.code() == Some(DUPLICATE_TABLE) => bail!(
                 "{failure}, and no bench made it. Drop it, or send transfers into it with \
                  --steps run,verify"
@@ -89,12 +114,13 @@ impl Bench {
             self.copy_ledger(Some(&mut first)).await?;
         }
 
-        let (accounts, skewed) = (workload.accounts, u8::from(self.options.case != Case::Even));
-        let mark = format!("INSERT INTO bench_ledger VALUES ({accounts}, {history}, {skewed})");
+        let (accounts, skew) = (workload.accounts, case.skew());
+        let mark = format!("INSERT INTO {mark} VALUES ({accounts}, {history}, {skew})");
         first.run(&mark, |_| ()).await?;
         // PostgreSQL would otherwise do these during the run. A server may refuse either.
-        for chore in ["VACUUM ANALYZE accounts", "CHECKPOINT"] {
-            drop(first.run(chore, |_| ()).await);
+        let vacuums = ledgers.iter().map(|ledger| format!("VACUUM ANALYZE accounts{ledger}"));
+        for chore in Vec::from_iter(vacuums.chain(["CHECKPOINT".into()])) {
+            drop(first.run(&chore, |_| ()).await);
         }
         Ok(())
     }
@@ -107,7 +133,7 @@ impl Bench {
             let sums = self.load_history(&rows).await?;
             let Some(connection) = for_accounts else { return Ok(()) };
             let sums = if is_alone { sums } else { self.sum_history().await? };
-            copy_accounts(connection, &sums, &rows).await
+            copy_accounts(connection, self.workload, &sums, &rows).await
         };
         self.with_progress("loading", &rows, is_alone.then_some(total), copying).await
     }
@@ -115,15 +141,22 @@ impl Bench {
 
 async fn copy_accounts(
     connection: &mut Connection,
+    workload: Workload,
     accounts: &[(i64, i64)],
     rows: &AtomicU64,
 ) -> Result<()> {
-    copy(connection, "accounts", (1..).zip(accounts), rows, |(id, &(balance, entries)), text| {
-        put(text, &[id]);
-        text.extend(b"holder ");
-        put(text, &[id, balance, entries]);
-    })
-    .await
+    let (ledgers, mut numbered) = (workload.ledgers(), (1..).zip(accounts.iter().copied()));
+    let each = accounts.len() / ledgers.len();
+    for ledger in ledgers {
+        let write = |(id, (balance, entries)), text: &mut Vec<u8>| {
+            put(text, &[id]);
+            text.extend(b"holder ");
+            put(text, &[id, balance, entries]);
+        };
+        copy(connection, &format!("accounts{ledger}"), numbered.by_ref().take(each), rows, write)
+            .await?;
+    }
+    Ok(())
 }
 
 /// Copies a row for each item. `write` ends every column with a tab, the last one too.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
 use clap::ValueEnum;
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,10 @@ pub enum Case {
     Customers,
     /// 1,000 accounts; the busiest is in 25% of transfers
     Banks,
+    /// Eight ledgers like customers, each with tables of its own and 1,250,000 accounts
+    Ledgers,
+    /// 64 tenants of uneven and drifting size, in shared tables
+    Tenants,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -56,6 +61,12 @@ pub struct Options {
     /// Another schema for the same payments; see workload/ledgers
     #[arg(long, value_name = "FILE", conflicts_with_all = ["history", "form", "full_mix"], help_heading = "Workload")]
     pub ledger: Option<PathBuf>,
+    /// With --case tenants: this share of the transfers pays another tenant
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0, help_heading = "Workload")]
+    pub crossing: f64,
+    /// Send only the transfers of these ledgers or tenants, as in 3 or 2-8
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_span, help_heading = "Workload")]
+    pub only: Option<(u32, u32)>,
     /// Past transfers to load with the accounts
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
     pub history: u64,
@@ -112,6 +123,12 @@ pub struct Options {
     /// Connections, spread evenly over the instances
     #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Traffic")]
     pub connections: u32,
+    /// Keep up to N requests in flight on each connection, each with its own Sync
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100_000), help_heading = "Traffic")]
+    pub pipeline: u32,
+    /// Send N transfers before each Sync, which makes them one transaction
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100_000), conflicts_with = "full_mix", help_heading = "Traffic")]
+    pub batch: u32,
     /// How long to measure (in a search, each rate)
     #[arg(long, default_value = "30s", value_parser = parse_positive, help_heading = "Traffic")]
     pub duration: Duration,
@@ -121,7 +138,7 @@ pub struct Options {
     /// Take an instance for dead when it has ignored an empty query for this long
     #[arg(long, default_value = "2s", value_parser = parse_positive, help_heading = "Traffic")]
     pub patience: Duration,
-    /// Threads that send requests [default: one for every 8 cores]
+    /// Threads that send requests [default: one for every 4 to 8 cores, by the rate]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..), help_heading = "Traffic")]
     pub threads: Option<u8>,
     /// Wait until this Unix time before sending, to start several machines together
@@ -152,13 +169,42 @@ pub struct Options {
 
 fn parse_positive(text: &str) -> anyhow::Result<Duration> {
     let duration = parse_duration(text)?;
-    anyhow::ensure!(!duration.is_zero(), "it must be longer than zero");
+    ensure!(!duration.is_zero(), "it must be longer than zero");
     Ok(duration)
 }
 
+fn parse_span(text: &str) -> anyhow::Result<(u32, u32)> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    Ok((first.parse()?, last.parse()?))
+}
+
 impl Options {
+    /// Refuses flags that do not go together.
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.form != Form::Interactive || (self.pipeline, self.batch) == (1, 1),
+            "--form interactive waits for each answer, so it takes neither --pipeline nor --batch"
+        );
+        ensure!((0.0..=100.0).contains(&self.crossing), "--crossing must be from 0 to 100");
+        ensure!(
+            self.crossing == 0.0 || self.case == Case::Tenants,
+            "--crossing needs --case tenants"
+        );
+        let count = self.case.tenants();
+        ensure!(
+            self.only.is_none_or(|(first, last)| 1 <= first && first <= last && last <= count),
+            "--only must lie within 1-{count} in this case"
+        );
+        ensure!(
+            self.ledger.is_none() || self.case != Case::Ledgers,
+            "--case ledgers has its own schema, so it takes no --ledger"
+        );
+        Ok(())
+    }
+
     pub(crate) fn traffic(&self) -> Traffic {
-        Traffic { popular_sets: self.popular_sets, drift: self.drift }
+        let Self { popular_sets, drift, crossing, only, .. } = *self;
+        Traffic { popular_sets, drift, crossing_per_million: (crossing * 1e4).round() as u32, only }
     }
 
     /// Prints a line of progress.

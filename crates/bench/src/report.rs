@@ -20,6 +20,10 @@ pub struct Report {
     pub full_mix: bool,
     pub instances: usize,
     pub connections: u32,
+    #[serde(default = "one")]
+    pub pipeline: u32,
+    #[serde(default = "one")]
+    pub batch: u32,
     pub load_seconds: Option<f64>,
     /// The run; or in a search the fastest that kept the limit, if any did.
     pub run: Option<Run>,
@@ -28,6 +32,10 @@ pub struct Report {
     pub books: Option<Books>,
     /// What each thread was told of its transfers.
     pub acknowledgements: Vec<Journal>,
+}
+
+fn one() -> u32 {
+    1
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -179,11 +187,15 @@ impl Report {
 
     pub fn title(&self) -> String {
         let name = |value: &dyn fmt::Debug| format!("{value:?}").to_lowercase();
+        let several =
+            |what, count| if count > 1 { format!(", {what} of {count}") } else { "".into() };
         format!(
-            "{}, {} accounts, {}{}, {} connections to {} instance{}",
+            "{}, {} accounts, {}{}{}{}, {} connections to {} instance{}",
             name(&self.case),
             grouped(self.accounts.into()),
             name(&self.form),
+            several("batches", self.batch),
+            several("pipelines", self.pipeline),
             if self.full_mix { ", full mix" } else { "" },
             grouped(self.connections.into()),
             self.instances,

@@ -14,6 +14,7 @@ use crate::desk::{Brief, Desk};
 use crate::hosts::{Hosts, watch};
 use crate::journal::Journal;
 use crate::report::{Run, grouped, milliseconds};
+use crate::statements::Dialect;
 use crate::tally::{Latencies, Recent, Tally, Window, no_latencies};
 use crate::timeline::{POINTS_PER_SECOND, Point};
 use crate::worker::{Seat, Worker, open};
@@ -23,6 +24,9 @@ use crate::workload::SERIES_COUNT;
 const SENDING_GRACE: Duration = Duration::from_secs(1);
 /// and what was sent is waited for this long.
 const ANSWERING_GRACE: Duration = Duration::from_secs(30);
+
+/// A second. It keeps a thread about half busy.
+const SINGLE_CALLS_PER_THREAD: u32 = 40_000;
 
 const LOGINS_AT_ONCE: usize = 16;
 const FIRST_SEARCH_RATE: u32 = 10_000;
@@ -71,7 +75,7 @@ impl Bench {
 
     pub(crate) async fn run(&mut self, rate: Option<u32>) -> Result<Run> {
         let scope = self.runtime.scope();
-        let crews = self.open_connections(&scope.runtime()).await?;
+        let crews = self.open_connections(&scope.runtime(), rate).await?;
         self.wait_for_start().await;
         (self.on_start)();
         let start = self.runtime.now();
@@ -106,22 +110,33 @@ impl Bench {
         Ok(Run::new(rate, measured, self.options.p99, &tally, timeline))
     }
 
-    /// Opens every connection before the run begins. Instances that are down are left out.
-    async fn open_connections(&self, runtime: &Runtime) -> Result<Vec<Crew>> {
+    fn dialect(&self) -> Dialect {
+        let workload = self.options.traffic().on(self.workload);
+        Dialect { workload, form: self.options.form, with_reads: self.options.full_mix }
+    }
+
+    fn threads(&self, rate: Option<u32>) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_single = (self.options.pipeline, self.options.batch) == (1, 1);
+        let each = if is_single { SINGLE_CALLS_PER_THREAD } else { 5 * SINGLE_CALLS_PER_THREAD };
+        let wanted = rate.unwrap_or(u32::MAX).div_ceil(each) as usize;
+        let usual = wanted.clamp(cores.div_ceil(8), cores.div_ceil(4)).min(255);
+        self.options.threads.map_or(usual, usize::from)
+    }
+
+    /// Opens every connection before the run begins. Instances that are down are left out.
+    async fn open_connections(&self, runtime: &Runtime, rate: Option<u32>) -> Result<Vec<Crew>> {
         let total = self.options.connections as usize;
-        let threads =
-            self.options.threads.map_or(cores.div_ceil(8).min(255), usize::from).min(total);
+        let (threads, dialect) = (self.threads(rate).min(total), self.dialect());
         let host_count = self.dialer.target.hosts.len();
         let crews = (0..threads).map(|thread| {
             let (runtime, dialer) = (runtime.dedicated("bench"), self.dialer.clone());
-            let (form, full_mix) = (self.options.form, self.options.full_mix);
             let numbers = total * thread / threads..total * (thread + 1) / threads;
             runtime.clone().spawn_owned(async move {
                 let seats = stream::iter(numbers.enumerate()).map(|(index, number)| {
                     let (seat, runtime, dialer) =
                         (Seat { index, home: number % host_count }, &runtime, &dialer);
-                    async move { (seat, open(runtime, dialer, seat.home, form, full_mix).await) }
+                    async move { (seat, open(runtime, dialer, seat.home, &dialect).await) }
                 });
                 let seats = seats.buffer_unordered(LOGINS_AT_ONCE).collect().await;
                 Crew { runtime, hosts: Hosts::new(host_count), seats }
@@ -177,20 +192,22 @@ impl Bench {
             workload: journal.traffic.on(self.workload),
             history: self.history,
             full_mix: self.options.full_mix,
+            batch: self.options.batch as usize,
             rate: rate.map(|rate| f64::from(rate) * share),
             bursts: self.options.bursts,
             hosts: self.dialer.target.hosts.len(),
             connections: seats.len(),
         };
         let desk = Desk::new(brief, journal, window);
-        let worker = Worker::new(runtime.clone(), self.dialer.clone(), &self.options, hosts, desk);
+        let (dialer, depth) = (self.dialer.clone(), self.options.pipeline as usize);
+        let worker = Worker::new(runtime.clone(), dialer, self.dialect(), depth, hosts, desk);
         let worker = Arc::new(worker);
         for (seat, connection) in seats {
             runtime.spawn(worker.clone().drive(seat, connection.ok()));
         }
-        runtime.spawn(worker.clone().release_arrivals());
+        runtime.spawn(worker.clone().release_arrivals(brief.connections));
         if has_report {
-            runtime.spawn(worker.clone().report(self.workload.accounts));
+            runtime.spawn(worker.clone().report());
         }
         worker
     }

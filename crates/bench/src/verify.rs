@@ -14,12 +14,12 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::Bench;
 use crate::client::{Connection, Failure, Statement};
 use crate::desk::Answer;
 use crate::journal::{Fate, Journal};
 use crate::share::Share;
 use crate::workload::{BANKS, OPENING_BALANCE, Serial, Workload, mix};
+use crate::{Bench, Options, Step};
 
 const PROBLEMS_MAX: usize = 10;
 
@@ -58,8 +58,11 @@ struct Sums {
 impl Bench {
     pub(crate) async fn verify(&self) -> Result<Books> {
         let hosts = self.dialer.target.hosts.len() as u64;
-        // Another machine may still be writing, unless the runs are said to have ended.
-        let ended = self.journals.iter().filter(|_| !self.options.acknowledged.is_empty());
+        // Another machine may still be writing, unless the runs are said to have ended, or this
+        // one made the ledger for itself.
+        let Options { acknowledged, steps, start_at, ledger, .. } = &self.options;
+        let is_alone = steps.contains(&Step::Load) && start_at.is_none() && ledger.is_none();
+        let ended = self.journals.iter().filter(|_| is_alone || !acknowledged.is_empty());
         let history = self.history + ended.map(Journal::settled).sum::<u64>();
         let count = (history / PART_HISTORY).clamp(1, PARTS_PER_INSTANCE * hosts) as i64;
         let rows = Arc::new(AtomicU64::new(0));
@@ -132,9 +135,22 @@ impl Reader<'_> {
     ) -> Result<(), Failure> {
         let unordered = sql.split_once(" ORDER BY").filter(|_| self.sorts);
         let sql = unordered.map_or(sql, |(select, _)| select);
-        let (statement, mut unsorted) = (Statement { name: "", sql, parameters: &[] }, Vec::new());
-        self.connection.prepare(&statement);
-        self.connection.execute(&statement, &[]);
+        let statement = Statement { name: "", sql, parameters: &[] };
+        for ledger in audit.workload.ledgers() {
+            self.connection.prepare(&statement, ledger);
+            self.connection.execute(&statement, ledger, &[]);
+            self.check_rows(sql, audit, &check).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_rows<'a, const COLUMNS: usize>(
+        &mut self,
+        sql: &str,
+        audit: &mut Audit<'a>,
+        check: &impl Fn(&mut Audit<'a>, [i64; COLUMNS]),
+    ) -> Result<(), Failure> {
+        let mut unsorted = Vec::new();
         let mut count = 0;
         let reading = self.connection.sync(|row| {
             count += 1;

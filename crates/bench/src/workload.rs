@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Zipf};
 
 use crate::Case;
+use crate::journal::Traffic;
+use crate::ledger::Ledger;
 
 /// What every account opens with, in cents.
 pub(crate) const OPENING_BALANCE: i64 = 1_000_000_000_000;
@@ -18,6 +20,11 @@ pub(crate) const OVERDRAFT: i64 = 1000 * OPENING_BALANCE;
 const LARGEST_AMOUNT: i64 = 100_000;
 pub(crate) const BANKS: i64 = 3000;
 const SKEW: f64 = 1.001;
+
+/// Over so many of a thread's transfers, each tenant grows or shrinks to the size of another.
+const TENANT_DRIFT: u64 = 200_000;
+/// Scatters the large tenants among the small ones. It is coprime to their number.
+const TENANT_STRIDE: u64 = 27;
 
 pub(crate) const SEQUENCE_BITS: u32 = 34;
 const WORKER_BITS: u32 = 8;
@@ -80,69 +87,131 @@ impl Transfer {
 pub(crate) struct Workload {
     /// They are numbered from 1.
     pub accounts: u32,
+    case: Case,
+    /// Of the accounts of one tenant.
     popularity: Option<Zipf<f64>>,
-    popular_sets: u32,
-    /// For how many of a thread's transfers the same accounts stay popular.
-    drift: Option<u64>,
+    traffic: Traffic,
 }
 
 impl Case {
     pub(crate) fn accounts(self) -> u32 {
+        if self == Self::Banks { 1000 } else { 10_000_000 }
+    }
+
+    /// Each has an equal range of the accounts and of the banks. Each of the ledgers is one.
+    pub(crate) fn tenants(self) -> u32 {
         match self {
-            Self::Even | Self::Customers => 10_000_000,
-            Self::Banks => 1000,
+            Self::Even | Self::Customers | Self::Banks => 1,
+            Self::Ledgers => 8,
+            Self::Tenants => 64,
         }
     }
 }
 
 impl Workload {
+    /// The accounts are rounded, so that each tenant has as many, and at least two.
     pub fn new(case: Case, accounts: u32) -> Self {
-        let zipf = || Zipf::new(accounts.into(), SKEW).expect("there are accounts");
-        Self { accounts, popularity: (case != Case::Even).then(zipf), popular_sets: 1, drift: None }
+        let each = (accounts / case.tenants()).max(2);
+        let zipf = || Zipf::new(each.into(), SKEW).expect("there are accounts");
+        let popularity = (case != Case::Even).then(zipf);
+        Self { accounts: each * case.tenants(), case, popularity, traffic: Traffic::default() }
     }
 
-    /// The same ledger and history, with popularity that is divided, or that moves.
-    pub fn varied(self, popular_sets: u32, drift: Option<u64>) -> Self {
-        Self { popular_sets, drift, ..self }
+    /// The same ledger and history, with other traffic.
+    pub fn varied(self, traffic: Traffic) -> Self {
+        Self { traffic, ..self }
+    }
+
+    /// In the order of their accounts and banks.
+    pub fn ledgers(&self) -> Vec<Ledger> {
+        let count = if self.case == Case::Ledgers { self.case.tenants() } else { 1 };
+        (0..count.into()).map(|tenant| self.ledger(|| tenant)).collect()
+    }
+
+    pub fn ledger_of_account(&self, account: i64) -> Ledger {
+        self.ledger(|| (account - 1) / self.accounts_per_tenant())
+    }
+
+    pub fn ledger_of_bank(&self, bank: i64) -> Ledger {
+        self.ledger(|| bank / self.banks_per_tenant())
+    }
+
+    fn ledger(&self, tenant: impl FnOnce() -> i64) -> Ledger {
+        Ledger((self.case == Case::Ledgers).then(|| tenant() as u8 + 1))
+    }
+
+    fn accounts_per_tenant(&self) -> i64 {
+        (self.accounts / self.case.tenants()).into()
+    }
+
+    fn banks_per_tenant(&self) -> i64 {
+        BANKS / i64::from(self.case.tenants())
     }
 
     pub fn transfer(&self, serial: Serial) -> Transfer {
         let reference = serial.reference();
-        let mut random = SmallRng::seed_from_u64(reference as u64);
-        let (shift, accounts) = (self.shift(serial), i64::from(self.accounts));
-        let [payer, payee] =
-            [(); 2].map(|()| 1 + (self.account(&mut random) - 1 + shift) % accounts);
+        let random = &mut SmallRng::seed_from_u64(reference as u64);
+        let is_past = serial == Serial::of_history(serial.sequence);
+        let traffic = if is_past { Traffic::default() } else { self.traffic };
+        let shift = if is_past { 0 } else { self.shift(serial.sequence) };
+        let (each, tenants) = (self.accounts_per_tenant(), i64::from(self.case.tenants()));
+        let [payer, payee] = [(); 2].map(|()| (self.place(random) + shift) % each);
+        let payee = if payee == payer { (payer + 1) % each } else { payee };
+        let bank = random.random_range(0..self.banks_per_tenant());
+        let amount = random.random_range(1..=LARGEST_AMOUNT);
+        let own = self.tenant(traffic, serial.sequence, random);
+        let crosses = tenants > 1 && random.random_ratio(traffic.crossing_per_million, 1_000_000);
+        let other = if crosses { (own + random.random_range(1..tenants)) % tenants } else { own };
         Transfer {
-            bank: random.random_range(0..BANKS),
+            bank: own * self.banks_per_tenant() + bank,
             reference,
-            payer,
-            payee: if payee == payer { 1 + payer % accounts } else { payee },
-            amount: random.random_range(1..=LARGEST_AMOUNT),
+            payer: 1 + own * each + payer,
+            payee: 1 + other * each + payee,
+            amount,
+        }
+    }
+
+    /// An account, drawn by popularity, at the time of a thread's transfer number `sequence`.
+    pub fn account(&self, sequence: u64, random: &mut SmallRng) -> i64 {
+        let tenant = self.tenant(self.traffic, sequence, random);
+        1 + tenant * self.accounts_per_tenant() + self.place(random)
+    }
+
+    /// From zero.
+    fn tenant(&self, traffic: Traffic, sequence: u64, random: &mut SmallRng) -> i64 {
+        let count = self.case.tenants();
+        match (self.case, traffic.only) {
+            (_, Some((first, last))) => random.random_range(first - 1..last).into(),
+            (Case::Tenants, None) => {
+                // The largest sends an eighth of the transfers, 16 times as many as the smallest.
+                let rank = (random.random::<f64>().powi(2) * f64::from(count)) as u64;
+                let drift = (sequence + random.random_range(0..TENANT_DRIFT)) / TENANT_DRIFT;
+                ((rank + drift) * TENANT_STRIDE % u64::from(count)) as i64
+            }
+            (_, None) => random.random_range(0..count).into(),
         }
     }
 
     /// How far this transfer's popular accounts lie from the usual ones.
-    fn shift(&self, serial: Serial) -> i64 {
-        if serial == Serial::of_history(serial.sequence) {
-            return 0;
-        }
-        let sets = u64::from(self.popular_sets);
-        let period = self.drift.map_or(0, |transfers| serial.sequence / transfers);
-        (mix(period * sets + serial.sequence % sets) % u64::from(self.accounts)) as i64
+    fn shift(&self, sequence: u64) -> i64 {
+        let sets = u64::from(self.traffic.popular_sets);
+        let period = self.traffic.drift.map_or(0, |transfers| sequence / transfers);
+        (mix(period * sets + sequence % sets) % u64::from(self.accounts)) as i64
     }
 
-    /// An account, drawn by popularity. The popular ones are scattered among the rest.
-    pub fn account(&self, random: &mut SmallRng) -> i64 {
+    /// An account's place among its tenant's. The popular ones are scattered among the rest.
+    fn place(&self, random: &mut SmallRng) -> i64 {
+        let accounts = self.accounts_per_tenant() as u32;
         let Some(zipf) = self.popularity else {
-            return random.random_range(1..=self.accounts).into();
+            return i64::from(random.random_range(1..=accounts)) - 1;
         };
-        let bits = (self.accounts.ilog2() + 1).next_multiple_of(2);
+        let bits = (accounts.ilog2() + 1).next_multiple_of(2);
         let mut number = zipf.sample(random) as u64 - 1;
         loop {
             // Repeating a permutation until it lands in a range permutes that range.
             number = scramble(number, bits, ROUNDS);
-            if number < self.accounts.into() {
-                return 1 + number as i64;
+            if number < accounts.into() {
+                return number as i64;
             }
         }
     }
@@ -184,6 +253,27 @@ mod tests {
             let serial = Serial { series, worker, sequence };
             assert_eq!(Serial::of_reference(serial.reference()), serial);
         }
+    }
+
+    #[test]
+    fn tenants_are_uneven_and_drift_and_cross_as_often_as_asked() {
+        let traffic = Traffic { crossing_per_million: 30_000, ..Traffic::default() };
+        let workload = Workload::new(Case::Tenants, 6400).varied(traffic);
+        let largest_from = |first: u64| {
+            let (mut sizes, mut crossing) = ([0; 64], 0);
+            for sequence in first..first + 10_000 {
+                let transfer = workload.transfer(Serial { series: 1, worker: 0, sequence });
+                let [own, other] = [transfer.payer, transfer.payee].map(|it| (it - 1) / 100);
+                assert_eq!(transfer.bank / 46, own);
+                sizes[own as usize] += 1;
+                crossing += u32::from(own != other);
+            }
+            assert!((240..360).contains(&crossing), "{crossing}");
+            let largest = (0..64).max_by_key(|&tenant| sizes[tenant]).unwrap();
+            assert!(sizes[largest] > 10 * sizes.iter().min().unwrap());
+            largest
+        };
+        assert_ne!(largest_from(0), largest_from(TENANT_DRIFT));
     }
 
     #[test]

@@ -56,6 +56,36 @@ fn the_books_verify_on_other_ledgers_and_with_other_traffic() {
 }
 
 #[test]
+fn the_books_of_several_ledgers_and_of_tenants_verify() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    for case in [
+        "ledgers --full-mix --pipeline 4",
+        "ledgers --form message --only 2-3",
+        "tenants --crossing 10 --full-mix",
+    ] {
+        bench(
+            &testbed,
+            &format!("--case {case} --accounts 2000 --history 3000 --duration 1s"),
+            || (),
+        );
+    }
+}
+
+#[test]
+fn pipelines_and_batches_are_resent_after_an_instance_is_killed() {
+    let testbed = Testbed::start(PROGRAM, Options::default());
+    for traffic in ["--pipeline 50", "--pipeline 3 --batch 4"] {
+        let flags = format!("--case even --accounts 20000 --duration 3s {traffic}");
+        let results = bench(&testbed, &flags, || {
+            testbed.kill(Process::Instance(1));
+            testbed.await_serving(&[2, 3]);
+            testbed.launch(Process::Instance(1));
+        });
+        assert!(results["run"]["counts"]["resent"].as_u64() > Some(10));
+    }
+}
+
+#[test]
 fn the_books_are_checked_against_what_other_machines_were_told() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     let line = |text: &str| Vec::from_iter(text.split(' ').map(String::from));

@@ -13,6 +13,10 @@ pub(crate) struct Case {
     /// Flags of `conclave bench`.
     workload: &'static str,
     pace: Pace,
+    /// If not the usual number.
+    connections: Option<u32>,
+    /// The rate is held for so many times as long as usual.
+    length: u32,
     /// Past transfers.
     history: u64,
     /// Of each instance, if not the default.
@@ -25,6 +29,8 @@ pub(crate) struct Case {
 enum Pace {
     Usual,
     High,
+    /// So many transfers a second.
+    At(u32),
     /// Each connection sends as fast as it is answered.
     Closed,
 }
@@ -32,6 +38,8 @@ enum Pace {
 const EVEN: &str = "--case even";
 const CUSTOMERS: &str = "--case customers";
 const BANKS: &str = "--case banks";
+const PIPELINED: &str = "--case customers --pipeline 1000";
+const LEDGERS: &str = "--case ledgers";
 
 pub(crate) const CASES: &[Case] = &[
     case("even", EVEN, "10 million accounts, all equally popular"),
@@ -68,16 +76,69 @@ pub(crate) const CASES: &[Case] = &[
         .paced(Pace::Closed),
     case("interactive-banks", "--case banks --form interactive", "banks, likewise")
         .paced(Pace::Closed),
+    case("sustained-customers", CUSTOMERS, "customers, on a long history, for ten times as long")
+        .sustained(),
+    case("sustained-banks", BANKS, "banks, likewise").sustained(),
+    case("peak-single", CUSTOMERS, "customers, at 300,000 a second").paced(Pace::At(300_000)),
+    case("peak-pipelined", PIPELINED, "customers, at 500,000 a second in 64 pipelines")
+        .paced(Pace::At(500_000))
+        .through(64),
+    case("peak-gateways", PIPELINED, "customers, at 100,000 a second in 16 pipelines")
+        .paced(Pace::At(100_000))
+        .through(16),
+    case("batches", "--case banks --batch 100", "banks, 100 calls under each Sync, flat out")
+        .paced(Pace::Closed)
+        .through(64),
+    case("homes-ledgers", LEDGERS, "eight ledgers in separate tables, at the high rate")
+        .paced(Pace::High),
+    case("homes-pipelined", "--case ledgers --pipeline 16", "those, flat out in 512 pipelines")
+        .paced(Pace::Closed)
+        .through(512),
+    Case {
+        warmup: Duration::ZERO,
+        ..case("homes-sudden-start", LEDGERS, "those, flat out from the very first transfer")
+            .paced(Pace::Closed)
+    },
+    case("homes-killed", LEDGERS, "eight ledgers; a home is killed").with(Disturbance::KillHub),
+    case("homes-paused", LEDGERS, "eight ledgers; a home is paused for 5 s")
+        .with(Disturbance::PauseHub),
+    case("tenants", "--case tenants --crossing 3", "64 tenants, 3% crossing, at the high rate")
+        .paced(Pace::High),
+    case("tenants-crossing", "--case tenants --crossing 100", "those, all crossing")
+        .paced(Pace::High),
 ];
 
 const fn case(name: &'static str, workload: &'static str, about: &'static str) -> Case {
     let (pace, warmup) = (Pace::Usual, Duration::from_secs(3));
-    Case { name, about, workload, pace, history: 0, cache: None, warmup, disturbance: None }
+    Case {
+        name,
+        about,
+        workload,
+        pace,
+        connections: None,
+        length: 1,
+        history: 0,
+        cache: None,
+        warmup,
+        disturbance: None,
+    }
 }
 
 impl Case {
     const fn paced(self, pace: Pace) -> Self {
         Self { pace, ..self }
+    }
+
+    const fn through(self, connections: u32) -> Self {
+        Self { connections: Some(connections), ..self }
+    }
+
+    const fn sustained(self) -> Self {
+        Self { pace: Pace::At(200_000), history: 100_000_000, length: 10, ..self }
+    }
+
+    pub fn hold(&self, options: &Options) -> Duration {
+        options.hold() * self.length
     }
 
     const fn with(self, disturbance: Disturbance) -> Self {
@@ -94,15 +155,16 @@ impl Case {
         let rate = match self.pace {
             Pace::Usual => format!("--rate {}", options.rate),
             Pace::High => format!("--rate {}", options.high_rate),
+            Pace::At(rate) => format!("--rate {rate}"),
             Pace::Closed => String::new(),
         };
         format!(
             "{} {rate} --history {} --connections {} --warmup {}ms --duration {}ms --quiet",
             self.workload,
             if options.short { self.history / 5 } else { self.history },
-            options.connections,
+            self.connections.unwrap_or(options.connections),
             self.warmup.as_millis(),
-            options.hold().as_millis(),
+            self.hold(options).as_millis(),
         )
     }
 

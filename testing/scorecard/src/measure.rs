@@ -55,7 +55,7 @@ pub(crate) fn measure(
 
     let (announce_start, started) = mpsc::channel();
     let (report, observed) = thread::scope(|scope| {
-        let (cluster, hold) = (&cluster, options.hold());
+        let (cluster, hold) = (&cluster, case.hold(options));
         let observer = scope.spawn(move || {
             started.recv().context("the traffic never began")?;
             sleep(case.warmup);

@@ -142,7 +142,11 @@ impl fmt::Display for Scorecard {
                 .try_for_each(|(cell, width)| write!(out, "| {cell:width$} "))?;
             writeln!(out, "|")?;
         }
-        writeln!(out, "\nEach rate was held for {} s. Costs are per transfer.", self.hold_seconds)?;
+        writeln!(
+            out,
+            "\nEach rate was held for {} s, or ten times that if sustained. Costs are per transfer.",
+            self.hold_seconds
+        )?;
         for (program, path) in self.programs.iter().enumerate() {
             writeln!(out, "{} is {}.", letter(program), path.display())?;
         }
