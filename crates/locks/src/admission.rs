@@ -8,7 +8,8 @@ use std::sync::Weak;
 
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    Admission, Claimant, Lock, LockCheck, LockKind, Note, Notes, Result, SessionId, Tenure, Watch,
+    Admission, Claimant, Lock, LockCheck, LockKind, LockMode, Note, Notes, Result, SessionId,
+    Tenure, Watch,
 };
 use smallvec::SmallVec;
 
@@ -21,10 +22,14 @@ type Few<T> = SmallVec<[T; 8]>;
 
 pub(crate) struct Check(pub Weak<Shared>);
 
-/// Only one of those who insert a key commits, unless it deletes the row again, and then it takes the key before it
-/// draws. What opposes the weak locks on a table is never just noted.
+/// What opposes the weak locks on a table is never just noted.
 fn orders_draws(note: &Note) -> bool {
-    matches!(note.lock.kind, LockKind::Row | LockKind::Advisory)
+    matches!(note.lock.kind, LockKind::Row | LockKind::Key | LockKind::Advisory)
+}
+
+/// A commit that only inserts a key need not be counted. Its rivals find the key taken, unless a removal follows.
+fn is_counted(note: &Note) -> bool {
+    orders_draws(note) && (note.lock.kind != LockKind::Key || note.mode == LockMode::REMOVES_KEY)
 }
 
 impl LockCheck for Check {
@@ -95,7 +100,8 @@ impl Slots {
     /// How things stand, if its domain is served here.
     fn watch(&self, position: usize, Note { lock, mode, .. }: &Note) -> Option<Watch> {
         let term = self.term_of(lock)?;
-        Some(Watch { note: position, term, endings: self.endings(slot_of(lock)).opposing(*mode) })
+        let endings = self.opposing(&self.endings(slot_of(lock)), *mode);
+        Some(Watch { note: position, term, endings })
     }
 
     fn is_overtaken(&self, notes: &[Note], watches: &[Watch]) -> bool {
@@ -109,7 +115,7 @@ impl Slots {
     /// Checks and counts in one step: it has all the slots concerned from before the first check to the last count.
     fn end_notes(&self, notes: &mut Notes) -> Admission {
         let ending =
-            notes.pending().filter(|it| orders_draws(it) && self.term_of(&it.lock).is_some());
+            notes.pending().filter(|it| is_counted(it) && self.term_of(&it.lock).is_some());
         let ending: Few<_> = ending.map(|it| (slot_of(&it.lock), it.mode)).collect();
         let mut watched = Few::new();
         for watch in &notes.watches {
@@ -127,13 +133,15 @@ impl Slots {
         let at = |slot| slots.binary_search(&slot).expect("it has been listed");
 
         let mut watches = notes.watches.iter().zip(&watched);
-        if watches.any(|(then, &(slot, mode))| endings[at(slot)].opposing(mode) != then.endings) {
+        if watches
+            .any(|(then, &(slot, mode))| self.opposing(&endings[at(slot)], mode) != then.endings)
+        {
             return Admission::Overtaken;
         }
         ending.into_iter().for_each(|(slot, mode)| endings[at(slot)].count(mode));
         // The commit may yet lack a page and come again, and must not then be overtaken by itself.
         for (watch, (slot, mode)) in notes.watches.iter_mut().zip(watched) {
-            watch.endings = endings[at(slot)].opposing(mode);
+            watch.endings = self.opposing(&endings[at(slot)], mode);
         }
         Admission::Admitted
     }

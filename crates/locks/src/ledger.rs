@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::Instant;
-use conclave_transaction::{Lock, LockKind, Note};
+use conclave_transaction::{Lock, Note};
 use conclave_types::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -24,7 +24,6 @@ pub(crate) struct Ledger {
     pub request: Option<Request>,
     pub answered: Arc<Notify>,
     pub has_waited: bool,
-    pub has_waited_for_key: bool,
     pub blame: Blame,
 }
 
@@ -62,17 +61,7 @@ pub(crate) struct Request {
 impl Ledger {
     pub fn new(owner: Owner, answered: Arc<Notify>) -> Self {
         let (held, untold, domains, blame) = Default::default();
-        Self {
-            owner,
-            held,
-            untold,
-            domains,
-            request: None,
-            answered,
-            has_waited: false,
-            has_waited_for_key: false,
-            blame,
-        }
+        Self { owner, held, untold, domains, request: None, answered, has_waited: false, blame }
     }
 
     pub fn modes_of(&self, lock: &Lock) -> Modes {
@@ -117,7 +106,6 @@ impl Ledger {
         let Some(request) = self.request.take_if(is_open) else { return };
         if verdict == Verdict::HandedOn {
             self.has_waited = true;
-            self.has_waited_for_key |= request.claims[0].lock.kind == LockKind::Key;
         }
         let count = match verdict {
             Verdict::Granted(count) => count,

@@ -147,11 +147,6 @@ impl Locker {
         self.ledger(&mut self.shared.state.lock()).has_waited
     }
 
-    /// Whether another has had a key that it went on to get.
-    pub fn has_waited_for_key(&self) -> bool {
-        self.ledger(&mut self.shared.state.lock()).has_waited_for_key
-    }
-
     /// Takes the claims, in order. After a refusal it keeps those before. If the future is dropped, the locker stays
     /// in its queue until it [withdraws](Self::withdraw), and the next call goes on from that place.
     pub async fn take(&self, mut claims: &[Claim], manner: Manner) -> Result<Taken, Refusal> {

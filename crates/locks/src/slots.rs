@@ -10,18 +10,27 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use conclave_masters::Term;
-use conclave_transaction::{Lock, LockMode};
+use conclave_transaction::{Lock, LockKind, LockMode};
 use conclave_types::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxBuildHasher;
 
 use crate::claim::{Domain, Modes, modes_in};
 
-const SLOTS: usize = 1 << 14;
+const SLOTS_OF_A_KIND: usize = 1 << 14;
+/// All gates share the last slot.
+const SLOT_OF_GATES: usize = 2 * SLOTS_OF_A_KIND;
+const SLOTS: usize = SLOT_OF_GATES + 1;
 const DOMAIN_SLOTS: usize = 1 << 10;
 
+/// Keys have slots of their own, which are quiet, so that a loop of inserts is not overtaken by every update.
 pub(crate) fn slot_of(lock: &Lock) -> usize {
-    FxBuildHasher.hash_one(lock) as usize % SLOTS
+    let slot = FxBuildHasher.hash_one(lock) as usize % SLOTS_OF_A_KIND;
+    match lock.kind {
+        LockKind::Gate => SLOT_OF_GATES,
+        LockKind::Key => SLOTS_OF_A_KIND + slot,
+        _ => slot,
+    }
 }
 
 /// What has happened to a lock of this slot.
@@ -63,10 +72,6 @@ impl Endings {
     pub fn count(&mut self, mode: LockMode) {
         self.0[mode as usize] = self.0[mode as usize].wrapping_add(1);
     }
-
-    pub fn opposing(&self, mode: LockMode) -> u32 {
-        modes_in(mode.opponents()).map(|it| self.0[it as usize]).fold(0, u32::wrapping_add)
-    }
 }
 
 /// A domain that has a master.
@@ -95,6 +100,8 @@ pub(crate) struct Slots {
     /// For each slot and mode.
     holders: Vec<[u32; 8]>,
     endings: Vec<Mutex<Endings>>,
+    /// How often a gate has been closed.
+    bulk_changes: u32,
 }
 
 impl Slots {
@@ -108,6 +115,7 @@ impl Slots {
         match change {
             Change::Began(slot, modes) => {
                 modes.iter().for_each(|mode| self.holders[slot][mode as usize] += 1);
+                self.bulk_changes = self.bulk_changes.wrapping_add((slot == SLOT_OF_GATES).into());
             }
             Change::Ended(slot, modes) => modes.iter().for_each(|mode| {
                 self.holders[slot][mode as usize] -= 1;
@@ -118,6 +126,12 @@ impl Slots {
 
     pub fn may_be_opposed(&self, slot: usize, mode: LockMode) -> bool {
         modes_in(mode.opponents()).any(|other| self.holders[slot][other as usize] > 0)
+    }
+
+    /// Moves whenever a lock of that slot ends which opposes `mode`. A bulk change names no locks, so it counts for all.
+    pub fn opposing(&self, endings: &Endings, mode: LockMode) -> u32 {
+        let counts = modes_in(mode.opponents()).map(|it| endings.0[it as usize]);
+        counts.fold(self.bulk_changes, u32::wrapping_add)
     }
 
     /// Whoever needs several at once takes them in the order of their slots.

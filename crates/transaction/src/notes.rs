@@ -145,18 +145,6 @@ impl Notes {
         due.into_iter().for_each(|note| self.add(note));
     }
 
-    /// Whether a key that was only noted at a draw has since been removed, or else `was_anothers`.
-    pub fn has_drawn_under_shared_key(&self, was_anothers: impl FnOnce() -> bool) -> bool {
-        let is_key = |mode| move |it: &&Note| it.lock.kind == LockKind::Key && it.mode == mode;
-        let before_draw = self.list.get(self.real..self.drawn_under).unwrap_or_default();
-        let mut keys = before_draw.iter().filter(is_key(LockMode::ADDS_KEY)).peekable();
-        keys.peek().is_some() && {
-            let removed = self.pending().filter(is_key(LockMode::REMOVES_KEY));
-            let removed = conclave_types::HashSet::from_iter(removed.map(|it| &it.lock));
-            keys.any(|it| removed.contains(&it.lock)) || was_anothers()
-        }
-    }
-
     /// For a rollback to a savepoint.
     pub fn undo_from(&mut self, position: usize) {
         for note in self.list.iter_mut().skip(position) {

@@ -1,4 +1,4 @@
-DROP TABLE IF EXISTS audit_books, audit_counter, audit_journal, audit_backlog, audit_done, audit_firsts;
+DROP TABLE IF EXISTS audit_books, audit_counter, audit_journal, audit_backlog, audit_done, audit_firsts, audit_mutex;
 DROP SEQUENCE IF EXISTS audit_serials;
 
 CREATE SEQUENCE audit_serials;
@@ -19,6 +19,7 @@ CREATE TABLE audit_backlog (job bigint PRIMARY KEY);
 CREATE TABLE audit_done (worker bigint, job bigint, PRIMARY KEY (worker, job));
 
 CREATE TABLE audit_firsts (key bigint PRIMARY KEY, ticket bigint);
+CREATE TABLE audit_mutex (key bigint PRIMARY KEY);
 
 CREATE OR REPLACE PROCEDURE audit_take(p_key bigint) LANGUAGE plpgsql AS $$
 BEGIN PERFORM pg_advisory_xact_lock(-1000 - p_key); END $$;

@@ -18,6 +18,10 @@ pub enum Task {
     TakeJobs,
     /// Tries to be the first to insert this key.
     Race(i64),
+    /// Tries to insert a key that serves as a mutex, and leaves it there.
+    Enter,
+    /// Deletes that key.
+    Leave,
 }
 
 /// An entry of a ledger takes its balance from the one before. That of an outbox reads nothing, so only
@@ -104,7 +108,7 @@ impl Book {
 impl Task {
     /// `below` gives any number under its argument.
     pub fn choose(ticket: i64, mut below: impl FnMut(usize) -> usize) -> Self {
-        match below(46) {
+        match below(54) {
             0..3 => Self::Draw,
             3..9 => Self::Follow(Book::ALL[below(5)]),
             9..14 => Self::AddJob,
@@ -113,6 +117,8 @@ impl Task {
             23 => Self::Hold(Book::OutboxUnderTable, Mode::Exclusive),
             24..26 => Self::Hold(Book::OutboxUnderTable, Mode::Share),
             26 => Self::Pass(Book::OutboxUnderTable, Mode::Share),
+            46..50 => Self::Enter,
+            50.. => Self::Leave,
             number => {
                 let book = Book::ALL[below(4)];
                 let mode = match Mode::ALL[below(5)] {
@@ -127,7 +133,7 @@ impl Task {
 
     /// Whether it may have to wait for a lock.
     pub fn may_wait(self) -> bool {
-        matches!(self, Self::Hold(..) | Self::Pass(..) | Self::Race(_))
+        matches!(self, Self::Hold(..) | Self::Pass(..) | Self::Race(_) | Self::Enter | Self::Leave)
     }
 
     /// That counts as a change of schema, and cannot be sent as a pipeline outside a block.
@@ -147,6 +153,12 @@ impl Task {
                 return vec![(latest, vec![book as i64])];
             }
             Self::AddJob => return vec![("INSERT INTO audit_backlog VALUES ($1)", vec![ticket])],
+            Self::Leave => return vec![("DELETE FROM audit_mutex WHERE key = 0", vec![])],
+            Self::Enter => {
+                let insert =
+                    "INSERT INTO audit_mutex VALUES (0) ON CONFLICT DO NOTHING RETURNING key";
+                vec![(insert, vec![]), draw()]
+            }
             Self::Hold(book, mode) if mode.opposes(mode) => {
                 vec![book.lock(mode, ticket), (book.entry(), vec![book as i64, ticket])]
             }

@@ -4,7 +4,8 @@ use conclave_plan::catalog::{ForeignKey, Path, Referrer, Table};
 use conclave_plan::plan::{Action, Modify, Plan};
 use conclave_plan::stop::Flow;
 use conclave_syntax::ast::ReferentialAction;
-use conclave_transaction::{Cursor, Direction, Error, Intent, Patch, Purpose, Rows, TreeId};
+use conclave_transaction::{Cursor, Direction, Error, Intent, Lock, Patch, Purpose, Rows, TreeId};
+use futures::FutureExt;
 
 use super::Changer;
 use super::load::Loader;
@@ -182,7 +183,7 @@ impl Changer<'_, '_> {
             if let Some((key, _)) = transaction.look_up_all(tree, &keys).await?.get(0) {
                 // The transaction may go on from the error, and then rests on that row.
                 transaction.get(tree, key, Intent::Read).await?;
-                return Err(table.duplicate_key(path, key, &self.executor.work.context).into());
+                return Err(self.duplicate(table, path, Lock::key(tree, key)));
             }
             self.executor.count_read(entries.len());
             self.executor.pause().await?;
@@ -202,7 +203,13 @@ impl Changer<'_, '_> {
                 self.require_parents(child, key, &patch, is_disturbed).await
             }
             Unchecked::Children(patch) => match self.find_orphan(child, key, Some(&patch)).await? {
-                Some(values) => Err(self.still_referenced(referrer, &values)?.into()),
+                Some(values) => {
+                    // This finds the child itself, whose remover is to be waited for.
+                    self.follow_parent(referrer, ReferentialAction::Restrict, &values, None)
+                        .boxed()
+                        .await?;
+                    Err(self.still_referenced(referrer, &values)?.into())
+                }
                 None => Ok(()),
             },
         }

@@ -503,7 +503,7 @@ impl Changer<'_, '_> {
         self.executor.authorize(&Object::Table(child.clone()), privilege)
     }
 
-    async fn follow_parent(
+    pub(super) async fn follow_parent(
         &mut self,
         referrer: &Referrer,
         action: ReferentialAction,

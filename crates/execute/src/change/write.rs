@@ -264,7 +264,7 @@ impl Changer<'_, '_> {
         self.executor.locking().note_change(table, key, LockMode::REMOVES_KEY, self.returns_rows);
     }
 
-    fn duplicate(&mut self, table: &Table, path: Path, lock: Lock) -> Stop {
+    pub(super) fn duplicate(&mut self, table: &Table, path: Path, lock: Lock) -> Stop {
         let error = table.duplicate_key(path, &lock.key, &self.executor.work.context);
         self.executor.locking().note_obstacle(table, lock);
         error.into()
@@ -288,14 +288,20 @@ impl Changer<'_, '_> {
                 mode,
                 true,
             );
-            return Ok(());
-        } else if !table.key.is_empty() {
-            self.note_insert(table, Lock::key(table.tree_for(&key), &key));
+        }
+        let note_key = match (old, new) {
+            (None, _) => Self::note_insert,
+            (_, None) => Self::note_removal,
+            // An update that is made in bulk changes no unique key.
+            _ => return Ok(()),
+        };
+        if !table.key.is_empty() {
+            note_key(self, table, Lock::key(table.tree_for(&key), &key));
         }
         for index in table.indexes.iter().filter(|index| index.is_unique) {
             let value = encode_entry(self.executor.interrupts(), index, (row, &key), &mut entry)?;
             if value.is_some_and(|it| !it.is_empty()) {
-                self.note_insert(table, Lock::key(index.tree, &entry));
+                note_key(self, table, Lock::key(index.tree, &entry));
             }
         }
         Ok(())

@@ -25,8 +25,6 @@ pub struct TransactionLocks {
     pub principal: Option<u64>,
     /// Its client knows of some lock.
     pub are_told: bool,
-    /// An attempt has deleted a row that it had inserted, so others can insert that key too, and all commit.
-    pub(super) gives_keys_back: bool,
     /// Once it may hold a row, it must not rest with it.
     pub(super) has_asked_for_rows: bool,
     /// Since answers last left, it has let go in a deadlock.

@@ -22,6 +22,10 @@ pub(crate) fn lock_of_row(table: &Table, row: &[Value]) -> Lock {
     Lock::row(table.tree_for(&key), &key)
 }
 
+fn mode_of_obstacle(lock: &Lock) -> LockMode {
+    if lock.kind == LockKind::Key { LockMode::FINDS_KEY } else { LockMode::FOR_KEY_SHARE }
+}
+
 impl Locking<'_, '_> {
     #[inline]
     pub fn note_table_lock(&mut self, table: &Table, mode: LockMode) {
@@ -55,11 +59,7 @@ impl Locking<'_, '_> {
     /// For a key or a row that stands in a change's way. If another is removing it, the outcome of that counts.
     pub fn note_obstacle(&mut self, table: &Table, lock: Lock) {
         if self.executor.needs_locks(table) && !self.is_beyond_row_locks() {
-            let mode = if lock.kind == LockKind::Key {
-                LockMode::FINDS_KEY
-            } else {
-                LockMode::FOR_KEY_SHARE
-            };
+            let mode = mode_of_obstacle(&lock);
             self.executor.work.transaction.notes_mut().add(Note {
                 lock,
                 mode,
@@ -197,6 +197,26 @@ impl Locking<'_, '_> {
                     if seen != latest.as_deref() {
                         return Err(Stop::Retry(Retry::Conflict));
                     }
+                }
+            }
+            self.executor.pause().await?;
+        }
+        Ok(())
+    }
+
+    /// For a draft that has waited for others: the keys and rows that it found in its way must still be there.
+    pub(super) async fn require_obstacles(&mut self) -> Flow<()> {
+        let is_obstacle = |it: &&Note| {
+            it.tenure == Tenure::Momentary
+                && it.lock.is_of_row_or_key()
+                && it.mode == mode_of_obstacle(&it.lock)
+        };
+        let pending = self.executor.work.transaction.notes().pending().filter(is_obstacle);
+        for wave in Vec::from_iter(pending.map(|it| it.lock.clone())).chunks(WAVE) {
+            for (Lock { tree, key, .. }, latest) in wave.iter().zip(self.latest_rows(wave).await?) {
+                let transaction = &mut self.executor.work.transaction;
+                if latest.is_none() && transaction.own_entry(*tree, key).await?.is_none() {
+                    return Err(Stop::Retry(Retry::Conflict));
                 }
             }
             self.executor.pause().await?;

@@ -14,6 +14,8 @@ use crate::executor::{Executor, interruptible};
 
 /// After so many attempts were lost for a draw under a noted lock, the next takes its locks first.
 const OVERTAKINGS_MAX: u32 = 6;
+/// One that has noted more locks than this would probably lose each time, and so does that after its first loss.
+const FEW_NOTES: usize = 64;
 
 /// Notes, takes and awaits locks for an executor's transaction.
 pub struct Locking<'e, 'a> {
@@ -41,7 +43,6 @@ impl Locking<'_, '_> {
 
     /// The same, with one more after them, which is kept only if it comes to be noted.
     pub(super) async fn take_noted_locks(&mut self, next: Option<Claim>) -> Flow<Taken> {
-        self.require_keys_kept()?;
         let claim = |Note { lock, mode, tenure }: &Note| match tenure {
             Tenure::Lasting => Claim::real(lock.clone(), *mode),
             _ => Claim::pass(lock.clone(), *mode),
@@ -54,9 +55,11 @@ impl Locking<'_, '_> {
         }
         claims.extend(next);
         let taken = self.take(&claims, false).await?.expect("only a try is refused");
-        self.require_keys_kept()?;
         if self.executor.work.is_draft() {
             self.require_latest_rows().await?;
+            if self.executor.work.locks.locker().is_some_and(|it| it.has_waited()) {
+                self.require_obstacles().await?;
+            }
         }
         let notes = self.executor.work.transaction.notes_mut();
         notes.real = notes.len();
@@ -90,7 +93,6 @@ impl Locking<'_, '_> {
     /// Must follow the last of the new steps. Whatever locks this leaves noted are checked as the transaction ends.
     #[inline]
     pub async fn secure_locks(&mut self, stays_open: bool, commits: bool) -> Flow<()> {
-        self.require_keys_kept()?;
         let work = &mut *self.executor.work;
         if commits {
             work.transaction.notes_mut().add_deferred(Tenure::Momentary);
@@ -105,8 +107,7 @@ impl Locking<'_, '_> {
         self.executor.engine.runtime().probe("sql: a commit queued for passes");
         let pending = self.executor.work.transaction.notes().pending();
         let passes = Vec::from_iter(pending.map(|it| Claim::pass(it.lock.clone(), it.mode)));
-        self.take(&passes, false).await?;
-        self.require_keys_kept()
+        self.take(&passes, false).await.map(drop)
     }
 
     /// Must precede each draw from a sequence or the clock, which has to lie within the tenure of the locks so far.
@@ -114,18 +115,17 @@ impl Locking<'_, '_> {
     pub async fn before_draw(&mut self) -> Flow<()> {
         let (work, engine) = (&mut *self.executor.work, self.executor.engine);
         work.transaction.notes_mut().add_deferred(Tenure::Lasting);
-        if work.locks.gives_keys_back && !work.answers.is_replaying() {
-            return self.make_locks_real().await;
-        }
         if !Locks::needs_watch(work.transaction.notes_mut())
             || work.answers.is_replaying()
             || engine.runtime().planted(Bug::DrawsIgnoreTenures)
         {
             return Ok(());
         }
+        let losses_max =
+            if work.transaction.notes().len() > FEW_NOTES { 1 } else { OVERTAKINGS_MAX };
         let may_watch = !work.request.is_interactive
             && !work.transaction.is_on_snapshot()
-            && work.transaction.times_overtaken() < OVERTAKINGS_MAX;
+            && work.transaction.times_overtaken() < losses_max;
         if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
             Box::pin(self.take_passes()).await?;
         }
@@ -133,22 +133,6 @@ impl Locking<'_, '_> {
             return Ok(());
         }
         self.make_locks_real().await
-    }
-
-    /// A key that is inserted and deleted again serves as a mutex, whether this transaction deletes it or one that it
-    /// has waited for. So the next attempt takes it before it draws.
-    #[inline]
-    fn require_keys_kept(&mut self) -> Flow<()> {
-        let work = &mut *self.executor.work;
-        let has_waited = || work.locks.locker().is_some_and(|it| it.has_waited_for_key());
-        if work.locks.gives_keys_back
-            || !work.strategy.is_replayable
-            || !work.transaction.notes().has_drawn_under_shared_key(has_waited)
-        {
-            return Ok(());
-        }
-        work.locks.gives_keys_back = true;
-        Err(Stop::Retry(Retry::Again))
     }
 
     /// For the transaction.

@@ -357,21 +357,76 @@ fn one_who_has_waited_for_a_key_draws_after_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "out of order")]
-fn known_issue_draws_are_ordered_by_a_key_that_a_later_transaction_deletes() {
+fn draws_are_ordered_by_a_key_that_a_later_transaction_deletes() {
+    for (row, draw, removal) in [
+        ("7", "nextval('child_id_seq')", "DELETE FROM t WHERE id = 7"),
+        ("7", "clock_timestamp()", "DELETE FROM t WHERE id = 7"),
+        ("8, 0, 'x'", "nextval('child_id_seq')", "UPDATE t SET code = 'y' WHERE id = 8"),
+        ("7", "nextval('child_id_seq')", "DELETE FROM t WHERE id > 3"),
+    ] {
+        simulate(0..2, move |world| async move {
+            world.configure(|settings| settings.buggify = false);
+            let cluster = crate::large_work::start(&world).await;
+            // Anywhere else their locks would be real, and one would wait for the other.
+            let hub = cluster.next_life(1).await.layers.database().hub_to_be().node.0;
+            let (mut slow, mut quick) =
+                (connect(&cluster, hub).await, connect(&cluster, hub).await);
+            let mut third = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+            let enter = |row| format!("INSERT INTO t VALUES ({row}); SELECT {draw}");
+            quick.run(TABLES).await;
+            quick.run("INSERT INTO t SELECT generate_series(10, 3000)").await;
+            slow.run(&enter("4, 0, 'd'")).await;
+            quick.run("SELECT pg_advisory_lock(1)").await;
+            let text = enter("7, 0, 'x'") + "; SELECT pg_advisory_xact_lock(1)";
+            let overtake = async {
+                let drawn = later(&world, 300, &mut quick, &enter(row)).await;
+                third.run(removal).await;
+                quick.run("SELECT pg_advisory_unlock(1)").await;
+                drawn
+            };
+            let (second, first) = join(slow.query(&text), overtake).await;
+            assert!(first.unwrap() < second.unwrap(), "out of order: {removal}");
+        });
+    }
+}
+
+#[test]
+fn the_keys_that_a_bulk_delete_returns_are_waited_for() {
     with_two(async |world, a, b| {
-        let enter = "INSERT INTO t VALUES (7); SELECT nextval('child_id_seq')";
-        a.run("SELECT pg_advisory_lock(1)").await;
-        let slow = format!("{enter}; SELECT pg_advisory_xact_lock(1)");
-        let quick = async {
-            let drawn = later(world, 300, a, enter).await;
-            a.run("DELETE FROM t WHERE id = 7").await;
-            a.run("SELECT pg_advisory_unlock(1)").await;
-            drawn
-        };
-        let (second, first) = join(b.query(&slow), quick).await;
-        let (first, second) = (first.unwrap(), second.unwrap());
-        assert!(first < second, "out of order");
+        for (end, text, told) in [
+            ("COMMIT", "(2000)", "1"),
+            ("COMMIT", "(2000) ON CONFLICT DO NOTHING", "1"),
+            ("COMMIT", "(9000, 0, '2000') ON CONFLICT DO NOTHING", "1"),
+            ("ROLLBACK", "(2000) ON CONFLICT DO NOTHING", ""),
+        ] {
+            a.run("DELETE FROM t WHERE id > 3").await;
+            a.run("INSERT INTO t SELECT n, 0, n FROM generate_series(4, 3000) n").await;
+            let patches = world.probe_count("sql: made a patch of a large change");
+            a.run("BEGIN; DELETE FROM t WHERE id > 3 RETURNING id").await;
+            assert!(world.probe_count("sql: made a patch of a large change") > patches);
+            let text = format!("INSERT INTO t VALUES {text} RETURNING 1");
+            assert!(waits(b, &text).await, "{text}");
+            let patient = format!("SET LOCAL lock_timeout = 0; {text}");
+            assert_eq!(join(b.run(&patient), later(world, 500, a, end)).await.0, told);
+        }
+    });
+}
+
+#[test]
+fn a_bulk_change_waits_for_a_key_or_a_child_that_is_being_removed() {
+    with_two(async |world, a, b| {
+        a.run("INSERT INTO t VALUES (2000)").await;
+        b.run("SET lock_timeout = 0").await;
+        for (removal, bulk) in [
+            ("DELETE FROM t WHERE id = 2000", "INSERT INTO t SELECT generate_series(4, 3000)"),
+            ("DELETE FROM child", "DELETE FROM t WHERE id > 3"),
+        ] {
+            a.run("INSERT INTO child (t) SELECT id FROM t WHERE id = 2500").await;
+            a.run(&format!("BEGIN; {removal}")).await;
+            let patches = world.probe_count("sql: made a patch of a large change");
+            join(b.run(bulk), later(world, 3000, a, "COMMIT")).await.1.unwrap();
+            assert!(world.probe_count("sql: made a patch of a large change") > patches);
+        }
     });
 }
 

@@ -69,7 +69,12 @@ impl Visit {
             Task::Hold(_, mode) if mode.opposes(mode) => self.shown(1),
             Task::TakeJobs | Task::Race(_) => self.shown(0),
             Task::AddJob => vec![self.ticket],
-            Task::Draw | Task::Hold(..) | Task::Pass(..) | Task::Follow(_) => Vec::new(),
+            Task::Draw
+            | Task::Hold(..)
+            | Task::Pass(..)
+            | Task::Follow(_)
+            | Task::Enter
+            | Task::Leave => Vec::new(),
         }
     }
 }

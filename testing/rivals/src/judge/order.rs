@@ -11,6 +11,7 @@ enum Lock {
     Book(Book),
     Job(i64),
     Key(i64),
+    Mutex,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +36,7 @@ impl Visit {
     fn drawing_statements(&self) -> Vec<usize> {
         match self.task {
             Task::Draw => vec![0],
-            Task::Pass(..) | Task::Follow(_) | Task::AddJob => vec![],
+            Task::Pass(..) | Task::Follow(_) | Task::AddJob | Task::Leave => vec![],
             _ => vec![1, self.task.statements(self.ticket).len() - 1],
         }
     }
@@ -47,7 +48,8 @@ impl Visit {
             Task::Hold(book, mode) | Task::Pass(book, mode) => (vec![Lock::Book(book)], mode),
             Task::TakeJobs => (self.shown(0).into_iter().map(Lock::Job).collect(), Mode::Exclusive),
             Task::Race(_) => (self.shown(0).into_iter().map(Lock::Key).collect(), Mode::Exclusive),
-            Task::Draw | Task::Follow(_) | Task::AddJob => return None,
+            Task::Enter => (self.shown(0).iter().map(|_| Lock::Mutex).collect(), Mode::Exclusive),
+            Task::Draw | Task::Follow(_) | Task::AddJob | Task::Leave => return None,
         };
         let last = self.task.statements(self.ticket).len() - 1;
         self.answers.get(last)?;
@@ -96,15 +98,14 @@ pub fn check_tenures(visits: &[&Visit], breaches: &mut Breaches) {
             let others = tenures[index + 1..].iter().take_while(|it| it.visit.sent <= ended);
             for other in others.filter(|other| other.mode.opposes(one.mode)) {
                 let evidence = || format!("{lock:?}:\n{:?}\n{:?}", one.visit, other.visit);
-                breaches.extend(compare(lock, one, other).map(|breach| (breach, evidence())));
+                breaches.extend(compare(one, other).map(|breach| (breach, evidence())));
             }
         }
     }
 }
 
-/// One of the two must have come wholly before the other, by both clocks. But only one of those who insert
-/// a key commits, so their draws have no order of commits to keep.
-fn compare(lock: Lock, one: &Tenure, other: &Tenure) -> Option<Breach> {
+/// One of the two must have come wholly before the other, by both clocks.
+fn compare(one: &Tenure, other: &Tenure) -> Option<Breach> {
     let mut orders = vec![(one, other), (other, one)];
     orders.retain(|(first, second)| first.kept_until <= second.begun_by);
     if orders.is_empty() {
@@ -113,5 +114,5 @@ fn compare(lock: Lock, one: &Tenure, other: &Tenure) -> Option<Breach> {
     let fits = orders.iter().any(|(first, second)| {
         first.draws.zip(second.draws).is_none_or(|((_, last), (next, _))| last < next)
     });
-    (!fits && !matches!(lock, Lock::Key(_))).then_some(Breach::DrawsOutOfTurn)
+    (!fits).then_some(Breach::DrawsOutOfTurn)
 }

@@ -58,17 +58,19 @@ fn nobody_passes_through_an_opposing_tenure() {
 fn one_that_never_commits_holds_until_its_last_draw_is_sent() {
     let holder = visit(Task::Race(1), 0, &[(1, 1), (5, 10), (9, 14)]);
     let holder = Visit { has_committed: Some(false), ..holder };
-    let judged = |sent| breaches(&[&holder, &whole(holder.task, sent, sent + 1, [12, 13])], &[]);
-    assert_eq!((judged(2), judged(6)), (vec![HoldersOverlap], vec![]));
+    let judged =
+        |sent, draws| breaches(&[&holder, &whole(holder.task, sent, sent + 1, draws)], &[]);
+    assert_eq!((judged(2, [12, 13]), judged(6, [15, 16])), (vec![HoldersOverlap], vec![]));
 }
 
 #[test]
 fn the_draws_of_two_holders_neither_mix_nor_go_against_their_commits() {
-    let task = Task::Hold(OUTBOX, Mode::Exclusive);
-    let judged = |one: &Visit, draws| breaches(&[one, &whole(task, 2, 9, draws)], &[]);
-    assert_eq!(judged(&whole(task, 0, 9, [10, 12]), [8, 9]), []);
-    assert_eq!(judged(&whole(task, 0, 9, [10, 12]), [11, 13]), [DrawsOutOfTurn]);
-    assert_eq!(judged(&visit(task, 0, &[(1, 1), (3, 10), (4, 12)]), [8, 9]), [DrawsOutOfTurn]);
+    for task in [Task::Hold(OUTBOX, Mode::Exclusive), Task::Race(1), Task::Enter] {
+        let judged = |one: &Visit, draws| breaches(&[one, &whole(task, 2, 9, draws)], &[]);
+        assert_eq!(judged(&whole(task, 0, 9, [10, 12]), [8, 9]), []);
+        assert_eq!(judged(&whole(task, 0, 9, [10, 12]), [11, 13]), [DrawsOutOfTurn]);
+        assert_eq!(judged(&visit(task, 0, &[(1, 1), (3, 10), (4, 12)]), [8, 9]), [DrawsOutOfTurn]);
+    }
 }
 
 #[test]
