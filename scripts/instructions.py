@@ -38,6 +38,12 @@ PORT = 15433
 CONNECTIONS = 200
 REQUESTS = 2000
 
+STATEMENTS = {
+    b"record": b"INSERT INTO transfers (bank, reference, payer, payee, amount) VALUES ($1, $2, $3, $4, $5)",
+    b"post": b"UPDATE accounts SET balance = balance + $1, entries = entries + 1 WHERE id = $2",
+    b"enter": b"INSERT INTO entries SELECT id, entries, $1, $2, $3, balance FROM accounts WHERE id = $4",
+}
+
 STAGES = {
     "wire": ["wire"],
     "session": ["session", "routing", "instance"],
@@ -63,6 +69,7 @@ class Ledger:
 class Case:
     ledger: Ledger = Ledger()
     reads: bool = False
+    is_plain: bool = False  # A payment is five statements, and not a call.
     depth: int = 1  # How many requests a connection sends before it waits.
     shares_sync: bool = False
 
@@ -72,6 +79,7 @@ CASES = {
     "read": Case(reads=True),
     "pipeline": Case(depth=100),
     "batch": Case(depth=100, shares_sync=True),
+    "statements": Case(is_plain=True),
     "history": Case(Ledger(history=200_000)),
     # Half of the clients are the hub's own. The other instance is also its standby.
     "forwarded": Case(Ledger(instances=2)),
@@ -135,6 +143,16 @@ class Profile:
 def crate_in(pattern: str, name: str) -> str | None:
     found = re.search(pattern, name)
     return found[1] if found and found[1] in STAGE_OF else None
+
+
+def execution(statement: bytes, *integers: int, first_size: int = 8) -> bytes:
+    """A Bind and an Execute, all in binary."""
+    bind = b"\0" + statement + b"\0" + struct.pack(">hhh", 1, 1, len(integers))
+    for position, integer in enumerate(integers):
+        size = 8 if position else first_size
+        bind += size.to_bytes(4, "big") + integer.to_bytes(size, "big", signed=True)
+    bind += struct.pack(">hh", 1, 1)
+    return b"B" + struct.pack(">i", len(bind) + 4) + bind + b"E\0\0\0\x09\0\0\0\0\0"
 
 
 class Cluster(ExitStack):
@@ -212,19 +230,23 @@ class Cluster(ExitStack):
             self.callback(connection.close)
             connection.pgconn.prepare(b"s", b"CALL settle($1, $2, $3, $4, $5)", [23, 20, 20, 20, 20])
             connection.pgconn.prepare(b"r", b"SELECT balance FROM accounts WHERE id = $1", [20])
+            for name, text in STATEMENTS.items():
+                connection.pgconn.prepare(name, text, [20] * text.count(b"$"))
 
     def request(self, case: Case, bank: int) -> bytes:
-        """A Bind and an Execute. A few accounts are far busier than the rest."""
+        """A few accounts are far busier than the rest."""
         accounts = self.ledger.accounts
         payer, payee = (int(accounts ** self.random.random()) * 7919 % accounts + 1 for _ in range(2))
         payee = payee if payee != payer else payer % accounts + 1
         self.reference += 1
+        if case.is_plain:
+            messages = execution(b"record", bank, self.reference, payer, payee, 5)
+            for gain, account in (-5, payer), (5, payee):
+                messages += execution(b"post", gain, account) + execution(b"enter", bank, self.reference, gain, account)
+            return messages
         if case.reads:
-            bind = b"\0r\0" + struct.pack(">hhhiqhh", 1, 1, 1, 8, payer, 1, 1)
-        else:
-            values = (4, bank, 8, self.reference, 8, payer, 8, payee, 8, 5)
-            bind = b"\0s\0" + struct.pack(">hhhiiiqiqiqiqh", 1, 1, 5, *values, 0)
-        return b"B" + struct.pack(">i", len(bind) + 4) + bind + b"E\0\0\0\x09\0\0\0\0\0"
+            return execution(b"r", payer)
+        return execution(b"s", bank, self.reference, payer, payee, 5, first_size=4)
 
     def send(self, case: Case, requests: int) -> None:
         sync, ready = b"S\0\0\0\4", b"Z\0\0\0\5I"
@@ -238,7 +260,8 @@ class Cluster(ExitStack):
                 answer = b""
                 while answer.count(ready) < (1 if case.shares_sync else case.depth):
                     answer += os.read(socket, 1 << 16) or sys.exit(f"a connection was closed; see {KEPT}/log")
-                if answer.count(b"SELECT 1\0" if case.reads else b"CALL\0") != case.depth:
+                tag, times = (b"INSERT 0 1\0", 3) if case.is_plain else (b"SELECT 1\0" if case.reads else b"CALL\0", 1)
+                if answer.count(tag) != times * case.depth:
                     sys.exit(f"a request failed: {answer!r}")
 
     def tell_callgrind(self, command: str) -> None:
