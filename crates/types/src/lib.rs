@@ -11,10 +11,12 @@ pub mod codec;
 mod identity;
 mod key;
 mod level;
+mod lock_mode;
 
 pub use identity::{ClusterId, DiskId, Epoch, Incarnation, Member, NodeId};
 pub use key::{Direction, KeyBuffer, KeyRange, common_prefix_length, key_after};
 pub use level::Level;
+pub use lock_mode::LockMode;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 
 /// The unit in which disks are read and written, in bytes. A power cut may tear one between its sectors.

@@ -140,7 +140,6 @@ impl Definer<'_, '_> {
             self.require_administrator()?;
             self.begin_change()?;
         }
-        let mode = conclave_transaction::LockMode::ALL[mode as usize];
         self.executor.locking().lock_tables(&tables, mode, waits).await
     }
 

@@ -1,5 +1,6 @@
 //! Statements, and the details of those that neither query nor define.
 
+pub use conclave_types::LockMode;
 use conclave_value::DeclaredType;
 use conclave_value::copy::CopyOptions;
 
@@ -174,19 +175,6 @@ pub enum WhichRole {
     Current,
     Session,
     Named(String),
-}
-
-/// The modes of `LOCK`, in PostgreSQL's order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum LockMode {
-    AccessShare,
-    RowShare,
-    RowExclusive,
-    ShareUpdateExclusive,
-    Share,
-    ShareRowExclusive,
-    Exclusive,
-    AccessExclusive,
 }
 
 #[derive(Clone, Debug, PartialEq)]
