@@ -38,7 +38,7 @@
 //! 12. An image of a disk from during its resync never passes for that disk once it is online: a stamp comes between.
 //! 13. Each vote disk has one seat, which says when it last left, came online or moved ([`View::seats`]).
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
-//!     member and disk supports the new one. From then on no other program is admitted, or heard as a disk.
+//!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
 //!
 //! These also hold while the votes move to other disks. The old voters decide the record that names the
 //! new ones, and those decide the next. It takes effect only once a majority of each is fenced with it,
@@ -151,12 +151,13 @@ pub enum Error {
     )]
     UnknownFormat(u8),
     #[error(
-        "the disks are those of release 0.1. Nothing on them was changed: stop that release \
-         cleanly, and run `conclave upgrade`"
+        "the disks are those of {}. Nothing on them was changed: stop that release cleanly, and run \
+         `conclave upgrade`",
+        .0.release()
     )]
-    NeedsUpgrade,
-    #[error("the disks hold no database of release 0.1")]
-    NotLegacy,
+    NeedsUpgrade(conclave_types::Level),
+    #[error("the disks hold no database of an earlier release")]
+    NothingToUpgrade,
     #[error("disk {0} is not online; let the old release bring it up to date, or remove it")]
     DiskBehind(DiskId),
     #[error("instance {0} is still running")]

@@ -1,4 +1,4 @@
-//! Taking the disks of release 0.1 to this release's level, while no instance runs.
+//! Taking the disks of an earlier release to this release's level, while no instance runs.
 
 use bytes::Bytes;
 use conclave_runtime::Runtime;
@@ -6,26 +6,31 @@ use conclave_types::{Epoch, Level};
 
 use crate::format::PATIENCE;
 use crate::record::{FORMATTER, Record};
-use crate::{Config, Error, Event, Membership, NodeState, ProposeError, Timeline, observe};
+use crate::{Config, Error, Event, Membership, NodeState, ProposeError, Timeline, View, observe};
 
 /// Makes the caller the only member of a stopped cluster of [`Level::LEGACY`], as node [`FORMATTER`].
 /// To the old program its epochs are one more cold start, until [`Membership::finish_upgrade`].
+///
+/// At [`Level::PREVIOUS`] there is nothing to convert, so the epoch that admits the caller raises the level.
 pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membership, Error> {
     let deadline = runtime.now() + PATIENCE;
-    loop {
+    let level = loop {
         match check_stopped_and_whole(runtime, config).await {
             Err(Error::DiskUnreachable { .. }) if runtime.now() < deadline => {
                 runtime.sleep(config.settings.beat_period).await;
             }
             outcome => break outcome?,
         }
-    }
+    };
     let joining = Membership::obtain(runtime, config, FORMATTER, None);
     let membership = runtime.timeout(PATIENCE, joining).await.map_err(|_| Error::NotAdmitted)??;
+    if level == Level::PREVIOUS {
+        return Ok(membership);
+    }
     let view = membership.view();
     // The ballot may have carried an earlier attempt's last step, which no disk had shown.
     if view.level != Level::LEGACY {
-        return Err(Error::NotLegacy);
+        return Err(Error::NothingToUpgrade);
     }
     if let Some(other) = view.members.iter().find(|it| it.node != FORMATTER) {
         return Err(Error::StillRunning(other.node));
@@ -35,10 +40,15 @@ pub async fn join_to_upgrade(runtime: &Runtime, config: &Config) -> Result<Membe
     Ok(membership)
 }
 
-async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<(), Error> {
+/// Returns the level that the disks have.
+async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<Level, Error> {
     let seen = observe(runtime, config).await?;
+    // Without a conversion, a disk that was away already can as well catch up afterwards.
+    let is_needed = |view: &View, disk| {
+        view.disks.get(&disk).is_some_and(|it| it.in_group() || view.level == Level::LEGACY)
+    };
     for (disk, header) in seen.disks {
-        if seen.view.as_ref().is_none_or(|view| view.disks.contains_key(&disk)) {
+        if seen.view.as_ref().is_none_or(|view| is_needed(view, disk)) {
             let header = header.map_err(|source| Error::DiskUnreachable { disk, source })?;
             // An epoch would record that, and the right device would then have to catch up.
             if seen.formatted && header.epoch.is_none() {
@@ -46,12 +56,13 @@ async fn check_stopped_and_whole(runtime: &Runtime, config: &Config) -> Result<(
             }
         }
     }
-    let view = seen.view.filter(|view| seen.formatted && view.level == Level::LEGACY);
-    if let Some(disk) = view.ok_or(Error::NotLegacy)?.disks_away().next() {
+    let view = seen.view.filter(|view| seen.formatted && view.level < Level::CURRENT);
+    let view = view.ok_or(Error::NothingToUpgrade)?;
+    if let Some(disk) = view.disks_away().next().filter(|_| view.level == Level::LEGACY) {
         return Err(Error::DiskBehind(disk));
     }
     let running = seen.nodes.iter().find(|(_, status)| status.state == NodeState::Member);
-    running.map_or(Ok(()), |(&node, _)| Err(Error::StillRunning(node)))
+    running.map_or(Ok(view.level), |(&node, _)| Err(Error::StillRunning(node)))
 }
 
 impl Membership {
@@ -111,7 +122,7 @@ mod tests {
             let config = legacy_disks(&world).await;
             let node = world.process("node1").boot();
             let join = || crate::join(&node, &config, NodeId(1));
-            assert!(matches!(join().await, Err(Error::NeedsUpgrade)));
+            assert!(matches!(join().await, Err(Error::NeedsUpgrade(Level::LEGACY))));
 
             let upgrader = world.process("upgrader");
             let first = join_to_upgrade(&upgrader.boot(), &config).await.unwrap();
@@ -128,7 +139,7 @@ mod tests {
 
             match join_to_upgrade(&world.process("again").boot(), &config).await {
                 Ok(second) => second.finish_upgrade(ROOT).await.unwrap(),
-                Err(error) => assert!(matches!(error, Error::NotLegacy), "{error}"),
+                Err(error) => assert!(matches!(error, Error::NothingToUpgrade), "{error}"),
             }
             let view = world.within(PATIENCE, join()).await.unwrap().view();
             assert!(view.level == Level::CURRENT && view.storage_root == ROOT);

@@ -116,7 +116,7 @@ enum Command {
     /// Make the cluster with `init`, in any shape that has room. Disk servers of this machine are
     /// started if need be. If it is interrupted, run it again, and it goes on from where it was.
     Restore(backup::Choice),
-    /// After `down`, bring the disks of release 0.1 (20d960c) to this release's formats.
+    /// After `down`, bring the disks of release 0.2, or of 0.1 (20d960c), to this release.
     ///
     /// Disk servers of this machine are started if need be. If it is interrupted, run it again. Until
     /// it has succeeded the old release can still use the disks, and afterwards it cannot.

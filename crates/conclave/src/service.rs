@@ -37,7 +37,7 @@ pub fn as_wrong_usage_if_lasting(error: anyhow::Error) -> anyhow::Error {
         Some(_) => true,
         None => matches!(
             error.downcast_ref(),
-            Some(UnknownFormat(_) | NeedsUpgrade | Outdated(_) | OtherRelease(..))
+            Some(UnknownFormat(_) | NeedsUpgrade(_) | Outdated(_) | OtherRelease(..))
         ),
     };
     if is_lasting { WrongUsage(format!("{error:#}")).into() } else { error }

@@ -200,4 +200,6 @@ pub struct Survey {
     pub record: Option<FenceRecord>,
     pub register: Register,
     pub slots: Vec<Slot>,
+    /// What release 0.1 noted in the superblock, as it encoded that. Only an upgrade reads it.
+    pub legacy_notes: Vec<u8>,
 }

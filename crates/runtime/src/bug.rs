@@ -26,6 +26,8 @@ bugs! {
     UpgradeDropsLogs,
     /// An upgrade takes marks and checksums from their first copy.
     UpgradeBelievesOneCopy,
+    /// An upgrade believes copies that agree, although the old release noted a later write.
+    UpgradeIgnoresNotes,
 
     // Disks and membership.
     /// A disk server accepts writes from a member that it has fenced.

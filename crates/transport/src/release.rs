@@ -41,10 +41,11 @@ impl Offer {
 
 impl fmt::Display for Offer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match u16::from(self.newest).saturating_sub(PROTOCOL_OF_LEVEL_0) {
-            ..=1 => write!(formatter, "release 0.1 (protocol {})", self.newest),
-            2 => write!(formatter, "release 0.2 (level 2)"),
-            level => write!(formatter, "a later release (level {level})"),
+        match Level(u16::from(self.newest).saturating_sub(PROTOCOL_OF_LEVEL_0)) {
+            level @ Level(..=1) => {
+                write!(formatter, "{} (protocol {})", level.release(), self.newest)
+            }
+            level => write!(formatter, "{} (level {level})", level.release()),
         }
     }
 }
@@ -80,11 +81,15 @@ mod tests {
     #[test]
     fn offers_keep_their_bytes_and_meet_only_if_they_overlap() {
         let offer = |oldest, newest| Offer::of(Level(oldest), Level(newest));
-        assert_eq!(offer(2, 2).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
+        assert_eq!(offer(3, 3).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
         assert_eq!((offer(2, 3).to_bytes(), Offer::from_bytes([38, 1])), ([38, 1], offer(2, 3)));
         assert!(offer(2, 2).meet(offer(2, 3)).is_ok() && offer(3, 4).meet(offer(2, 3)).is_ok());
         assert!(offer(2, 2).meet(offer(3, 3)).unwrap_err().is_later());
         let first = offer(2, 2).meet(Offer::from_bytes(36_u16.to_le_bytes())).unwrap_err();
         assert!(first.to_string().starts_with("it runs release 0.1 (protocol 36)"));
+        assert_eq!(
+            offer(3, 3).meet(offer(2, 2)).unwrap_err().to_string(),
+            "it runs release 0.2 (level 2), and cannot talk to this program, which is release 0.3 (level 3)"
+        );
     }
 }

@@ -11,8 +11,19 @@ number_type! {
 impl Level {
     /// That of release 0.1, which cannot run beside any other.
     pub const LEGACY: Self = Self(1);
+    /// That of release 0.2, whose stored formats this one reads, but whose messages it does not.
+    pub const PREVIOUS: Self = Self(2);
     /// That of this release.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
+
+    /// Names the release that brought it.
+    pub fn release(self) -> String {
+        match self.0 {
+            ..=1 => "release 0.1".to_owned(),
+            level if self <= Self::CURRENT => format!("release 0.{level}"),
+            _ => "a later release".to_owned(),
+        }
+    }
 
     /// The one that an epoch record has. From format 8 on it follows the format's number, so that any
     /// program can tell which release it would take.

@@ -3,7 +3,7 @@
 //! Only this crate knows the formats that are no longer written. Its decoders are frozen,
 //! and are tested on what the old programs themselves wrote.
 //!
-//! [`upgrade`] takes the disks of release 20d960c across, in place (`disks`). [`Backup`] opens a backup of
+//! [`upgrade`] takes the disks of 0.2 or 20d960c across, in place (`disks`). [`Backup`] opens a backup of
 //! any release, and converts those of bd4fd95 and 4faee0d as they are restored (`backups`).
 //!
 //! # Invariants
@@ -13,7 +13,8 @@
 //! 2. **Every record that was not cut is carried into a new ring,** for the first start to recover. All copies
 //!    must agree on a log's end, and no hedge log may have more. (`disks::logs`, `disks::rings`)
 //! 3. **No single copy is believed.** Metadata, directories, marks and checksums are the newest of at least
-//!    two sound copies, so a disk that has dropped a write changes nothing.
+//!    two sound copies, so a disk that has dropped a write changes nothing. Where those may have caught up from
+//!    a lone copy, they must also have every write that the old release noted. (`disks::notes`)
 //! 4. **An upgraded cluster can start.** The vote disks have room for every instance's log. (`disks::plan`)
 //! 5. **Pages, runs and the data of plain files are neither read nor written.**
 //! 6. **A backup is never changed, and converts to the same pages each time.** So a restore can be resumed.

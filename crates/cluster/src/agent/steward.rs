@@ -26,11 +26,11 @@ impl Agent {
                 continue;
             };
             // Until all disks have had their time, this may be the record of one that missed the upgrade.
-            if base.view.level == Level::LEGACY
+            if base.view.level < Level::CURRENT
                 && self.know(|knowledge| knowledge.node) != FORMATTER
                 && evidence.disks.steady_for >= self.settings().disk_timeout
             {
-                return self.fail(Error::NeedsUpgrade);
+                return self.fail(Error::NeedsUpgrade(base.view.level));
             }
             let verdict = verdict::judge(&base, &evidence, self.settings(), || self.hindsight());
             wanting = wanting.filter(|&(epoch, _)| epoch == base.epoch() && verdict.is_some());

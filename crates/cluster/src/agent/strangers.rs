@@ -15,8 +15,8 @@ use crate::record::{FORMAT_VERSION, Record};
 #[derive(Default)]
 pub(crate) struct Strangers {
     held: BTreeMap<DiskId, Record>,
-    /// Those whose servers have turned this program away as too old.
-    upgraded: BTreeSet<DiskId>,
+    /// Those whose servers run a release that this one cannot talk to.
+    of_other_release: BTreeSet<DiskId>,
     /// Set if it was this node that had begun with the wrong history.
     pub right_record: Option<Record>,
 }
@@ -55,11 +55,11 @@ impl Agent {
         Err(Error::OtherHistory)
     }
 
-    /// A newcomer that most disks turn away as too old gives up. Disks that are too old may yet be upgraded.
+    /// A newcomer gives up if it cannot talk to the release that most disk servers run.
     pub(super) fn note_other_release(&self, disk: DiskId, other: OtherRelease) {
         let mut strangers = self.strangers.lock();
-        strangers.upgraded.extend(other.is_later().then_some(disk));
-        let is_hopeless = 2 * strangers.upgraded.len() > self.config.disks.len();
+        strangers.of_other_release.insert(disk);
+        let is_hopeless = 2 * strangers.of_other_release.len() > self.config.disks.len();
         drop(strangers);
         if is_hopeless && self.settled.get().is_none() {
             self.fail(crate::Error::OtherRelease(disk, other));

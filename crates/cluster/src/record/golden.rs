@@ -11,6 +11,8 @@ fn bytes_of(text: &str) -> Vec<u8> {
 fn full_record() -> Record {
     let first = fixture::first_record(2, 5, &[&[1, 2], &[3, 4]]);
     let mut record = first.successor(&fixture::hindsight(Stamp { epoch: Epoch(1), count: 9 }));
+    record.view.level = Level(2);
+    record.seats.values_mut().for_each(|seat| seat.newest_level = Level(2));
     let address = "f:1".to_owned();
     for change in [
         Change::AddDisk { disk: DiskId(6), address, failure_group: 6, holds_data: false },

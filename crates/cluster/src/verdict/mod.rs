@@ -10,7 +10,7 @@ mod slow;
 #[cfg(test)]
 mod tests;
 
-use conclave_types::Member;
+use conclave_types::{Level, Member};
 
 use crate::ballot::has_restarted_voter;
 use crate::evidence::{Evidence, NodeEvidence};
@@ -59,6 +59,11 @@ pub(crate) fn judge(
     if staying.is_empty() {
         (record.view.founded, record.view.founding_id) = (record.epoch(), evidence.me.0);
         record.note(Event::ColdStart);
+    }
+    // Only an upgrade is admitted at that level, and it has nothing to convert.
+    if base.view.level == Level::PREVIOUS {
+        record.view.level = Level::CURRENT;
+        record.note(Event::LevelRaised(Level::CURRENT));
     }
     if staying.is_empty() || has_restarted_voter(&base.view, &evidence.disks) {
         let last_stamp = disks::last_stamp(&base.view, &evidence.disks);

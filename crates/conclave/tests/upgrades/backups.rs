@@ -40,3 +40,9 @@ fn a_backup_of_4faee0d_restores_whole() {
 fn a_backup_of_bd4fd95_restores_whole() {
     assert_restores("bd4fd95", "backup", &[]);
 }
+
+#[test]
+fn an_encrypted_incremental_backup_of_0_2_restores_whole() {
+    assert_restores("0.2.0", "backup", &[]);
+    assert_restores("0.2.0", "backup-1", &["--number=1"]);
+}

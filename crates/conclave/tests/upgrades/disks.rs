@@ -1,4 +1,4 @@
-//! The disks of 20d960c are upgraded in place, or refused and left as they are.
+//! The disks of 20d960c and 0.2.0 are upgraded in place, or refused and left as they are.
 
 use std::fs;
 use std::net::TcpStream;
@@ -13,7 +13,11 @@ use conclave_testbed::{Options, Process, Testbed};
 use crate::{PROGRAM, assert_whole, launch_all};
 
 fn adopt(name: &str) -> (Fixture, Testbed) {
-    let fixture = Fixture::unpack("20d960c", name);
+    adopt_from("20d960c", name)
+}
+
+fn adopt_from(release: &'static str, name: &str) -> (Fixture, Testbed) {
+    let fixture = Fixture::unpack(release, name);
     let cluster = Testbed::adopt(PROGRAM, &fixture.path("cluster"));
     (fixture, cluster)
 }
@@ -31,10 +35,14 @@ fn assert_opens_whole(cluster: &Testbed, fixture: &Fixture, name: &str) {
 }
 
 fn assert_upgrades(name: &str) -> Testbed {
-    let (fixture, cluster) = adopt(name);
+    assert_upgrades_from("20d960c", name, name)
+}
+
+fn assert_upgrades_from(release: &'static str, name: &str, answers: &str) -> Testbed {
+    let (fixture, cluster) = adopt_from(release, name);
     assert!(cluster.succeed(["upgrade"]).contains("Upgraded"));
     assert!(cluster.succeed(["upgrade"]).contains("already"));
-    assert_opens_whole(&cluster, &fixture, name);
+    assert_opens_whole(&cluster, &fixture, answers);
     cluster.restart_everything();
     cluster.succeed(["bench", "--quiet", "--accounts=200", "--steps=verify"]);
     cluster
@@ -198,4 +206,32 @@ fn an_upgrade_and_its_disks_can_be_killed_again_and_again() {
         (life, kills) = (life.mul_f64(1.15), kills + 1);
     }
     assert_opens_whole(&cluster, &fixture, "clean");
+}
+
+#[test]
+fn the_disks_of_0_2_are_refused_by_name_until_they_are_upgraded() {
+    let (fixture, cluster) = adopt_from("0.2.0", "clean");
+    assert_refused(&cluster, &["up", "--detach"], "conclave upgrade");
+    cluster.disks().into_iter().for_each(|disk| cluster.launch(disk));
+    assert_refused(&cluster, &["instance", "1"], "those of release 0.2");
+    let before = data_of(&cluster);
+    cluster.succeed(["upgrade"]);
+    assert!(data_of(&cluster) == before, "something was converted");
+    assert_opens_whole(&cluster, &fixture, "clean");
+    assert_eq!(cluster.status().level, Some(conclave_types::Level(3)));
+    cluster.succeed(["upgrade", "finalize"]);
+}
+
+#[test]
+fn the_disks_of_0_2_are_upgraded_after_kills() {
+    assert_upgrades_from("0.2.0", "killed", "recovered");
+}
+
+#[test]
+fn a_move_that_0_2_began_is_finished_after_the_upgrade() {
+    let (fixture, cluster) = adopt_from("0.2.0", "moving");
+    cluster.succeed(["upgrade"]);
+    launch_all(&cluster);
+    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
+    assert_whole(&cluster, &fixture, "moved");
 }

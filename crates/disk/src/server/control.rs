@@ -257,6 +257,7 @@ impl ControlLane {
             header: self.header_of(&memory),
             record: memory.fenced.clone(),
             register: memory.state.register.clone(),
+            legacy_notes: memory.state.tail.clone(),
             slots: self.slots_of(&memory),
         }
     }

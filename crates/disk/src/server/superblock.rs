@@ -58,9 +58,9 @@ pub(super) struct State {
     pub record: Option<FenceRecord>,
     pub revoked: Revoked,
     pub register: Register,
-    /// What follows on the device. It is unused, and kept as it is for a cluster that has yet to be upgraded.
+    /// What follows on the device. It is kept as it is, for a cluster that has yet to be upgraded.
     #[serde(skip)]
-    tail: Vec<u8>,
+    pub tail: Vec<u8>,
 }
 
 /// For each node, the lowest incarnation that has not been fenced.

@@ -112,7 +112,7 @@ impl Disks {
         Ok(())
     }
 
-    async fn answer<T>(
+    pub async fn answer<T>(
         &self,
         disk: DiskId,
         request: impl Future<Output = std::result::Result<T, conclave_disk::Error>>,

@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use super::catalog::{BlockFormat, File};
 use super::io::{BLOCK, Copies, Disks, is_sound, newest_of_two, number_at};
 use super::metadata::OldGroup;
+use super::notes::Topic;
 use super::{Error, Result};
 
 const VERSION: u8 = 5;
@@ -34,7 +35,7 @@ const STEP_BLOCKS: u64 = 1024;
 
 #[derive(Deserialize)]
 pub struct Directory {
-    _order: [u64; 2],
+    order: [u64; 2],
     /// Those that recovery has yet to retire.
     sealed: Vec<Span>,
     open_life: Option<u64>,
@@ -121,6 +122,9 @@ impl Ring<'_> {
     async fn logs(&self) -> Result<Vec<Log>> {
         let leading = self.group.read(self.disks, self.file, 0..LEADING_BLOCKS).await?;
         let directory: Directory = self.register(b'D', &leading[0])?;
+        if directory.order[..] < self.group.notes.on(Topic::Directory(self.node))[..2] {
+            return Err(self.doubt("all lack the last write of its directory"));
+        }
         let open_log = directory.open_log(self.register(b'C', &leading[1])?);
         let mut logs = Vec::new();
         for Span { life, start, end, .. } in directory.sealed {
@@ -133,9 +137,10 @@ impl Ring<'_> {
         if let Some((life, start)) = open_log {
             let log = self.follow(life, start, u64::MAX).await?;
             if !self.all_agree_on_the_end(&log).await? {
-                let node = self.node;
-                let doubt = format!("the copies of the log of instance {node} end differently");
-                return Err(Error::NotClean(doubt));
+                return Err(self.doubt("end differently"));
+            }
+            if [life, log.end][..] < self.group.notes.on(Topic::Log(self.node))[..2] {
+                return Err(self.doubt("all lack a commit that was acknowledged"));
             }
             logs.push(log);
         }
@@ -181,7 +186,11 @@ impl Ring<'_> {
     }
 
     fn is_of_kind(&self, kind: u8, block: &[u8]) -> bool {
-        block[4..6] == [kind, VERSION] && block[6..8] == self.node.to_le_bytes() && is_sound(block)
+        self.looks_like(kind, block) && is_sound(block)
+    }
+
+    fn looks_like(&self, kind: u8, block: &[u8]) -> bool {
+        block[4..6] == [kind, VERSION] && block[6..8] == self.node.to_le_bytes()
     }
 
     fn register<T: DeserializeOwned>(&self, kind: u8, copies: &Copies) -> Result<T> {
@@ -202,20 +211,26 @@ impl Ring<'_> {
     }
 
     async fn has_no_block_from(&self, life: u64, first: u64) -> Result<bool> {
-        let mut places = self.read_ring(first, WINDOW).await?;
+        let mut tracks = vec![self.read_ring(first, WINDOW).await?];
         let hedge_logs = self.group.catalog.named(&format!("db/sidings-{}", self.node))?;
         let length = hedge_logs.size / BLOCK / 2;
         if !self.disks.runtime.planted(Bug::UpgradeIgnoresHedgeLogs) {
             for base in [0, length] {
-                places.extend(self.read_track((hedge_logs, base, length), first, WINDOW).await?);
+                tracks.push(self.read_track((hedge_logs, base, length), first, WINDOW).await?);
             }
         }
-        let is_later = |it: &Bytes| self.is_of_kind(b'L', it) && order(it) >= [life, first];
-        if places.iter().flatten().any(is_later) {
+        // Its checksum does not count, since a resync sets a block aside by spoiling that.
+        let is_later = |it: &Bytes| self.looks_like(b'L', it) && order(it) >= [life, first];
+        if tracks.iter().flatten().flatten().any(is_later) {
             return Ok(false);
         }
         let denies = |block: &&Bytes| self.is_of_kind(b'F', block) || self.is_of_kind(b'L', block);
-        if places[0].iter().filter(denies).count() >= 2 { Ok(true) } else { Err(self.damage()) }
+        let is_intact = |block: &Bytes| denies(&block) || block.iter().all(|&byte| byte == 0);
+        if tracks[0][0].iter().filter(denies).count() < 2 {
+            return Err(self.damage());
+        }
+        // The block may have gone only to a hedge log whose copies have all rotted there.
+        Ok(tracks[1..].iter().all(|places| places[0].iter().any(is_intact)))
     }
 
     async fn read_ring(&self, first: u64, count: u64) -> Result<Vec<Copies>> {
@@ -234,6 +249,10 @@ impl Ring<'_> {
         let read = |from, to| self.group.read(self.disks, file, base + from..base + to);
         Ok([read(start, end.min(length)).await?, read(0, end.saturating_sub(length)).await?]
             .concat())
+    }
+
+    fn doubt(&self, flaw: &str) -> Error {
+        Error::NotClean(format!("the copies of the log of instance {} {flaw}", self.node))
     }
 
     fn damage(&self) -> Error {

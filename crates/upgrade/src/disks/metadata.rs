@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use super::catalog::{Catalog, File, Record};
 use super::extents::ExtentMap;
 use super::io::{BLOCK, Copies, Disks, number_at};
+use super::notes::{Notes, Topic};
 use super::{Error, Result};
 
 const FORMAT: u32 = 5;
@@ -29,6 +30,7 @@ pub struct OldGroup {
     /// The extents of the metadata itself.
     pub metadata: ExtentMap,
     pub catalog: Catalog,
+    pub notes: Notes,
 }
 
 impl OldGroup {
@@ -45,7 +47,7 @@ impl OldGroup {
     }
 }
 
-pub async fn read(disks: &Disks, root: &[u8]) -> Result<OldGroup> {
+pub async fn read(disks: &Disks, root: &[u8], notes: Notes) -> Result<OldGroup> {
     let Ok((FORMAT, extent_size, salt, metadata)) = codec::decode::<(_, u64, u32, ExtentMap)>(root)
     else {
         return Err(damaged("has no root of release 20d960c"));
@@ -59,7 +61,12 @@ pub async fn read(disks: &Disks, root: &[u8]) -> Result<OldGroup> {
         .filter_map(|half| Some((half.latest_checkpoint()?, half)))
         .max_by_key(|&(number, _)| number)
         .ok_or_else(|| damaged("has no checkpoint"))?;
-    Ok(OldGroup { extent_size, salt, metadata, catalog: half.replay(number, extent_size)? })
+    let catalog = half.replay(number, extent_size)?;
+    let [checkpoint, point, _] = notes.on(Topic::Metadata);
+    if point > 0 && number <= checkpoint && !half.points(checkpoint).any(|it| it == point) {
+        return Err(Error::NotClean("no copy of the storage metadata has its last write".into()));
+    }
+    Ok(OldGroup { extent_size, salt, metadata, catalog, notes })
 }
 
 fn damaged(flaw: &str) -> Error {
@@ -135,6 +142,18 @@ impl Half {
         };
         let mut payloads = (0..blocks[0].len()).map(payload_on);
         payloads.find(|it| crc32c::crc32c(it) == header.checksum).inspect(|_| *at += blocks.len())
+    }
+
+    /// For each frame, where it ends and the checksum of the headers up to there, as they are noted.
+    fn points(&self, checkpoint: u64) -> impl Iterator<Item = u64> {
+        let (mut at, mut chain) = (0, 0);
+        std::iter::from_fn(move || {
+            let payload = self.take_frame(checkpoint, &mut at)?;
+            let rest = u64::from(crc32c::crc32c(&payload)) << 32 | payload.len() as u64;
+            let header = [checkpoint, rest].map(u64::to_le_bytes);
+            chain = crc32c::crc32c_append(chain, header.as_flattened());
+            Some((at as u64 * BLOCK) << 32 | u64::from(chain))
+        })
     }
 
     fn replay(&self, checkpoint: u64, extent_size: u64) -> Result<Catalog> {

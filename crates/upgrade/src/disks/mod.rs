@@ -1,7 +1,8 @@
-//! Taking the disks of release 20d960c across, after a clean stop.
+//! Taking the disks of an earlier release across. Those of 0.2 only need their level raised.
 //!
-//! The old list of files is read (`metadata`, `catalog`, `extents`), and the ends of the logs are found
-//! (`logs`). Then the new files are placed (`plan`), the marks and checksums (`registers`) and what the logs
+//! For those of 20d960c, the old list of files is read (`metadata`, `catalog`, `extents`), and the ends of the logs
+//! are found (`logs`). Both must have all that was noted of them (`notes`).
+//! Then the new files are placed (`plan`), the marks and checksums (`registers`) and what the logs
 //! still hold (`rings`) are copied into them, and one epoch switches to the new list.
 
 mod catalog;
@@ -9,6 +10,7 @@ mod extents;
 mod io;
 mod logs;
 mod metadata;
+mod notes;
 mod plan;
 mod registers;
 mod rings;
@@ -18,9 +20,10 @@ mod tests;
 use conclave_cluster::{Membership, ProposeError};
 use conclave_instance::{Deployment, Settings};
 use conclave_runtime::{Bug, Runtime};
-use conclave_types::{DiskId, NodeId};
+use conclave_types::{DiskId, Level, NodeId};
 
 use self::io::Disks;
+use self::notes::Notes;
 use self::plan::Plan;
 
 const START_AND_STOP: &str = "start the old release again, wait until `conclave status` says that \
@@ -103,12 +106,15 @@ pub async fn upgrade(
     let (scope, config) = (runtime.scope(), deployment.cluster_config(&settings.cluster));
     let runtime = &scope.runtime();
     let membership = match conclave_cluster::join_to_upgrade(runtime, &config).await {
-        Err(conclave_cluster::Error::NotLegacy) => {
+        Err(conclave_cluster::Error::NothingToUpgrade) => {
             let is_formatted = conclave_cluster::observe(runtime, &config).await?.formatted;
             return if is_formatted { Ok(Outcome::NothingToDo) } else { Err(Error::Blank) };
         }
         joined => joined?,
     };
+    if membership.view().level == Level::CURRENT {
+        return Ok(Outcome::Upgraded);
+    }
     match prepare(runtime, &membership, deployment, settings).await {
         Ok(root) => membership.finish_upgrade(root).await.map_err(Error::Unsettled)?,
         Err(refusal) => {
@@ -128,7 +134,8 @@ async fn prepare(
 ) -> Result<bytes::Bytes> {
     let (view, disks) =
         (membership.view(), Disks::new(runtime, membership, &settings.storage.disk));
-    let old = metadata::read(&disks, &view.storage_root).await?;
+    let notes = Notes::read(&disks, membership, &settings.storage.disk).await?;
+    let old = metadata::read(&disks, &view.storage_root, notes).await?;
     old.catalog.require_at_rest()?;
     let mut logs = logs::find(&disks, &old).await?;
     logs.retain(|_| !runtime.planted(Bug::UpgradeDropsLogs));

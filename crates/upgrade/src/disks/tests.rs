@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use super::extents::ExtentMap;
 use super::io::{BLOCK, Disks, number_at};
 use super::metadata::{self, OldGroup};
+use super::notes::Notes;
 use super::{Error, Outcome, Result, logs, upgrade};
 
 /// A disk, and an offset on its drive.
@@ -37,13 +38,22 @@ static IMAGES: LazyLock<[Image; 4]> =
 /// Its logs hold hundreds of payments which its pages lack.
 static KILLED: LazyLock<Image> = LazyLock::new(|| Image::of("killed"));
 
+/// Its last commits, and its last change of the storage metadata, had a single copy at first.
+static LONE_COPY: LazyLock<Image> = LazyLock::new(|| Image::of("lone-copy"));
+
+static KILLED_0_2: LazyLock<Image> = LazyLock::new(|| Image::of_release("0.2.0", "killed"));
+
 impl Image {
     fn by_seed(world: &World) -> &'static Self {
         &IMAGES[world.seed() as usize % IMAGES.len()]
     }
 
     fn of(name: &str) -> Self {
-        let fixture = Fixture::unpack("20d960c", name);
+        Self::of_release("20d960c", name)
+    }
+
+    fn of_release(release: &'static str, name: &str) -> Self {
+        let fixture = Fixture::unpack(release, name);
         let config = Directory::new(fixture.path("cluster")).read_config().unwrap();
         let blocks = config.disks.iter().map(|disk| disk.id.0).flat_map(|disk| {
             let blocks = blocks_of(&fixture.path(&format!("cluster/disks/{disk}")));
@@ -67,16 +77,22 @@ impl Rig {
         Self::start_from(world, Image::by_seed(world)).await
     }
 
-    async fn start_from(world: &World, image: &'static Image) -> (Self, OldGroup) {
+    fn new(world: &World, image: &'static Image) -> Self {
         let settings = Settings::of(&image.config, &image.config.instances[0]);
         let cluster = SimulatedCluster::with_config(world, image.config.clone(), settings.clone());
-        let mut rig = Self { cluster, settings, image, logged: Vec::new() };
+        let rig = Self { cluster, settings, image, logged: Vec::new() };
         rig.reset();
+        rig
+    }
+
+    async fn start_from(world: &World, image: &'static Image) -> (Self, OldGroup) {
+        let mut rig = Self::new(world, image);
         let scope = world.runtime().scope();
         let config = rig.cluster.deployment.cluster_config(&rig.settings.cluster);
         let member = conclave_cluster::join_to_upgrade(&scope.runtime(), &config).await.unwrap();
         let disks = Disks::new(&scope.runtime(), &member, &rig.settings.storage.disk);
-        let old = metadata::read(&disks, &member.view().storage_root).await.unwrap();
+        let notes = Notes::read(&disks, &member, &rig.settings.storage.disk).await.unwrap();
+        let old = metadata::read(&disks, &member.view().storage_root, notes).await.unwrap();
         for (ring, logs) in logs::find(&disks, &old).await.unwrap() {
             for log in logs {
                 let mut payloads = BytesMut::new();
@@ -397,4 +413,106 @@ fn what_has_one_sound_copy_is_left_for_the_old_release_to_repair() {
             assert!(matches!(rig.upgrade().await, Some(Err(Error::Damaged(_)))), "{file}");
         }
     });
+}
+
+/// The lone copy has dropped its last write, and the others have caught up from it.
+async fn upgrade_after_a_lone_copy_dropped_a_write(world: World) {
+    let (rig, old) = Rig::start_from(&world, &LONE_COPY).await;
+    let ring = old.catalog.named(&format!("db/redo-{}", 1 + world.seed() / 3 % 2)).unwrap();
+    let first_copy = |extents, block| rig.peek(places(&old, extents, block)[0]);
+    let overwrite = |extents, block, with: &[u8]| {
+        places(&old, extents, block).into_iter().for_each(|place| rig.poke(place, with));
+    };
+    match world.seed() % 3 {
+        0 => {
+            let mut blocks = 0..ring.size / BLOCK;
+            let last = blocks.rfind(|&it| first_copy(&ring.extents, it)[4] == b'L').unwrap();
+            overwrite(&ring.extents, last, &first_copy(&ring.extents, last + 1));
+        }
+        1 => {
+            for place in places(&old, &ring.extents, 0) {
+                // As it was made: of an earlier order, and with no log.
+                rig.forge(place, |directory| directory[8..].fill(0));
+            }
+        }
+        _ => {
+            let header = |block| first_copy(&old.metadata, block);
+            let is_frame = |&block: &u64| {
+                let header = header(block);
+                let checksum = crc32c::crc32c_append(old.salt, &header[4..20]);
+                number_at(&header, 0) as u32 == checksum && number_at(&header, 12) as u32 > 0
+            };
+            let frames = (0..old.metadata.len() * old.extent_size / BLOCK).filter(is_frame);
+            let last = frames.max_by_key(|&block| number_at(&header(block), 4)).unwrap();
+            // That is a checkpoint, which now passes for the first.
+            let mut frame = header(last).to_vec();
+            frame[4..12].fill(0);
+            let checksum = crc32c::crc32c_append(old.salt, &frame[4..20]);
+            frame[..4].copy_from_slice(&checksum.to_le_bytes());
+            overwrite(&old.metadata, last, &frame);
+        }
+    }
+    let outcome = rig.upgrade().await;
+    assert!(matches!(outcome, Some(Err(Error::NotClean(_)))), "a loss went unnoticed: {outcome:?}");
+}
+
+#[test]
+fn a_write_that_a_lone_copy_dropped_is_noticed() {
+    let run = upgrade_after_a_lone_copy_dropped_a_write;
+    simulate(0..6, run);
+    for seed in 0..6 {
+        catch_bug_by(Bug::UpgradeIgnoresNotes, &["unnoticed: Some(Ok("], seed..seed + 1, run);
+    }
+}
+
+#[test]
+fn a_lone_copy_that_dropped_nothing_is_upgraded() {
+    simulate(0..1, async |world| {
+        assert_eq!(
+            Rig::new(&world, &LONE_COPY).upgrade().await.unwrap().unwrap(),
+            Outcome::Upgraded
+        );
+    });
+}
+
+#[test]
+fn a_commit_that_may_be_set_aside_or_rotten_is_left_to_the_old_release() {
+    simulate(0..2, async |world| {
+        let (rig, old) = Rig::start_from(&world, &LONE_COPY).await;
+        let block = |number: u64| places_in(&old, "db/redo-1", 2 + number)[0];
+        let end = (0..).find(|&number| rig.peek(block(number))[4] != b'L').unwrap();
+        if world.seed() % 2 == 0 {
+            rig.poke(block(end), &rig.peek(block(end - 1)));
+            rig.forge(block(end), |it| it[16..24].copy_from_slice(&end.to_le_bytes()));
+            let mut set_aside = rig.peek(block(end)).to_vec();
+            set_aside[..4].iter_mut().for_each(|byte| *byte = !*byte);
+            rig.poke(block(end), &set_aside);
+        } else {
+            let length = old.catalog.named("db/sidings-1").unwrap().size / BLOCK / 2;
+            for (disk, offset) in places_in(&old, "db/sidings-1", end % length) {
+                rig.cluster.drive(disk).corrupt(offset);
+            }
+        }
+        assert!(matches!(rig.upgrade().await, Some(Err(Error::NotClean(_)))));
+    });
+}
+
+#[test]
+fn an_upgrade_from_0_2_survives_each_fault_at_every_write() {
+    const WRITES_MAX: u64 = 64;
+    const UNHARMED: &str = "test: the upgrade ended before its fault";
+    let coverage = simulate(0..3 * WRITES_MAX, async |world| {
+        let faults = [Fault::Kill, Fault::PowerCut, Fault::PowerCutOfOneDisk];
+        let (rig, fault) = (Rig::new(&world, &KILLED_0_2), faults[world.seed() as usize % 3]);
+        let left = arm(&rig.cluster, 1 + world.seed() / 3 % WRITES_MAX, fault);
+        let first = rig.upgrade().await;
+        if std::mem::take(&mut *left.lock()) > 0 {
+            assert_eq!(first.unwrap().unwrap(), Outcome::Upgraded);
+            return world.runtime().probe(UNHARMED);
+        }
+        rig.cluster.disks().iter().for_each(|disk| disk.revive());
+        rig.upgrade().await.unwrap().unwrap();
+        rig.assert_whole().await;
+    });
+    coverage.assert_reached(&[UNHARMED]);
 }
