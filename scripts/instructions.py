@@ -265,8 +265,10 @@ class Cluster(ExitStack):
                     sys.exit(f"a request failed: {answer!r}")
 
     def tell_callgrind(self, command: str) -> None:
-        for instance in self.instances:
-            subprocess.run(["vgdb", f"--pid={instance.pid}", *command.split()], capture_output=True, check=True)
+        """This stops an instance for a moment. All stop together, lest one evict another."""
+        commands = (["vgdb", f"--pid={instance.pid}", *command.split()] for instance in self.instances)
+        if any(process.wait() for process in [self.spawn(it) for it in commands]):
+            sys.exit(f"vgdb failed; see {KEPT}/log")
 
     def measure(self, name: str) -> Iterator[tuple[str, list[Profile]]]:
         self.send(CASES[name], REQUESTS // 2)

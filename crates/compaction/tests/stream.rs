@@ -103,7 +103,10 @@ async fn client(world: World, router: Router, [shared, own]: [TreeId; 2], client
         let work = Work::random(&world, tree, client, number);
         let hub = router.other_owner(tree, &[]).filter(|_| tree == shared && world.chance(0.8));
         let is_done = match hub {
-            Some(hub) => router.forward(&mut reader, hub, &codec::encode(&work)).await.is_ok(),
+            Some(hub) => router
+                .forward(&mut reader, hub, &codec::encode(&work), Default::default())
+                .await
+                .is_ok(),
             None => work.run(&router, None).await.is_ok(),
         };
         if !is_done {

@@ -27,6 +27,8 @@
 //! 4. **A request on which a hub has panicked is run nowhere else.** (`forward::blame`)
 //! 5. **Nothing commits for an instance whose failure has been recovered from.** The hub looks at its
 //!    view under the commit's latches, and every recovery waits for the hub to have that view.
+//! 6. **An overloaded hub gives each role an equal share of its calls.** Its queue is bounded in bytes and in
+//!    time, and what that refuses is never begun. (`forward::queue`)
 
 #![recursion_limit = "256"] // Proving that a commit is `Send` goes through every layer below.
 
@@ -38,7 +40,7 @@ mod settings;
 #[cfg(feature = "testing")]
 mod testing;
 
-pub use forward::{Forwarded, Pressure, RequestId};
+pub use forward::{Forwarded, Pressure, Refusal, RequestId, Terms};
 pub use proposal::{Proposed, ProposedLocks, Verdict};
 pub use router::{Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

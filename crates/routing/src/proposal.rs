@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::forward::Kind;
-use crate::{RequestId, Router};
+use crate::{RequestId, Router, Terms};
 
 /// A larger proposal fetches its leaves instead. A message may have twice as much.
 const PROPOSAL_BYTES_MAX: usize = 16 << 20;
@@ -103,7 +103,9 @@ impl Router {
         transaction: &mut Transaction,
         proposed: &Proposed,
     ) -> Result<Verdict> {
-        let reply = self.send(transaction, proposed.owner, Kind::Proposal, &proposed.bytes).await?;
+        // It waits in a queue of its own there.
+        let kind = (Kind::Proposal, Terms::default());
+        let reply = self.send(transaction, proposed.owner, kind, &proposed.bytes).await?;
         let verdict = codec::decode(&reply).unwrap_or(Err(Error::Unknown))?;
         if matches!(verdict, Verdict::Stands | Verdict::Refuted) {
             transaction.hear_verdict(verdict == Verdict::Stands);

@@ -13,7 +13,7 @@ use crate::forward::replies::Replies;
 use crate::forward::{Forwarder, Kind};
 use crate::placement::Placement;
 use crate::proposal::ProposalQueue;
-use crate::{Forwarded, Pressure, RequestId, Settings};
+use crate::{Forwarded, Pressure, Refusal, RequestId, Settings, Terms};
 
 /// A reader with a longer reply waits with it, and so stays within the limits on its memory.
 const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
@@ -122,17 +122,12 @@ impl Router {
         view.draining.contains(&member) && !view.is_closing()
     }
 
-    /// Returns the instance that had better run this whole transaction, or else prefetches for it.
-    pub async fn route_or_prefetch(
+    /// Prefetches for a whole transaction, unless it turns out meanwhile that another instance had better run it.
+    pub async fn prefetch_or_route(
         &self,
         transaction: &mut Transaction,
         access_set: &AccessSet,
     ) -> Result<Option<Member>> {
-        transaction.look_ahead(access_set).await;
-        if let Some(hub) = self.route(access_set) {
-            return Ok(Some(hub));
-        }
-        self.give_way(transaction).await;
         let hub = tokio::select! {
             biased;
             fetched = transaction.prefetch(access_set) => return fetched.map(|()| None),
@@ -142,13 +137,22 @@ impl Router {
         Ok(Some(hub))
     }
 
-    /// On a hub that is behind with forwarded work, waits in line with that. A transaction that
-    /// others are waiting for does not.
-    pub async fn give_way(&self, transaction: &mut Transaction) {
-        if !transaction.is_awaited() {
-            let _waiting = transaction.stopwatch().wait(Wait::HubQueue);
-            self.forwarder.inbox.give_way().await;
+    /// Whether so much forwarded work waits here that local work must [`Self::give_way`].
+    pub fn is_behind(&self) -> bool {
+        self.forwarder.inbox.is_long()
+    }
+
+    /// Waits in line with forwarded work. A transaction that others are waiting for does not.
+    pub async fn give_way(
+        &self,
+        transaction: &mut Transaction,
+        terms: Terms,
+    ) -> Result<(), Refusal> {
+        if transaction.is_awaited() {
+            return Ok(());
         }
+        let _waiting = transaction.stopwatch().wait(Wait::HubQueue);
+        self.forwarder.inbox.give_way(terms).await
     }
 
     /// Whether forwarded transactions have lately been kept waiting, this instance's or here.
@@ -164,15 +168,16 @@ impl Router {
         transaction: &mut Transaction,
         hub: Member,
         request: &[u8],
+        terms: Terms,
     ) -> impl Future<Output = Result<Bytes>> {
-        self.send(transaction, hub, Kind::Work, request)
+        self.send(transaction, hub, (Kind::Work, terms), request)
     }
 
     pub(crate) async fn send(
         &self,
         transaction: &mut Transaction,
         hub: Member,
-        kind: Kind,
+        kind: (Kind, Terms),
         request: &[u8],
     ) -> Result<Bytes> {
         let weight = transaction.stopwatch().weight();

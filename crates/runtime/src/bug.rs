@@ -250,6 +250,16 @@ bugs! {
     /// A load is kept for a later run although its statement returns rows.
     KeptLoadForgetsReturning,
 
+    // The hub's queue.
+    /// A hub takes five milliseconds over each call, so that a test can overload it. It must tolerate this one.
+    SlowHub,
+    /// All roles wait in one line.
+    QueueIgnoresRoles,
+    /// A request waits for as long as the queue takes.
+    QueueIgnoresDeadlines,
+    /// A hub's worker runs a call with the settings of the one before.
+    WorkerKeepsSettings,
+
     // Flushes and compactions.
     /// A flush trims its leaves before its run is published.
     TrimBeforePublishing,

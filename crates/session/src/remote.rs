@@ -12,6 +12,7 @@ use conclave_execute::Engine;
 use conclave_execute::executor::{Origin, timed_out};
 use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::stop::{Abort, Flow, Stop, error};
+use conclave_routing::Terms;
 use conclave_runtime::{Instant, Runtime};
 use conclave_syntax::ast::TransactionControl::Rollback;
 use conclave_transaction::AccessSet;
@@ -55,7 +56,9 @@ impl Drop for RemoteSession {
             let (router, hub) = (self.engine.router().clone(), self.hub);
             let farewell = super::forward::farewell(self.number);
             self.engine.runtime().spawn(async move {
-                _ = router.forward(&mut router.database().begin(), hub, &farewell).await;
+                _ = router
+                    .forward(&mut router.database().begin(), hub, &farewell, Terms::default())
+                    .await;
             });
         }
     }

@@ -178,6 +178,7 @@ impl Script {
         access_set: &mut AccessSet,
     ) -> Flow<Ended> {
         access_set.clear();
+        self.start_timeout(engine);
         if self.first > 0 {
             self.heed_leading_timeouts(origin.identity);
         }
@@ -205,7 +206,7 @@ impl Script {
             }
             access_set.clear();
         } else if self.first > 0 {
-            engine.router().give_way(&mut self.work.transaction).await;
+            self.give_way(engine).await?;
         }
         let rolls_back = self
             .steps

@@ -48,7 +48,7 @@ impl Spending {
 
     /// Charges the step for the time until the next statement begins, in this run or the next. Returns what it
     /// has had so far.
-    pub(crate) fn begin_step(&mut self, step: usize, now: Instant) -> Duration {
+    pub fn begin_step(&mut self, step: usize, now: Instant) -> Duration {
         self.by_step.resize(self.by_step.len().max(step + 1), Duration::ZERO);
         self.running = Some((step, now));
         self.by_step[step]

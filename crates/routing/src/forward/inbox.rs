@@ -7,15 +7,19 @@
 //! This instance's own clients have a task each, and would crowd those few workers out. So while
 //! the queue is long, their transactions wait in it too.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use conclave_runtime::Runtime;
+use conclave_runtime::{Bug, Instant, Runtime};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+
+use super::Forwarded;
+use super::queue::{FairQueue, LONGEST_WAIT, Refusal, Terms};
 
 /// How many a worker starts before it looks at its other work, and lets other tasks run.
 const BATCH_MAX: usize = 8;
@@ -26,35 +30,32 @@ const WORKERS_MAX: usize = 12;
 /// A queue that is no longer than this may be passed.
 pub(super) const SHORT_QUEUE: usize = 64;
 
-/// The workers end with the incarnation, and then nobody moves the queue.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// See [`Bug::SlowHub`].
+const SLOW_CALL: Duration = Duration::from_millis(5);
 
-/// The queue needs no limit of its own: each entry stands for a client connection that is waiting.
-pub(crate) struct Inbox<T> {
+pub(crate) struct Inbox {
     runtime: Runtime,
-    waiting: Mutex<VecDeque<Entry<T>>>,
+    waiting: Mutex<FairQueue<Entry>>,
+    is_long: AtomicBool,
     arrival: Notify,
 }
 
-enum Entry<T> {
-    Request(T),
+enum Entry {
+    Request(Forwarded),
     /// Keeps a place for local work, which goes ahead when this is dropped.
-    Place(#[expect(dead_code, reason = "it is only dropped")] oneshot::Sender<()>),
+    Place(oneshot::Sender<Refusal>),
 }
 
-impl<T: Send + 'static> Inbox<T> {
+impl Inbox {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        Arc::new(Self {
-            runtime: runtime.clone(),
-            waiting: Mutex::default(),
-            arrival: Notify::new(),
-        })
+        let (waiting, is_long, arrival) = Default::default();
+        Arc::new(Self { runtime: runtime.clone(), waiting, is_long, arrival })
     }
 
     /// Starts the workers, which `run` each request and pass what comes of it to `finish`.
     pub fn start<F: Future<Output: Send> + Send + 'static>(
         self: &Arc<Self>,
-        run: impl Fn(T) -> F + Clone + Send + Sync + 'static,
+        run: impl Fn(Forwarded) -> F + Clone + Send + Sync + 'static,
         finish: impl Fn(F::Output) + Clone + Send + 'static,
     ) {
         for _ in 0..self.runtime.parallelism().min(WORKERS_MAX) {
@@ -63,10 +64,19 @@ impl<T: Send + 'static> Inbox<T> {
     }
 
     /// Returns the length of the queue.
-    pub fn push(&self, request: T) -> usize {
+    pub fn push(&self, request: Forwarded, terms: Terms) -> usize {
+        let (bytes, now) = (request.request.len(), request.arrived_at);
+        self.enter(Entry::Request(request), terms, bytes, now)
+    }
+
+    fn enter(&self, entry: Entry, mut terms: Terms, bytes: usize, now: Instant) -> usize {
+        if self.runtime.planted(Bug::QueueIgnoresRoles) {
+            terms.role = 0;
+        }
         let mut waiting = self.waiting.lock();
-        waiting.push_back(Entry::Request(request));
+        waiting.push(entry, terms, bytes, now);
         let length = waiting.len();
+        self.is_long.store(length > SHORT_QUEUE, Relaxed);
         drop(waiting);
         if length == 1 {
             self.arrival.notify_one();
@@ -74,37 +84,67 @@ impl<T: Send + 'static> Inbox<T> {
         length
     }
 
-    /// Lets the requests that are waiting go first, if there are many.
-    pub async fn give_way(&self) {
-        let reached = {
-            let mut waiting = self.waiting.lock();
-            if waiting.len() <= SHORT_QUEUE {
-                return;
-            }
-            let (place, reached) = oneshot::channel();
-            waiting.push_back(Entry::Place(place));
-            reached
-        };
-        let _ = self.runtime.timeout(LONGEST_WAIT, reached).await;
+    pub fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
     }
 
-    /// Whoever leaves some behind calls another worker, so no more are woken than are needed.
-    fn take(&self, batch: &mut Vec<Entry<T>>) {
-        let mut waiting = self.waiting.lock();
-        let count = waiting.len().min(BATCH_MAX);
-        batch.extend(waiting.drain(..count));
-        let some_left = !waiting.is_empty();
-        drop(waiting);
-        if some_left {
-            self.arrival.notify_one();
+    /// Waits for a turn among the requests.
+    pub async fn give_way(&self, terms: Terms) -> Result<(), Refusal> {
+        let (place, reached) = oneshot::channel();
+        self.enter(Entry::Place(place), terms, 0, self.runtime.now());
+        // The workers end with the incarnation, and then nobody moves the queue.
+        match self.runtime.timeout(LONGEST_WAIT + LONGEST_WAIT / 8, reached).await {
+            Ok(Ok(refusal)) => Err(refusal),
+            _ => Ok(()),
         }
     }
 
-    async fn work<F: Future>(self: Arc<Self>, run: impl Fn(T) -> F, finish: impl Fn(F::Output)) {
+    /// Whoever leaves some behind calls another worker, so no more are woken than are needed. Returns how many
+    /// calls are to be run.
+    fn take(&self, batch: &mut Vec<Forwarded>) -> u32 {
+        let limit = if self.runtime.planted(Bug::SlowHub) { 1 } else { BATCH_MAX };
+        let (now, mut waiting, mut taken) = (self.runtime.now(), self.waiting.lock(), 0);
+        if !self.runtime.planted(Bug::QueueIgnoresDeadlines) {
+            waiting.expire(now);
+        }
+        let entries = smallvec::SmallVec::<[_; BATCH_MAX]>::from_iter(
+            std::iter::from_fn(|| waiting.pop()).take(limit),
+        );
+        let length = waiting.len();
+        self.is_long.store(length > SHORT_QUEUE, Relaxed);
+        drop(waiting);
+        if length > 0 {
+            self.arrival.notify_one();
+        }
+        for (entry, calls) in entries {
+            match calls {
+                Ok(calls) => taken += calls,
+                Err(Refusal::TimedOut) => {
+                    self.runtime.probe("forward: a request timed out in the queue")
+                }
+                Err(Refusal::Overloaded) => {
+                    self.runtime.probe("forward: an overloaded hub refused a request")
+                }
+            }
+            match entry {
+                Entry::Request(request) => {
+                    batch.push(Forwarded { refusal: calls.err(), ..request })
+                }
+                Entry::Place(place) => _ = calls.map_err(|refusal| place.send(refusal)),
+            }
+        }
+        taken
+    }
+
+    async fn work<F: Future>(
+        self: Arc<Self>,
+        run: impl Fn(Forwarded) -> F,
+        finish: impl Fn(F::Output),
+    ) {
         let (mut running, mut batch) = (FuturesUnordered::new(), Vec::new());
         loop {
-            self.take(&mut batch);
-            if batch.is_empty() {
+            let calls = self.take(&mut batch);
+            if batch.is_empty() && calls == 0 {
                 tokio::select! {
                     biased;
                     Some(outcome) = running.next() => finish(outcome),
@@ -112,13 +152,14 @@ impl<T: Send + 'static> Inbox<T> {
                 }
             }
             // One at a time, so that each is given the memory that the last has just warmed.
-            for entry in batch.drain(..) {
-                if let Entry::Request(request) = entry {
-                    running.push(run(request));
-                }
+            for request in batch.drain(..).map(Some).chain([None]) {
+                running.extend(request.map(&run));
                 while let Some(Some(outcome)) = running.next().now_or_never() {
                     finish(outcome);
                 }
+            }
+            if self.runtime.planted(Bug::SlowHub) {
+                self.runtime.sleep(SLOW_CALL * calls).await;
             }
             self.runtime.yield_now().await;
         }

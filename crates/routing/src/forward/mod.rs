@@ -9,6 +9,7 @@ mod blame;
 pub(crate) mod inbox;
 mod note;
 mod pressure;
+mod queue;
 pub(crate) mod replies;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::inbox::{Inbox, SHORT_QUEUE};
 use self::note::Note;
 pub use self::pressure::Pressure;
 use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
+pub use self::queue::{Refusal, Terms};
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,8 @@ pub struct Forwarded {
     pub(crate) kind: Kind,
     pub request: Bytes,
     pub arrived_at: Instant,
+    /// If there is one, the handler must only word it.
+    pub refusal: Option<Refusal>,
     /// For [`conclave_transaction::Transaction::time_with`].
     pub stopwatch: Stopwatch,
 }
@@ -77,6 +81,7 @@ enum Header {
     Request {
         number: u64,
         kind: Kind,
+        terms: Terms,
         weight: u32,
         clock: Reading,
     },
@@ -99,7 +104,7 @@ pub(crate) struct Forwarder {
     profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
-    pub inbox: Arc<Inbox<Forwarded>>,
+    pub inbox: Arc<Inbox>,
     pub pressure: Gauge,
 }
 
@@ -154,7 +159,7 @@ impl Forwarder {
     pub fn send(
         &self,
         hub: Member,
-        kind: Kind,
+        (kind, terms): (Kind, Terms),
         request: &[u8],
         weight: u32,
     ) -> Result<oneshot::Receiver<Result<Bytes>>> {
@@ -181,8 +186,13 @@ impl Forwarder {
             number
         };
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            let header =
-                Header::Request { number, kind, weight, clock: self.pages.clock().reading() };
+            let header = Header::Request {
+                number,
+                kind,
+                terms,
+                weight,
+                clock: self.pages.clock().reading(),
+            };
             codec::encode_into(&header, buffer);
             buffer.extend_from_slice(request);
         });
@@ -244,20 +254,24 @@ impl Forwarder {
                     let entry = forwarder.state.lock().unanswered.remove(&number);
                     drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
                 }
-                (Header::Request { number, kind, weight, clock }, request) => {
+                (Header::Request { number, kind, terms, weight, clock }, request) => {
                     forwarder.observe(clock);
                     let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
                     let request = Bytes::copy_from_slice(request);
                     let stopwatch = forwarder.profiler.time_forwarded(weight);
                     let (origin, arrived_at) = (from, forwarder.runtime.now());
-                    forwarder.enqueue(Forwarded {
-                        origin,
-                        id,
-                        kind,
-                        request,
-                        arrived_at,
-                        stopwatch,
-                    });
+                    forwarder.enqueue(
+                        Forwarded {
+                            origin,
+                            id,
+                            kind,
+                            request,
+                            arrived_at,
+                            refusal: None,
+                            stopwatch,
+                        },
+                        terms,
+                    );
                 }
             }
         });
@@ -269,8 +283,8 @@ impl Forwarder {
         }
     }
 
-    fn enqueue(&self, forwarded: Forwarded) {
-        let length = self.inbox.push(forwarded);
+    fn enqueue(&self, forwarded: Forwarded, terms: Terms) {
+        let length = self.inbox.push(forwarded, terms);
         if length > SHORT_QUEUE {
             let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };
             self.pressure.note(pressure, self.runtime.now());

@@ -32,7 +32,8 @@ fn nothing_of_a_dead_instance_commits_after_its_recovery() {
         let (origin, hub) = (cluster.next_life(1).await.layers, cluster.next_life(2).await.layers);
         [&origin, &hub].into_iter().for_each(serve_slow_writes);
         let mut transaction = origin.database().begin();
-        let sending = origin.forward(&mut transaction, hub.database().me(), &[]);
+        let sending =
+            origin.forward(&mut transaction, hub.database().me(), &[], Default::default());
         assert!(world.runtime().timeout(SECOND, sending).await.is_err());
         cluster.node(1).kill();
         cluster.members([2]).await;
@@ -61,7 +62,8 @@ fn a_request_in_flight_at_a_checkpoint_has_a_known_outcome_if_the_hub_dies() {
             cluster.node(2).kill();
         };
         let mut transaction = origin.database().begin();
-        let sending = origin.forward(&mut transaction, hub.database().me(), &[]);
+        let sending =
+            origin.forward(&mut transaction, hub.database().me(), &[], Default::default());
         let (outcome, ()) = futures::future::join(sending, cut_and_die).await;
         assert_eq!(outcome, Err(Error::Conflict));
     });

@@ -35,7 +35,7 @@ fn serve_reads(router: &Router) {
 }
 
 async fn read(origin: &Router, hub: Member) -> Result<Vec<u8>> {
-    Ok(origin.forward(&mut origin.database().begin(), hub, &[]).await?.to_vec())
+    Ok(origin.forward(&mut origin.database().begin(), hub, &[], Default::default()).await?.to_vec())
 }
 
 async fn origin_and_hub(cluster: &testing::Cluster<Router>) -> (Router, Member) {

@@ -86,7 +86,15 @@ impl Payment {
 
     async fn send(self, router: Router) -> Outcome {
         while let Some(hub) = router.route(&self.access_set()) {
-            match router.forward(&mut router.database().begin(), hub, &codec::encode(&self)).await {
+            match router
+                .forward(
+                    &mut router.database().begin(),
+                    hub,
+                    &codec::encode(&self),
+                    Default::default(),
+                )
+                .await
+            {
                 Ok(reply) => return codec::decode(&reply).unwrap(),
                 Err(Error::Conflict) => {}
                 Err(error) => return Outcome::of(&error),

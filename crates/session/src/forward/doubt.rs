@@ -11,6 +11,7 @@ use bytes::Bytes;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity};
 use conclave_locks::Locker;
+use conclave_routing::Terms;
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Result};
 use conclave_types::{Member, codec};
@@ -25,9 +26,9 @@ pub(super) async fn forward_commit(
     engine: &Engine,
     (work, identity): (&mut Work, &Identity),
     hub: Member,
-    request: &[u8],
+    (request, terms): (&[u8], Terms),
 ) -> Result<Bytes> {
-    let forward = pin!(engine.router().forward(&mut work.transaction, hub, request));
+    let forward = pin!(engine.router().forward(&mut work.transaction, hub, request, terms));
     keeping_locks(engine, (work.locks.locker(), identity), hub, forward).await
 }
 
@@ -61,7 +62,11 @@ async fn keep_until_abandoned(
         (engine.database(), codec::encode(&Message::Abandon(locker.number())));
     while !database.has_evicted(hub)
         && !database.membership().is_evicted()
-        && engine.router().forward(&mut database.begin(), hub, &request).await.is_err()
+        && engine
+            .router()
+            .forward(&mut database.begin(), hub, &request, Terms::default())
+            .await
+            .is_err()
     {
         engine.runtime().sleep(RETRY_INTERVAL).await;
     }

@@ -23,6 +23,7 @@ use conclave_value::SqlState;
 use smallvec::SmallVec;
 
 use super::message::{Call, Message, Reference, Reply, Request};
+use super::queueing::refused;
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
 use crate::server::Server;
@@ -114,6 +115,9 @@ async fn until<T>(
 /// Runs what another instance has forwarded. Returns the reply, unless it committed.
 pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> Option<Vec<u8>> {
     let Some(server) = server else { return Some(codec::encode(&Reply::Declined)) };
+    if let Some(refusal) = forwarded.refusal {
+        return Some(codec::encode(&Reply::Lost(refused(refusal))));
+    }
     let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
     let (engine, request) = match (server.engine.upgrade(), message) {
         (Some(engine), Ok(Message::Request(request))) => (

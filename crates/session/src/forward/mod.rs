@@ -12,6 +12,7 @@ mod doubt;
 mod hub;
 mod message;
 mod origin;
+mod queueing;
 
 pub(super) use self::batch::send_batch;
 pub(super) use self::hub::ForwardedRequest;

@@ -96,7 +96,15 @@ impl Script {
         if self.first > 0 {
             return Ok(engine.router().route(access_set));
         }
-        Ok(engine.router().route_or_prefetch(&mut self.work.transaction, access_set).await?)
+        self.work.transaction.look_ahead(access_set).await;
+        if let Some(hub) = engine.router().route(access_set) {
+            return Ok(Some(hub));
+        }
+        // A client's check that its connection is alive needs no row, and must not wait.
+        if access_set.first_row().is_some() {
+            self.give_way(engine).await?;
+        }
+        Ok(engine.router().prefetch_or_route(&mut self.work.transaction, access_set).await?)
     }
 
     /// Has `hub` run the new steps. Returns nothing if they must run here after all. They must have
@@ -233,10 +241,13 @@ impl Script {
         request: &[u8],
         deadlines: Deadlines,
     ) -> Flow<Bytes> {
+        let terms = self.terms(engine, deadlines.statement);
         if !self.work.request.is_interactive {
-            return Ok(forward_commit(engine, (&mut self.work, identity), hub, request).await?);
+            return Ok(
+                forward_commit(engine, (&mut self.work, identity), hub, (request, terms)).await?
+            );
         }
-        let reply = engine.router().forward(&mut self.work.transaction, hub, request);
+        let reply = engine.router().forward(&mut self.work.transaction, hub, request, terms);
         match Box::pin(interruptible(engine, identity, deadlines.statement, reply)).await {
             Some(Err(Error::Unknown)) => Err(Error::Unavailable.into()),
             Some(reply) => Ok(reply?),

@@ -16,6 +16,7 @@ mod lock_faults;
 mod locks;
 mod long_replies;
 mod mutations;
+mod overload;
 mod plans;
 mod privileges;
 mod read_committed;
