@@ -42,13 +42,16 @@ impl Compactor {
             let mut trees = Vec::from_iter(dealt.filter(|(_, it)| is_mine(**it)).map(|it| it.0));
             trees.sort_by_key(|(_, manifest)| std::cmp::Reverse(manifest.levels.depth()));
             for (tree, manifest) in trees {
+                self.retirement.lock().note_dealt(tree);
                 let mut state = busy.lock();
                 if state.compactions < compactions_max
-                    && let Some(compaction) = self.choose(&manifest.levels, &state.inputs, room)
+                    && let Some(compaction) =
+                        self.choose((tree, &manifest.levels), &state.inputs, room)
                 {
                     state.compactions += 1;
                     state.inputs.extend(compaction.input_ids());
-                    let debt = manifest.levels.debt_bytes();
+                    let debt = manifest.levels.debt_bytes()
+                        + self.retirement.lock().debt_bytes(tree, &manifest.levels);
                     self.runtime().spawn(self.clone().work_on(
                         tree,
                         compaction,
@@ -62,7 +65,7 @@ impl Compactor {
 
     fn choose(
         &self,
-        levels: &Arc<Levels>,
+        (tree, levels): (TreeId, &Arc<Levels>),
         busy: &BTreeSet<RunId>,
         room: Room,
     ) -> Option<Compaction> {
@@ -73,7 +76,15 @@ impl Compactor {
             true => levels.bytes() / 4,
             false => room.compaction_bytes,
         };
-        Some(levels.next_compaction(busy).or_else(purge).or_else(gather)?.within(bytes))
+        let retirement = self.retirement.lock();
+        let retire = |is_urgent| retirement.next_compaction((tree, levels), busy, is_urgent);
+        // On full disks it comes first, as it needs the least room and frees the most.
+        let compaction = (room.is_full.then(|| retire(true)).flatten())
+            .or_else(|| levels.next_compaction(busy))
+            .or_else(|| retire(false))
+            .or_else(purge)
+            .or_else(gather)?;
+        Some(compaction.within(bytes).expiring(retirement.expiry(tree)))
     }
 
     fn compacting_members(&self) -> Vec<Member> {

@@ -9,6 +9,7 @@
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
 //! | `report` | the others | tell the hub what they see |
 //! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
+//! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
 //! | `sweep` | every member | free what a failure, or a dropped tree, has left behind |
@@ -35,6 +36,7 @@ mod compact;
 mod flush;
 mod memory;
 mod report;
+mod retire;
 mod retrieve;
 mod room;
 mod sweep;
@@ -88,6 +90,8 @@ pub struct Settings {
     pub least_memory: u64,
     /// How often it is asked whether anything is due.
     pub tick: Duration,
+    /// How often those who compact read the horizons.
+    pub horizon_interval: Duration,
     /// The pause after a failure.
     pub retry_pause: Duration,
 }
@@ -107,6 +111,7 @@ impl Default for Settings {
             delete_delay: Duration::from_secs(1),
             least_memory: 8 << 20,
             tick: Duration::from_millis(100),
+            horizon_interval: Duration::from_secs(1),
             retry_pause: Duration::from_secs(1),
         }
     }
@@ -172,6 +177,7 @@ pub struct Compactor {
     settings: Arc<Settings>,
     counters: Arc<Counters>,
     room: Watched<room::Room>,
+    retirement: Arc<parking_lot::Mutex<retire::Retirement>>,
     /// Held by the one compaction that may use the headroom, until its inputs are gone.
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -180,13 +186,15 @@ impl Compactor {
     /// Once for each database. Its tasks run in the database's scope.
     pub fn start(router: &Router, prefixers: Prefixers, gate: Gate, settings: Settings) -> Self {
         let (settings, counters, room) = (settings.into(), Arc::default(), Watched::default());
-        let (router, headroom_turn) = (router.clone(), Arc::default());
-        let compactor = Self { router, prefixers, gate, settings, counters, room, headroom_turn };
+        let (router, retirement, headroom_turn) = (router.clone(), Arc::default(), Arc::default());
+        let compactor =
+            Self { router, prefixers, gate, settings, counters, room, retirement, headroom_turn };
         compactor.runtime().spawn(compactor.clone().keep_flushing());
         compactor
             .runtime()
             .spawn(compactor.clone().serve_drafts(compactor.database().flush_requests()));
         compactor.runtime().spawn(compactor.clone().keep_compacting());
+        compactor.runtime().spawn(compactor.clone().keep_following_horizons());
         compactor.runtime().spawn(compactor.clone().keep_sweeping());
         compactor.runtime().spawn(compactor.clone().keep_sharing_memory());
         compactor.runtime().spawn(compactor.clone().keep_measuring_room());

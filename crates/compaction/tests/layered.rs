@@ -539,7 +539,7 @@ fn a_load_that_a_flush_meets_is_whole() {
         };
         let loaded = tokio::select! { biased; loaded = load.finish() => loaded, () = flush => unreachable!() };
         let mut cursor = Cursor::prefix(loaded.unwrap().id(), &[], Direction::Forward, Intent::Read);
-        assert!(!database.scan_still(&mut cursor).await.unwrap().is_empty(), "its rows are lost");
+        assert!(!database.scan_still(&mut cursor, None).await.unwrap().is_empty(), "its rows are lost");
     })
     .assert_reached(&["tree: a flush had copied an empty tree"]);
 }

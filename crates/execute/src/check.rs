@@ -177,6 +177,7 @@ async fn check_table(engine: &Engine, oid: Oid) -> Flow<Vec<String>> {
     transaction.expect_trees(&trees_to_check(&*engine.current_catalog().await?, oid));
     transaction.use_snapshot().await?;
     let catalog = engine.read_catalog(&mut transaction).await?;
+    transaction.heed_horizons(catalog.horizons());
     let Some(Object::Table(table)) = catalog.owner_of(oid) else { return Ok(Vec::new()) };
     let (name, table) = (&table.name, &Arc::new(table.as_proven()));
     let keys = table.foreign_keys.iter().filter(|key| !key.is_unproven);

@@ -23,7 +23,8 @@ pub(crate) async fn estimate(executor: &mut Executor<'_>, size: Size, of: &Value
         let database = executor.engine.database();
         // A sample has only the runs that this instance knows of.
         database.read_manifest(tree).await?;
-        let sample = database.sample(tree, STRETCHES).await?;
+        let sample =
+            database.sample(tree, STRETCHES, executor.catalog().horizons().of(tree)).await?;
         let seen = || sample.stretches.iter().flat_map(Rows::iter);
         let seen_bytes: usize = seen().map(|(key, value)| key.len() + value.len()).sum();
         let row_bytes = (seen_bytes as f64 / seen().count().max(1) as f64).max(1.0);

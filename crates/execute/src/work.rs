@@ -329,6 +329,7 @@ impl Work {
             self.attempt.catalog =
                 Box::pin(engine.catalogs().catalog_at(engine, version, known, transaction)).await?;
         }
+        self.transaction.heed_horizons(self.attempt.catalog.horizons());
         Ok(())
     }
 
@@ -404,6 +405,7 @@ impl Work {
         self.draft.iter_mut().for_each(|draft| _ = draft.changed.insert(edit.key()));
         self.attempt.catalog =
             Arc::new(write_change(&mut self.transaction, &self.attempt.catalog, edit).await?);
+        self.transaction.change_horizons(self.attempt.catalog.horizons())?;
         self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
         self.follow_path();
         Ok(())
@@ -461,6 +463,7 @@ impl Work {
         self.note_rollback_in_draft(mark.watches);
         if !Arc::ptr_eq(&self.attempt.catalog, &mark.catalog) {
             self.attempt.catalog = mark.catalog.clone();
+            self.transaction.heed_horizons(mark.catalog.horizons());
             self.attempt.catalog_changes = self.attempt.catalog_changes.wrapping_add(1);
         }
         let configuration = mark.configuration.knowing_names_of(&self.attempt.configuration);

@@ -12,6 +12,7 @@
 //! | `levels`, `many`, `scan` | looking into all the runs of a tree |
 //! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
 //! | `excise` | cutting a range of keys out of all runs |
+//! | `expiry` | rows that count as tombstones from some time on |
 //! | `store`, `residency` | one instance's files, block cache and memory for filters |
 //! | `pins` | keeping replaced runs a while for a backup, or for the change stream |
 //! | `verify` | checking and mending a run |
@@ -28,7 +29,7 @@
 //!    Whoever is late gets [`Error::Deleted`].
 //! 4. **Of two runs that hold a key, the one of higher rank is newer,** and runs of one rank do not
 //!    overlap. [`Levels::admits`] refuses an edit that would break this.
-//! 5. **A merge loses nothing.** It drops a tombstone only if no older run can hold the key, and checks
+//! 5. **A merge loses nothing.** It drops a tombstone, or a row that has expired, only if no older run can hold the key, and checks
 //!    that the count and the hash of its inputs equal those of what it wrote and dropped.
 //! 6. **Memory does not grow with the data,** but for 150 bytes for each segment of about 2 MiB. The
 //!    filters give way to those.
@@ -37,6 +38,7 @@
 
 mod ends;
 mod excise;
+mod expiry;
 mod file;
 mod filter;
 mod layout;
@@ -60,6 +62,7 @@ use std::time::Duration;
 pub use conclave_storage::Purpose;
 pub use ends::Prefixer;
 pub use excise::{Excision, Remnants};
+pub use expiry::Expiry;
 pub use file::{Flaws, verify_block};
 pub use layout::{Digest, FORMAT, RunId, RunMeta};
 pub use levels::{Edit, Levels, Listed, Rank};

@@ -11,6 +11,14 @@ use crate::{Compaction, Error, NewRun, Pace, Prefixer, Result, Scan, Writer};
 /// About a tenth of a millisecond of work, after which other tasks get a turn.
 const ENTRIES_PER_TURN: usize = 512;
 
+/// How a merge's outputs differ from its inputs.
+#[derive(Default)]
+struct Balance {
+    dropped: Digest,
+    /// The tombstones of rows that have expired.
+    added: Digest,
+}
+
 impl Compaction {
     /// Writes the runs that are to replace the inputs.
     pub async fn merge(
@@ -19,29 +27,28 @@ impl Compaction {
         pace: Pace,
         purpose: Purpose,
     ) -> Result<Vec<NewRun>> {
-        let (mut outputs, mut dropped) = (Vec::new(), Digest::default());
+        let (mut outputs, mut balance) = (Vec::new(), Balance::default());
         let edges = self.cuts.iter().map(|cut| &cut[..]);
         let edges = Vec::from_iter([&[][..]].into_iter().chain(edges).chain([KeyRange::END]));
         for part in edges.windows(2).map(|pair| KeyRange::new(pair[0], pair[1])) {
-            dropped += self.merge_part(part, &prefixer, (&pace, purpose), &mut outputs).await?;
+            self.merge_part(part, &prefixer, (&pace, purpose), (&mut outputs, &mut balance))
+                .await?;
         }
-        self.require_balance(&outputs, dropped)?;
+        self.require_balance(&outputs, balance)?;
         self.levels.store.require_two_copies(&outputs).await?;
         Ok(outputs)
     }
 
-    /// Adds to `outputs`, and returns what it has left out of them.
     async fn merge_part(
         &self,
         part: KeyRange,
         prefixer: &Option<Prefixer>,
         (pace, purpose): (&Pace, Purpose),
-        outputs: &mut Vec<NewRun>,
-    ) -> Result<Digest> {
+        (outputs, balance): (&mut Vec<NewRun>, &mut Balance),
+    ) -> Result<()> {
         let (store, run_bytes) = (&self.levels.store, self.run_bytes());
         let reading = (Priority::Background, usize::MAX);
         let mut scan = Scan::new(&self.input_layers(), part, Direction::Forward, reading);
-        let mut dropped = Digest::default();
         let mut written: u64 = outputs.iter().map(|run| run.meta.bytes()).sum();
         while !scan.rest().is_empty() {
             // A remainder too small for a run of its own joins the one before.
@@ -54,23 +61,33 @@ impl Compaction {
             let full = if is_last { 2 * run_bytes } else { run_bytes - run_bytes / 256 };
             while !scan.rest().is_empty() && writer.bytes() < full {
                 scan.read().await?;
-                self.copy_some(&mut scan, &mut writer, &mut dropped);
+                self.copy_some(&mut scan, &mut writer, balance);
                 writer.drain().await?;
                 store.runtime().yield_now().await;
             }
             written += writer.bytes();
             outputs.extend(writer.finish().await?);
         }
-        dropped += scan.hidden();
-        Ok(dropped)
+        balance.dropped += scan.hidden();
+        Ok(())
     }
 
-    fn copy_some(&self, scan: &mut Scan, writer: &mut Writer, dropped: &mut Digest) {
-        let drops_all = self.levels.store.runtime().planted(Bug::DropTombstonesEarly);
+    fn copy_some(&self, scan: &mut Scan, writer: &mut Writer, balance: &mut Balance) {
+        let runtime = self.levels.store.runtime();
+        let drops_all = runtime.planted(Bug::DropTombstonesEarly);
+        let forgets_expired = runtime.planted(Bug::ExpiryLeavesNoTombstone);
         let mut count = 0;
-        scan.advance(|key, value| {
-            if value.is_none() && (drops_all || !self.may_be_below(key)) {
-                *dropped += Digest::of(KeyHash::of(key), None);
+        scan.advance(|key, mut value| {
+            let expired = value.take_if(|value| self.expiry.as_ref().is_some_and(|it| it(value)));
+            if expired.is_some() {
+                runtime.probe("runs: a merge met an expired row");
+                // It may hide an older entry of its key that expires later.
+                balance.dropped += Digest::of(KeyHash::of(key), expired);
+                balance.added += Digest::of(KeyHash::of(key), None);
+            }
+            let is_hasty = drops_all || (forgets_expired && expired.is_some());
+            if value.is_none() && (is_hasty || !self.may_be_below(key)) {
+                balance.dropped += Digest::of(KeyHash::of(key), None);
             } else {
                 writer.push(key, value);
             }
@@ -81,8 +98,8 @@ impl Compaction {
 
     /// Invariant 5. Either this merge or the writer of an input went wrong, so it is not our own
     /// invariant alone: stopping the process would only stop the next one too.
-    fn require_balance(&self, outputs: &[NewRun], dropped: Digest) -> Result<()> {
-        let (mut went_in, mut came_out) = (Digest::default(), dropped);
+    fn require_balance(&self, outputs: &[NewRun], balance: Balance) -> Result<()> {
+        let (mut went_in, mut came_out) = (balance.added, balance.dropped);
         self.inputs.iter().for_each(|(_, run)| went_in += run.meta().digest);
         outputs.iter().for_each(|run| came_out += run.meta.digest);
         if went_in == came_out {

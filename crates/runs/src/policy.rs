@@ -10,7 +10,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 
 use crate::layout::RunId;
 use crate::levels::{Edit, Layer, Listed, Rank, into_layers};
-use crate::{Levels, NewRun, Run};
+use crate::{Expiry, Levels, NewRun, Run};
 
 /// A tree's runs grow with it, so that it has about so many at most.
 const RUNS_PER_TREE: u64 = 2048;
@@ -29,6 +29,7 @@ pub struct Compaction {
     pub(crate) target: Rank,
     /// No output reaches across one of these.
     pub(crate) cuts: Vec<KeyBuffer>,
+    pub(crate) expiry: Option<Expiry>,
 }
 
 type Ranked<'a> = (Rank, &'a Arc<Run>);
@@ -76,7 +77,7 @@ impl Levels {
     }
 
     /// Compactions that move the chosen runs down, the lowest first, as those free space soonest.
-    fn sinking(
+    pub(crate) fn sinking(
         self: &Arc<Self>,
         is_chosen: impl Fn(&Run) -> bool,
     ) -> impl Iterator<Item = Compaction> {
@@ -163,7 +164,7 @@ impl Levels {
         let (low, high) = span.expect("a compaction has an input");
         let below = self.overlapping(target, &KeyRange::new(low, high));
         inputs.extend_from_slice(below);
-        Compaction { levels: self.clone(), inputs, target, cuts: Vec::new() }
+        Compaction::new(self, inputs, target)
     }
 }
 
@@ -186,6 +187,15 @@ fn bytes_of<'a>(runs: impl Iterator<Item = Ranked<'a>>) -> u64 {
 }
 
 impl Compaction {
+    pub(crate) fn new(levels: &Arc<Levels>, inputs: Vec<(Rank, Arc<Run>)>, target: Rank) -> Self {
+        Self { levels: levels.clone(), inputs, target, cuts: Vec::new(), expiry: None }
+    }
+
+    /// Whether it only writes runs of its target anew.
+    fn is_in_place(&self) -> bool {
+        self.inputs[0].0 == self.target
+    }
+
     pub fn target(&self) -> Rank {
         self.target
     }
@@ -201,7 +211,7 @@ impl Compaction {
     /// This, if it needs room for about `bytes` at most. Otherwise one that only cuts the newer inputs
     /// into pieces that lie over few older runs, and that can go down one at a time.
     pub fn within(mut self, bytes: u64) -> Self {
-        if self.input_bytes() <= bytes || self.as_move().is_some() {
+        if self.input_bytes() <= bytes || self.as_move().is_some() || self.is_in_place() {
             return self;
         }
         let newer = self.inputs.partition_point(|(rank, _)| *rank > self.target);
@@ -232,7 +242,7 @@ impl Compaction {
         let are_tiny =
             metas.len() > 1 && self.input_bytes() / (metas.len() as u64) < self.run_bytes() / 8;
         let listed = metas.into_iter().map(|meta| Listed { rank: self.target, meta: meta.clone() });
-        (is_disjoint && !has_tombstones && !are_tiny && self.cuts.is_empty())
+        (is_disjoint && !has_tombstones && !are_tiny && self.cuts.is_empty() && !self.is_in_place())
             .then(|| self.edit_adding(listed.collect()))
     }
 

@@ -267,6 +267,10 @@ bugs! {
     DeleteRunsBeforePublishing,
     /// A sweep deletes runs that their maker is about to publish.
     SweepUnpublishedRuns,
+    /// A merge drops expired rows that an open snapshot still keeps.
+    ExpiryIgnoresSnapshots,
+    /// A merge drops an expired row without a tombstone, although an older run may hold its key.
+    ExpiryLeavesNoTombstone,
 
     // Backups.
     /// A backup ends each log wherever it is when asked, instead of all at one instant.

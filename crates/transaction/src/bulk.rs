@@ -16,6 +16,7 @@ use conclave_types::BLOCK_SIZE;
 use crate::cold::{TOMBSTONE, unless_tombstone};
 use crate::overflow::{self, Header};
 use crate::patch::{Patch, PatchReader};
+use crate::retention::{RowAge, with_age};
 use crate::rows::Rows;
 use crate::transaction::check_key;
 use crate::{Database, Error, FreshTree, KeyBuffer, Result};
@@ -93,23 +94,39 @@ impl Database {
 impl BulkLoad {
     /// A `DuplicateKey` may be reported here, by a later call, or at the end.
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        self.replace(key, 0, Some(value)).await
+        self.replace(key, 0, Some(value), None).await
     }
 
     /// For a patch: deletes a row that has this value.
-    pub async fn remove(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        self.replace(key, Header::for_value(key, value)?.map_or(0, Header::piece_count), None).await
+    pub async fn remove(&mut self, key: &[u8], value: &[u8], age: Option<RowAge>) -> Result<()> {
+        self.replace(
+            key,
+            Header::for_value(key, value, age)?.map_or(0, Header::piece_count),
+            None,
+            None,
+        )
+        .await
     }
 
     /// For a patch: replaces or deletes a row that has so many pieces. See [`crate::Transaction::pieces_of`].
-    pub async fn replace(&mut self, key: &[u8], pieces: u32, value: Option<&[u8]>) -> Result<()> {
+    /// A value has an `age` exactly if the tree is aged.
+    pub async fn replace(
+        &mut self,
+        key: &[u8],
+        pieces: u32,
+        value: Option<&[u8]>,
+        age: Option<RowAge>,
+    ) -> Result<()> {
         check_key(key)?;
-        let header = value.map(|value| Header::for_value(key, value)).transpose()?.flatten();
-        match header.zip(value) {
-            None => self.unsorted.push(key, value.unwrap_or(TOMBSTONE)),
-            Some((header, value)) => {
-                self.unsorted.push(key, &header.to_bytes());
-                overflow::cut(key, value).for_each(|(key, piece)| self.unsorted.push(&key, piece));
+        let header = value.map(|value| Header::for_value(key, value, age)).transpose()?.flatten();
+        let mut push =
+            |key: &[u8], value: &[u8]| with_age(value, age, |it| self.unsorted.push(key, it));
+        match (value, header) {
+            (None, _) => self.unsorted.push(key, TOMBSTONE),
+            (Some(value), None) => push(key, value),
+            (Some(value), Some(header)) => {
+                push(key, &header.to_bytes());
+                overflow::cut(key, value).for_each(|(key, piece)| push(&key, piece));
             }
         }
         for number in header.map_or(0, Header::piece_count)..pieces {

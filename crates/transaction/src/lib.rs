@@ -21,7 +21,8 @@
 //! | `turns` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
-//! | `stream`, `retention` | reading commits back from the logs; the stored forms of ages and horizons |
+//! | `stream` | reading commits back from the logs |
+//! | `retention` | ages and horizons, by which rows expire |
 //! | `scratch` | bytes that wait on the disks: spilled rows and before-images |
 //! | `memory` | what transactions may hold |
 //! | `hooks` | all that it knows of the layer that decides where it runs |
@@ -51,6 +52,8 @@
 //!    invisible to snapshots, which pin no run. (`commit`, `scan`)
 //! 7. **Every change of a row is in its commit's record,** as a row or in an attachment, under a position that
 //!    orders it among all commits that it conflicts with. (`stream`, `commit::rows`)
+//! 8. **A row below its tree's horizon is absent,** whether or not it is still stored. A horizon only rises, and
+//!    merges apply it only once nobody can confirm a read that went by a lower one. (`retention`)
 //!
 //! Access sets, hooks and turns make things quick or fair. No invariant rests on them.
 
@@ -111,7 +114,7 @@ pub use notes::{Admission, Claimant, LockCheck, Note, Notes, Tenure, Watch};
 pub use overflow::{RowMap, cut_long_values, join_long_values};
 pub use patch::{FlushRequest, Patch, PatchReader};
 pub use reads::ReadMark;
-pub use retention::{RetentionHorizon, RowAge};
+pub use retention::{Horizons, RowAge, SettledHorizons};
 pub use rows::{Cursor, Rows, prefix_end};
 pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};

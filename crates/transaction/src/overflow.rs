@@ -11,7 +11,7 @@ use conclave_tree::{ENTRY_SIZE_MAX, TreeId};
 
 use crate::cold::TOMBSTONE;
 use crate::rows::{Cursor, Direction, KeyRange};
-use crate::{Error, Intent, KeyBuffer, RESERVED, Result};
+use crate::{Error, Intent, KeyBuffer, RESERVED, Result, RowAge};
 
 /// Rare as the first byte of a row.
 pub(crate) const MARK: u8 = 0xF7;
@@ -25,8 +25,7 @@ const PIECE_BYTES: usize = 976;
 /// What a piece's key adds to the row's key: two marks, the key's length and the piece's number.
 pub(crate) const PIECE_KEY_OVERHEAD: usize = 8;
 
-const _: () =
-    assert!(conclave_tree::KEY_SIZE_MAX + PIECE_BYTES + crate::RowAge::SIZE <= ENTRY_SIZE_MAX);
+const _: () = assert!(conclave_tree::KEY_SIZE_MAX + PIECE_BYTES + RowAge::SIZE <= ENTRY_SIZE_MAX);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Header {
@@ -36,8 +35,9 @@ pub(crate) struct Header {
 
 impl Header {
     /// The header that stands for `value`, if it needs one.
-    pub fn for_value(key: &[u8], value: &[u8]) -> Result<Option<Self>> {
-        if key.len() + value.len() <= ENTRY_SIZE_MAX && !Self::is_one(value) && value != TOMBSTONE {
+    pub fn for_value(key: &[u8], value: &[u8], age: Option<RowAge>) -> Result<Option<Self>> {
+        let size = key.len() + value.len() + age.map_or(0, |_| RowAge::SIZE);
+        if size <= ENTRY_SIZE_MAX && !Self::is_one(value) && value != TOMBSTONE {
             return Ok(None);
         }
         let length = u32::try_from(value.len()).map_err(|_| Error::TooLarge)?;
@@ -100,6 +100,11 @@ pub(crate) fn cut<'a>(
         .map(|(number, piece)| (piece_key(key, number), piece))
 }
 
+/// Appends a piece as it is stored. What follows the end of the last is left for [`Header::verify`].
+pub(crate) fn append_piece(value: &mut Vec<u8>, stored: &[u8]) {
+    value.extend_from_slice(&stored[..stored.len().min(PIECE_BYTES)]);
+}
+
 /// All rows of a tree, outside any database.
 pub type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -121,7 +126,7 @@ pub fn join_long_values(entries: RowMap) -> Result<RowMap> {
 pub fn cut_long_values(rows: RowMap) -> Result<RowMap> {
     let mut entries = RowMap::new();
     for (key, mut value) in rows {
-        if let Some(header) = Header::for_value(&key, &value)? {
+        if let Some(header) = Header::for_value(&key, &value, None)? {
             entries.extend(cut(&key, &value).map(|(key, piece)| (key.to_vec(), piece.to_vec())));
             value = header.to_bytes().into();
         }

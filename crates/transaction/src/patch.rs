@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::cold::TOMBSTONE;
 use crate::scan::end_of_batch;
-use crate::{Attachment, Database, Error, RESERVED, Result, Rows};
+use crate::{Attachment, Database, Error, RESERVED, Result, RowAge, Rows};
 
 /// In the root tree, it counts the commits with patches. In another, it begins each [`Mark`].
 pub(crate) const PATCHED_KEY: &[u8] = &[RESERVED, b'p'];
@@ -204,12 +204,14 @@ impl PatchReader {
         &mut self,
         database: &Database,
         are_wanted: bool,
+        horizon: Option<RowAge>,
     ) -> Result<Rows> {
         let mut rows = std::mem::take(&mut self.untaken);
         while rows.is_empty() && !self.rest().is_empty() && self.rest().low[..] < [RESERVED][..] {
             let is_row =
                 |&(key, stored): &(&[u8], &[u8])| key < &[RESERVED][..] && stored != TOMBSTONE;
-            rows = self.next(database).await?.iter().filter(is_row).collect();
+            rows = Rows::from_iter(self.next(database).await?.iter().filter(is_row))
+                .kept_from(horizon);
         }
         if let Some(edge) = end_of_batch(&rows).filter(|_| are_wanted) {
             database.0.runtime.probe("transaction: long values cut a batch of a patch short");

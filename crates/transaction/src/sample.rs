@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 
 use crate::cold::{Beneath, Portion, unless_tombstone};
 use crate::overflow::Header;
-use crate::{Database, RESERVED, Result, Rows};
+use crate::{Database, RESERVED, Result, RowAge, Rows};
 
 /// Rows that were there at about the time of the call. No answer may rest on them.
 pub struct Sample {
@@ -19,7 +19,24 @@ pub struct Sample {
 
 impl Database {
     /// Reads at most `stretches` places of the tree.
-    pub async fn sample(&self, tree: TreeId, stretches: usize) -> Result<Sample> {
+    pub async fn sample(
+        &self,
+        tree: TreeId,
+        stretches: usize,
+        horizon: Option<RowAge>,
+    ) -> Result<Sample> {
+        let Sample { row_count, stretches } = self.sample_stored(tree, stretches).await?;
+        let count =
+            |stretches: &[Rows]| stretches.iter().map(Rows::len).sum::<usize>().max(1) as f64;
+        let stored = count(&stretches);
+        let kept = |rows: Rows| {
+            rows.kept_from(horizon).iter().map(|(key, value)| (key, short(value))).collect()
+        };
+        let stretches = Vec::from_iter(stretches.into_iter().map(kept));
+        Ok(Sample { row_count: row_count * (count(&stretches) / stored), stretches })
+    }
+
+    async fn sample_stored(&self, tree: TreeId, stretches: usize) -> Result<Sample> {
         let mut sample = self.sample_leaves(tree, stretches).await?;
         let Some(manifest) = self.0.manifests.known(tree) else { return Ok(sample) };
         let digests = manifest.levels.runs().map(|(_, run)| run.meta().digest);
@@ -36,7 +53,7 @@ impl Database {
         let rows_of = |copy: &conclave_tree::LeafCopy| {
             let mut rows = Rows::default();
             for (key, stored) in copy.leaf().range(&[], Some(&[RESERVED])) {
-                unless_tombstone(stored).inspect(|value| rows.push(&key.to_vec(), short(value)));
+                unless_tombstone(stored).inspect(|value| rows.push(&key.to_vec(), value));
             }
             rows
         };
@@ -55,7 +72,7 @@ impl Database {
             let portion =
                 Portion { direction: Direction::Forward, rows: usize::MAX, bytes: BLOCK_SIZE };
             let (cold, _) = self.cold_rows(&mut None, beneath, portion).await?;
-            Ok(cold.rows.iter().map(|(key, value)| (key, short(value))).collect())
+            Ok(cold.rows)
         };
         try_join_all(Vec::from_iter(starts.map(read))).await
     }

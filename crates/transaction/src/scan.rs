@@ -14,7 +14,7 @@ use crate::findings::Findings;
 use crate::overflow::Header;
 use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
-use crate::{Database, Error, Intent, KeyBuffer, Result, Savepoint, Transaction};
+use crate::{Database, Error, Intent, KeyBuffer, Result, RowAge, Savepoint, Transaction};
 
 /// The most leaves that a scan fetches at once: 1 MiB.
 pub(crate) const READ_AHEAD_MAX: usize = 256;
@@ -110,7 +110,7 @@ impl Transaction {
         {
             self.attempt.unconfirmed = true;
             let rows = Box::pin(self.scan_snapshot(&snapshot, cursor)).await?;
-            cursor.set_ready(rows);
+            cursor.set_ready(rows.kept_from(self.horizons.of(cursor.tree)));
             if cursor.read_ahead >= READ_AHEAD_OF_LONG_SCAN && !cursor.rest.is_empty() {
                 return Ok(true);
             }
@@ -121,13 +121,16 @@ impl Transaction {
     /// Like `scan`, but overflow values come as their headers.
     pub(crate) async fn scan_stored(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
         assert!(limit > 0, "a scan for no rows could not be told from its end");
+        let (horizon, mut wanted) = (self.horizons.of(cursor.tree), limit);
         while !cursor.has_ready() && !cursor.rest.is_empty() {
             self.attempt.unconfirmed = true;
             let rows = match self.attempt.snapshot.clone() {
                 Some(snapshot) => Box::pin(self.scan_snapshot(&snapshot, cursor)).await?,
-                None => self.scan_leaf(cursor, limit).await?,
+                None => self.scan_leaf(cursor, wanted).await?,
             };
-            cursor.set_ready(rows);
+            // If it goes on although there were rows, those have expired, and so may many more.
+            wanted = wanted.saturating_add(rows.len());
+            cursor.set_ready(rows.kept_from(horizon));
         }
         Ok(cursor.deliver(limit))
     }
@@ -227,9 +230,9 @@ impl Transaction {
 
 impl Database {
     /// Reads a tree that nobody is writing (a fresh one, or one whose writers are kept out), at any
-    /// size, with no transaction and no snapshot. No rows means the end.
-    pub async fn scan_still(&self, cursor: &mut Cursor) -> Result<Rows> {
-        let stored = self.scan_still_stored(cursor).await?;
+    /// size, with no transaction and no snapshot. No rows means the end. An aged tree needs its `horizon`.
+    pub async fn scan_still(&self, cursor: &mut Cursor, horizon: Option<RowAge>) -> Result<Rows> {
+        let stored = self.scan_still_stored(cursor, horizon).await?;
         let mut rows = Rows::default();
         for (index, (key, value)) in stored.iter().enumerate() {
             if rows.memory_bytes() > BATCH_BYTES {
@@ -243,7 +246,7 @@ impl Database {
             let mut pieces = header.pieces(cursor.tree, key, Intent::Read);
             let mut value = Vec::new();
             while !pieces.rest.is_empty() {
-                let batch = self.scan_still_stored(&mut pieces).await?;
+                let batch = self.scan_still_stored(&mut pieces, horizon).await?;
                 batch.iter().for_each(|(_, piece)| value.extend_from_slice(piece));
             }
             let value = header.verify(value);
@@ -256,10 +259,14 @@ impl Database {
         Ok(rows)
     }
 
-    pub(crate) async fn scan_still_stored(&self, cursor: &mut Cursor) -> Result<Rows> {
+    pub(crate) async fn scan_still_stored(
+        &self,
+        cursor: &mut Cursor,
+        horizon: Option<RowAge>,
+    ) -> Result<Rows> {
         while !cursor.has_ready() && !cursor.rest.is_empty() {
             let (_, rows) = next_batch(self, cursor).await?;
-            cursor.set_ready(rows);
+            cursor.set_ready(rows.kept_from(horizon));
         }
         Ok(cursor.deliver(usize::MAX))
     }

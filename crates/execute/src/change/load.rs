@@ -76,7 +76,10 @@ impl Loader {
         let (interrupts, work) = (executor.interrupts(), &mut *executor.work);
         let (table, [row_key, old_key, buffer]) = (&self.table, &mut self.buffers);
         self.meter.count_written(1);
-        table.encode_key(old.or(new).expect("there is a row"), row_key);
+        let row = old.or(new).expect("there is a row");
+        table.encode_key(row, row_key);
+        old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
+        let age = table.age_of(row);
         for (path, load) in &mut self.loads {
             let (path, tree) = (*path, table.tree_of(*path));
             let explain = |error| explain(table, path, error, &work.context);
@@ -84,7 +87,9 @@ impl Loader {
                 check_key_length(table, path, row_key)?;
                 new.map(|row| table.encode_value(row, buffer)).transpose()?;
                 let pieces = old.map_or(0, |_| work.transaction.pieces_of(tree, row_key));
-                load.replace(row_key, pieces, new.map(|_| &buffer[..])).await.map_err(explain)?;
+                load.replace(row_key, pieces, new.map(|_| &buffer[..]), age)
+                    .await
+                    .map_err(explain)?;
                 continue;
             };
             let index = &table.indexes[position];
@@ -96,11 +101,11 @@ impl Loader {
                 continue;
             }
             if let Some(value) = had {
-                load.remove(old_key, value).await.map_err(explain)?;
+                load.remove(old_key, value, age).await.map_err(explain)?;
             }
             if let Some(value) = has {
                 check_key_length(table, path, buffer)?;
-                load.push(buffer, value).await.map_err(explain)?;
+                load.replace(buffer, 0, Some(value), age).await.map_err(explain)?;
             }
         }
         Ok(())

@@ -242,7 +242,7 @@ impl Changer<'_, '_> {
         is_disturbed: bool,
     ) -> Flow<()> {
         let (parent, mut reader) = (self.parent_of(key)?, patch.reader());
-        let mut parents = Parents::new(self.executor, key, &parent, true);
+        let mut parents = Parents::new(self.executor, (table, key), &parent, true);
         loop {
             let transaction = &mut self.executor.work.transaction;
             let mut rows = transaction

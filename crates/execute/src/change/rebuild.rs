@@ -5,12 +5,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Path, Table};
+use conclave_plan::catalog::{Catalog, Path, Retention, Table};
 use conclave_plan::plan::{Expression, Operation, Task};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{
-    AccessSet, Changed, Commit, Error, FreshTree, Intent, KEY_LENGTH_MAX, Rows, Transaction, TreeId,
+    AccessSet, Changed, Commit, Error, FreshTree, Horizons, Intent, KEY_LENGTH_MAX, RowAge, Rows,
+    Transaction, TreeId,
 };
 use conclave_value::Value;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,8 +30,10 @@ const DEFERRED_BYTES_MAX: usize = 8 << 20;
 const ENTRIES_PER_COMMIT: usize = 128;
 const COMMITS_AT_ONCE: usize = 32;
 
+/// A value, with its age if its tree is aged.
+type Aged = (Vec<u8>, Option<RowAge>);
 /// A key and a value, or no value for an entry that goes.
-pub(super) type Entry = (Vec<u8>, Option<Vec<u8>>);
+pub(super) type Entry = (Vec<u8>, Option<Aged>);
 
 impl Rebuild {
     /// Whether the entries of a row can be found again from its before-image.
@@ -173,6 +176,11 @@ impl Changer<'_, '_> {
         if self.executor.engine.runtime().planted(Bug::RebuildIgnoresChanges) {
             return Ok(true);
         }
+        if has_grown_older((old, &rebuild.new), before, after)?
+            && !self.executor.catalog().referrers(old).is_empty()
+        {
+            return Ok(false);
+        }
         let mut changes = match self.entry_changes((old, rebuild), before, after).await {
             Err(Stop::Error(_)) => return Ok(false),
             changes => changes?,
@@ -185,11 +193,10 @@ impl Changer<'_, '_> {
         }
         deferred.resize(trees.len(), Vec::new());
         for (at, entries) in changes.iter().enumerate() {
-            deferred[at]
-                .extend(self.write_entries((rebuild.paths[at], &trees[at]), entries).await?);
+            deferred[at].extend(self.write_entries((rebuild, at, &trees[at]), entries).await?);
         }
         let size = |(key, value): &Entry| {
-            size_of::<Entry>() + key.len() + value.as_ref().map_or(0, Vec::len)
+            size_of::<Entry>() + key.len() + value.as_ref().map_or(0, |it| it.0.len())
         };
         Ok(deferred.iter().flatten().map(size).sum::<usize>() <= DEFERRED_BYTES_MAX)
     }
@@ -201,7 +208,7 @@ impl Changer<'_, '_> {
         deferred: &[Vec<Entry>],
     ) -> Flow<bool> {
         for (at, entries) in deferred.iter().enumerate() {
-            if !self.write_entries((rebuild.paths[at], &trees[at]), entries).await?.is_empty() {
+            if !self.write_entries((rebuild, at, &trees[at]), entries).await?.is_empty() {
                 return Ok(false);
             }
         }
@@ -247,17 +254,18 @@ impl Changer<'_, '_> {
     /// Changes a private tree. Returns the entries whose keys are taken.
     async fn write_entries(
         &mut self,
-        (path, tree): (Path, &FreshTree),
+        (rebuild, at, tree): (&Rebuild, usize, &FreshTree),
         entries: &[Entry],
     ) -> Flow<Vec<Entry>> {
         let (engine, mut refused, mut commits) = (self.executor.engine, Vec::new(), Vec::new());
-        let database = engine.database();
+        let (database, mut horizons) = (engine.database(), Horizons::default());
+        horizons.set(tree.id(), rebuild.new.horizon());
         let cache_pages = database.forest().pages().statistics().cache_capacity as usize;
         let at_once = (cache_pages / 16 / ENTRIES_PER_COMMIT).clamp(1, COMMITS_AT_ONCE);
         // Most leaves have to be fetched, so many commits are under way. But keys are given up first.
         let (going, coming) = entries.split_at(entries.partition_point(|it| it.1.is_none()));
         for part in [going, coming] {
-            let write = |some| commit_some(engine, (path, tree.id()), some);
+            let write = |some| commit_some(engine, (rebuild.paths[at], tree.id(), &horizons), some);
             let writes = Vec::from_iter(part.chunks(ENTRIES_PER_COMMIT).map(write));
             let mut writes = stream::iter(writes).buffer_unordered(at_once);
             while let Some((taken, commit)) = writes.try_next().await? {
@@ -272,17 +280,39 @@ impl Changer<'_, '_> {
     }
 }
 
+/// Whether a row now expires sooner by a column that is only about to decide that. Its children may then outlive it.
+fn has_grown_older((old, new): (&Table, &Table), before: &Rows, after: &Rows) -> Flow<bool> {
+    let Some(Retention { column, .. }) = new.retention.filter(|_| new.retention != old.retention)
+    else {
+        return Ok(false);
+    };
+    let mut row = vec![Value::Null; old.width()];
+    let mut age_of =
+        |key, value| old.decode(key, value, |at| at == column, &mut row).map(|()| new.age_of(&row));
+    for (key, value) in before.iter() {
+        if let Some(later) = after.find(key)
+            && age_of(key, later)? < age_of(key, value)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// In order of key.
-fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u8>, Vec<u8>)>> {
+fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u8>, Aged)>> {
     let mut entries = Vec::with_capacity(rows.len());
     for row in rows {
         let (mut row_key, mut other) = (Vec::new(), Vec::new());
         table.encode_key(row, &mut row_key);
+        let age = table.age_of(row);
         entries.extend(match table.index(path) {
-            Some(index) => index.encode(row, &row_key, &mut other)?.map(|it| (other, it.to_vec())),
+            Some(index) => {
+                index.encode(row, &row_key, &mut other)?.map(|it| (other, (it.to_vec(), age)))
+            }
             None => {
                 table.encode_value(row, &mut other)?;
-                Some((row_key, other))
+                Some((row_key, (other, age)))
             }
         });
     }
@@ -292,7 +322,7 @@ fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u
 
 async fn commit_some(
     engine: &Engine,
-    (path, tree): (Path, TreeId),
+    (path, tree, horizons): (Path, TreeId, &Horizons),
     entries: &[Entry],
 ) -> Result<(Vec<Entry>, Option<Commit>), Error> {
     engine.runtime().probe(match path {
@@ -301,6 +331,7 @@ async fn commit_some(
     });
     let mut transaction = engine.database().begin_for_system();
     transaction.expect_writes();
+    transaction.heed_horizons(horizons);
     loop {
         match write_some(&mut transaction, tree, entries).await {
             Err(Error::Conflict) => transaction.restart().await?,
@@ -325,7 +356,7 @@ async fn write_some(
         match value {
             None => transaction.delete(tree, key)?,
             Some(_) if is_there => taken.push(entry.clone()),
-            Some(value) => transaction.put(tree, key, value)?,
+            Some((value, age)) => transaction.put_aged(tree, key, value, *age)?,
         }
     }
     Ok((taken, transaction.commit_noting(&[]).await?))

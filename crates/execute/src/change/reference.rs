@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use conclave_plan::bind::Binder;
-use conclave_plan::catalog::{Catalog, Column, ForeignKey, Object, Path, Referrer, Table};
+use conclave_plan::catalog::{
+    Catalog, Column, ForeignKey, Object, Path, Referrer, Table, age_of_value,
+};
 use conclave_plan::plan::{Access, Choices, Expression, Scan};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_syntax::ast::{Privilege, ReferentialAction};
-use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, prefix_end};
+use conclave_transaction::{Cursor, Direction, Intent, KEY_LENGTH_MAX, Patch, RowAge, prefix_end};
 use conclave_value::{Cast, Coercion, Type, Value, key};
 
 use super::Changer;
@@ -31,7 +33,7 @@ pub(super) struct Pending {
 }
 
 enum Event {
-    /// A child row now refers to these values.
+    /// A child row now has this [`reference_of`].
     Refers(Vec<Value>),
     /// A parent row no longer has the first values. It has the second, unless it was deleted.
     Leaves(Vec<Value>, Option<Vec<Value>>),
@@ -68,8 +70,15 @@ fn pick(columns: &[usize], row: &[Value]) -> Vec<Value> {
 }
 
 /// A key with a null in it refers to nothing, and nothing refers to it.
-pub(super) fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
+fn pick_whole(columns: &[usize], row: &[Value]) -> Option<Vec<Value>> {
     Some(pick(columns, row)).filter(|values| !values.iter().any(Value::is_null))
+}
+
+/// The values that a row refers to, and then its age if it has one: a parent that expires must be no older.
+fn reference_of(child: &Table, key: &ForeignKey, row: &[Value]) -> Option<Vec<Value>> {
+    let mut values = pick_whole(&key.columns, row)?;
+    values.extend(child.age_of(row).map(|age| Value::Int(age.0)));
+    Some(values)
 }
 
 impl Pending {
@@ -136,7 +145,7 @@ impl Pending {
         }
         for (position, key) in table.foreign_keys.iter().enumerate() {
             if let Some(values) =
-                new.filter(|_| changes(&key.columns)).and_then(|new| pick_whole(&key.columns, new))
+                new.filter(|_| changes(&key.columns)).and_then(|new| reference_of(table, key, new))
             {
                 self.events.push_back((
                     Referrer { child: table.clone(), position },
@@ -244,10 +253,13 @@ impl Changer<'_, '_> {
             return Ok(());
         }
         self.executor.admit_reader(child)?;
+        let values = &values[..key.columns.len()];
         let mut reader = children_of(child, key, values);
         while let Some(row) = reader.next(self.executor).await? {
-            if pick(&key.columns, row) == values {
-                return self.require_parent(child, key, values).await;
+            if let Some(reference) =
+                reference_of(child, key, row).filter(|it| it.starts_with(values))
+            {
+                self.require_parent(child, key, &reference).await?;
             }
         }
         Ok(())
@@ -291,7 +303,8 @@ impl Changer<'_, '_> {
             let position = all.iter().position(is_same).unwrap_or(all.len());
             if position == all.len() {
                 let parent = self.parent_of(referrer.key())?;
-                let mut parents = Parents::new(self.executor, referrer.key(), &parent, true);
+                let mut parents =
+                    Parents::new(self.executor, (&referrer.child, referrer.key()), &parent, true);
                 parents.is_of_bulk_change = false;
                 all.push((referrer, parents));
             }
@@ -308,20 +321,26 @@ impl Changer<'_, '_> {
         Ok(true)
     }
 
+    /// If the parent's rows expire, a `reference` without an age has none.
     async fn has_parent(
         &mut self,
         foreign_key: &ForeignKey,
-        values: &[Value],
+        reference: &[Value],
         assumes: bool,
     ) -> Flow<bool> {
         let parent = self.parent_of(foreign_key)?;
         let path = parent
             .unique_path_on(&foreign_key.parent_columns)
             .expect("a referenced key cannot be dropped");
-        let mut sought = Vec::new();
+        let (mut sought, (values, age)) =
+            (Vec::new(), reference.split_at(foreign_key.columns.len()));
         values.iter().for_each(|value| key::encode(value, &mut sought));
         // A row is locked by its own key, which only the entry of another index can tell.
-        if assumes && path == Path::Primary && sought.len() <= KEY_LENGTH_MAX {
+        if assumes
+            && parent.retention.is_none()
+            && path == Path::Primary
+            && sought.len() <= KEY_LENGTH_MAX
+        {
             self.executor.locking().note_parent(&parent, &sought, false);
             return Ok(self.executor.work.transaction.assume_exists(
                 parent.tree_for(&sought),
@@ -334,7 +353,26 @@ impl Changer<'_, '_> {
         let key = if path == Path::Primary { sought } else { value.to_vec() };
         self.executor.work.transaction.exempt_row_from_anchor(parent.tree_for(&key), &key);
         self.executor.locking().note_parent(&parent, &key, false);
-        Ok(true)
+        match (parent.retention, age.first().and_then(age_of_value)) {
+            (None, _) => Ok(true),
+            (Some(_), None) => Ok(false),
+            (Some(_), age) => Ok(Box::pin(self.age_of_row(&parent, &key)).await? >= age),
+        }
+    }
+
+    async fn age_of_row(&mut self, table: &Table, key: &[u8]) -> Flow<Option<RowAge>> {
+        let (tree, mut row) = (table.tree_for(key), vec![Value::Null; table.width()]);
+        let Some(value) = self.executor.get(table, tree, key, Intent::Read, None).await? else {
+            return Ok(None);
+        };
+        table.decode(
+            key,
+            value,
+            |at| table.retention.is_some_and(|it| it.column == at),
+            &mut row,
+        )?;
+        self.executor.work.transaction.exempt_row_from_anchor(tree, key);
+        Ok(table.age_of(&row))
     }
 
     async fn require_parent(
@@ -351,12 +389,17 @@ impl Changer<'_, '_> {
 
     pub(super) fn lacks_parent(&self, child: &Table, key: &ForeignKey, values: &[Value]) -> Stop {
         let (table, name) = (&child.name, &key.name);
+        let values = &values[..key.columns.len()];
         let described = child.describe_key(&key.columns, values, &self.executor.work.context);
         let error = error!(
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         );
-        let detail = format!("Key {described} is not present in table \"{}\".", key.parent);
+        let expires =
+            self.executor.catalog().table(&key.parent).is_ok_and(|it| it.retention.is_some());
+        let or_else = if expires { ", or would be retired before this row" } else { "" };
+        let detail =
+            format!("Key {described} is not present in table \"{}\"{or_else}.", key.parent);
         child.blame(name, error.with_detail(detail)).into()
     }
 
@@ -380,7 +423,7 @@ impl Changer<'_, '_> {
         let was_loading = self.executor.set_loading(true);
         while let Some(row) = reader.next(self.executor).await? {
             if let Some(values) =
-                pick_whole(&key.columns, row).filter(|values| !verified.contains(values))
+                reference_of(child, key, row).filter(|values| !verified.contains(values))
             {
                 self.require_parent(child, key, &values).await?;
                 if verified.len() == REMEMBERED_MAX {
@@ -403,8 +446,10 @@ impl Changer<'_, '_> {
     ) -> Flow<Option<Vec<Value>>> {
         self.executor.admit_reader(child)?;
         let (parent, is_new) = (self.parent_of(key)?, deleted.is_none());
-        let parents = Parents::new(self.executor, key, &parent, is_new);
+        let parents = Parents::new(self.executor, (child, key), &parent, is_new);
         let path = child.plain_paths().find(|&it| child.columns_of(it).starts_with(&key.columns));
+        // An index's keys do not tell the children's ages.
+        let path = path.filter(|_| parent.retention.is_none());
         self.executor.work.transaction.excuse(&Vec::from_iter(child.trees()));
         let outcome = match path.zip(deleted) {
             Some((path, deleted)) => self.search_index((child, path), key, deleted, parents).await,

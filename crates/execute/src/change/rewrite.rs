@@ -48,6 +48,10 @@ impl Changer<'_, '_> {
             old_keys.push(&key, &[]).await?;
             if matches!(modify.action, Action::Update { .. }) {
                 self.check_row(table, modify.new_row(&frame.slots))?;
+                table.check_same_age(
+                    modify.before_image(&frame.slots),
+                    modify.new_row(&frame.slots),
+                )?;
                 loader.push(modify.new_row(&frame.slots), self.executor).await?;
             }
             count += 1;
@@ -94,7 +98,7 @@ impl Changer<'_, '_> {
         let (mut reader, mut key) = (TableReader::whole(&modify.table), Vec::new());
         while let Some(row) = reader.next(self.executor).await? {
             if position == batch.len() {
-                (batch, position) = (database.scan_still(&mut cursor).await?, 0);
+                (batch, position) = (database.scan_still(&mut cursor, None).await?, 0);
             }
             modify.table.encode_key(row, &mut key);
             if batch.get(position).is_some_and(|(old_key, _)| old_key == key) {

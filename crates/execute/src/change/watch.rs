@@ -48,7 +48,7 @@ impl Changer<'_, '_> {
         let fetch =
             |mut changes: Changes| runtime.spawn_owned(async { (changes.next().await, changes) });
         let (mut fetching, mut deferred) =
-            (fetch(round.changes(table.tree_of(Path::Primary))), Vec::new());
+            (fetch(round.changes(table.tree_of(Path::Primary), table.horizon())), Vec::new());
         let mut parents = None;
         loop {
             let fetched = self.executor.await_workers(fetching).await?;
@@ -74,7 +74,7 @@ impl Changer<'_, '_> {
                 }
                 Concern::Parent { key, parent, is_new } => {
                     // The same parents come up all through a round, and are looked up once.
-                    let new = || Parents::new(self.executor, key, parent, *is_new);
+                    let new = || Parents::new(self.executor, (table, key), parent, *is_new);
                     let parents = parents.get_or_insert_with(new);
                     decode_all(table, after)?.iter().try_for_each(|row| parents.add(row))?;
                     !parents.is_full() || parents.find_missing(self.executor).await?.is_none()

@@ -20,7 +20,7 @@ fn quoted(value: &Value, context: &Context) -> String {
     }
 }
 
-/// Checks the types, `NOT NULL` and `CHECK`.
+/// Checks the types, `NOT NULL`, the horizon and `CHECK`.
 pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> {
     table.check_types(row)?;
     let name = &table.name;
@@ -40,6 +40,7 @@ pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> 
         error.column = Some(column.clone());
         return Err(describe(table.named_in(error)));
     }
+    table.check_age(row, context).map_err(describe)?;
     for check in &table.checks {
         if check.condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
             let check = &check.name;
@@ -143,6 +144,7 @@ impl Changer<'_, '_> {
             new.into_iter().for_each(fail_as_requested);
         }
         new.map(|row| self.check_row(table, row)).transpose()?;
+        old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
         new.or(old).inspect(|row| self.executor.work.note_row(table, row));
         let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
         let mut key = take(&mut self.executor.work.key);
@@ -183,10 +185,11 @@ impl Changer<'_, '_> {
                 }
             }
             table.encode_value(row, &mut self.executor.work.value)?;
-            self.executor.work.transaction.put(
+            self.executor.work.transaction.put_aged(
                 table.tree_for(&key),
                 &key,
                 &self.executor.work.value,
+                table.age_of(row),
             )?;
             for (position, index) in table.indexes.iter().enumerate() {
                 if !stays || old.is_some_and(|old| moves(index, old, row)) {
@@ -248,7 +251,7 @@ impl Changer<'_, '_> {
             let lock = Lock::key(index.tree, key);
             return Err(self.duplicate(table, Path::Index(position), lock));
         }
-        transaction.put(index.tree, key, value)?;
+        transaction.put_aged(index.tree, key, value, table.age_of(row))?;
         if !value.is_empty() {
             let lock = Lock::key(index.tree, key);
             self.note_insert(table, lock);

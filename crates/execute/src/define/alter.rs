@@ -187,6 +187,8 @@ impl Definer<'_, '_> {
                 self.put_table(new).await
             }
             AlterAction::Rename(name) => self.rename_table(old, name).await,
+            AlterAction::SetRetention(options) => Box::pin(self.set_retention(old, options)).await,
+            AlterAction::ResetRetention => Box::pin(self.age_rows_by(old, None)).await,
             _ => Box::pin(self.alter_rarer_part(old, action)).await,
         }
     }
@@ -277,6 +279,7 @@ impl Definer<'_, '_> {
         new: Table,
         position: usize,
     ) -> Flow<()> {
+        self.catalog().admit_retention(&new)?;
         let key = &new.foreign_keys[position];
         self.changer().verify_new_key(old, key).await?;
         self.put_table(new).await

@@ -11,6 +11,7 @@ mod literals;
 mod meanings;
 mod names;
 mod objects;
+mod retention;
 mod retype;
 mod roles;
 mod table;

@@ -126,6 +126,8 @@ impl Definer<'_, '_> {
                 unsupported!("altering the type of column \"{name}\" twice");
             } else if old.columns[at].formula().is_some() || old.generated_from(at).is_some() {
                 unsupported!("changing the type of a generated column, or of one that it uses,");
+            } else if old.retention.is_some_and(|it| it.column == at) {
+                unsupported!("changing the type of the retention column");
             }
             let declared = self.column_type(name, retype.declared)?;
             new.columns[at].declared = declared;

@@ -47,6 +47,11 @@ impl Definer<'_, '_> {
             let constraint = &ast::Constraint { is_unproven: false, ..constraint };
             append_constraint(self.catalog(), &mut table, constraint, &self.executor.work.context)?;
         }
+        super::retention::give_retention(
+            &mut table,
+            &create.retention,
+            &self.executor.work.context,
+        )?;
         self.put_empty(table, Allowance::Ordinary).await
     }
 

@@ -42,7 +42,7 @@ impl Executor<'_> {
             return Ok(None);
         }
         if self.is_loading && self.is_still(table) {
-            return Box::pin(self.get_still(tree, key)).await;
+            return Box::pin(self.get_still(table, tree, key)).await;
         }
         Ok(self.work.transaction.get_as_of(tree, key, intent, as_of).await?)
     }
@@ -75,11 +75,11 @@ impl Executor<'_> {
             == then.as_deref())
     }
 
-    async fn get_still(&mut self, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
+    async fn get_still(&mut self, table: &Table, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {
         let next = [key, &[0]].concat();
         let mut cursor =
             transaction::Cursor::new(tree, key, Some(&next), Direction::Forward, Intent::Read);
-        let rows = self.engine.database().scan_still(&mut cursor).await?;
+        let rows = self.engine.database().scan_still(&mut cursor, table.horizon()).await?;
         let Some((_, value)) = rows.get(0) else { return Ok(None) };
         value.clone_into(&mut self.work.value);
         Ok(Some(&self.work.value))

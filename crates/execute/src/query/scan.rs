@@ -558,7 +558,7 @@ async fn read_batch(
     // A row may be changed only once the transaction itself has read it.
     let verifies = frame.verifies && !executor.work.is_draft();
     if (scan.intent == Intent::Read || verifies) && executor.is_still(&scan.table) {
-        return Ok(executor.engine.database().scan_still(cursor).await?);
+        return Ok(executor.engine.database().scan_still(cursor, scan.table.horizon()).await?);
     }
     while executor.work.transaction.advance_long_scan(cursor).await? {
         executor.note_long_read()?;

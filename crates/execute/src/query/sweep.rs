@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use conclave_plan::plan::Scan;
 use conclave_plan::stop::Flow;
-use conclave_transaction::{Cursor, Direction, Intent, Rows, Transaction, TreeId};
+use conclave_transaction::{Cursor, Direction, Intent, RowAge, Rows, Transaction, TreeId};
 use futures::future::try_join_all;
 
 use crate::Engine;
@@ -47,6 +47,7 @@ pub(super) struct Sweep {
 struct Lane {
     /// Absent if the table stands still.
     reader: Option<Transaction>,
+    horizon: Option<RowAge>,
     ranges: VecDeque<KeyRange>,
     cursor: Option<Cursor>,
     /// Its ranges are single keys that lie far apart, and one question to the members serves many.
@@ -90,7 +91,9 @@ impl Sweep {
         while ranges.len() > 0 {
             let (reader, ranges) =
                 (snapshot.map(Transaction::fork), ranges.by_ref().take(size).collect());
-            let mut lane = Lane { reader, ranges, cursor: None, looks_up, found: VecDeque::new() };
+            let horizon = scan.table.horizon();
+            let mut lane =
+                Lane { reader, horizon, ranges, cursor: None, looks_up, found: VecDeque::new() };
             lane.cursor = is_dense.then(|| lane.seek(tree).long());
             lanes.push_back(lane);
         }
@@ -139,7 +142,7 @@ impl Lane {
         let mut cursor = self.cursor.take().unwrap_or_else(|| self.seek(tree));
         let rows = match &mut self.reader {
             Some(reader) => reader.scan(&mut cursor, usize::MAX).await?,
-            None => engine.database().scan_still(&mut cursor).await?,
+            None => engine.database().scan_still(&mut cursor, self.horizon).await?,
         };
         let Some((last, _)) = rows.iter().next_back() else {
             self.ranges.clear();

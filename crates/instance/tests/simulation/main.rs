@@ -39,6 +39,7 @@ mod office;
 mod one_bad_disk;
 mod pegs;
 mod reports;
+mod retention;
 mod rivals;
 mod run;
 mod runs;

@@ -12,6 +12,7 @@ mod identity;
 mod lookups;
 mod names;
 mod objects;
+mod retention;
 mod rights;
 mod store;
 mod table;
@@ -32,6 +33,7 @@ pub use lookups::Change;
 pub use names::*;
 pub use objects::*;
 use parking_lot::Mutex;
+pub use retention::{Retention, age_of_value};
 pub use rights::{Need, Rights, RoleId, permission_denied};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{VERSION_KEY, decode_version, read_hold, read_version, write_change};
@@ -87,6 +89,7 @@ struct Contents {
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
     holds: HashMap<HoldTarget, Hold>,
+    horizons: conclave_transaction::Horizons,
     announcements: HashMap<u64, Arc<Announcement>>,
     /// A name, and an object that has it among its [`Object::used_names`].
     dependents: Set<(String, ObjectKey)>,
@@ -169,6 +172,9 @@ impl Contents {
         }
         match object {
             Object::Table(table) => {
+                for tree in table.trees().filter(|_| table.retention.is_some()) {
+                    self.horizons.set(tree, table.horizon());
+                }
                 for name in table.index_keys() {
                     self.edit(&name, |named| named.indexed = Some(table.clone()));
                 }
@@ -222,6 +228,14 @@ impl Contents {
         match object {
             Object::Table(table) => {
                 let is_this = |other: &Arc<Table>| Arc::ptr_eq(other, table);
+                // It may have been entered under its new name already.
+                let heir = self.oids.get(&table.oid).and_then(|key| self.objects.get(key));
+                let is_passed_on = |tree| matches!(heir, Some(Object::Table(it)) if it.trees().any(|it| it == tree));
+                for tree in
+                    table.trees().filter(|&it| table.retention.is_some() && !is_passed_on(it))
+                {
+                    self.horizons.set(tree, None);
+                }
                 for name in table.index_keys() {
                     self.edit(&name, |named| drop(named.indexed.take_if(|it| is_this(it))));
                 }

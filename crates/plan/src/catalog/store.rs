@@ -3,7 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `0` | the format, one byte; the schema version, 8 bytes; the last oid, 4. Absent in a new database |
-//! | `1`, an [`ObjectKey`] | an [`Object`] |
+//! | `1`, an [`ObjectKey`] | an [`Object`], and after a table any [`TableExtension`]s |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
 //! | `4`, an [`ObjectKey`] | a hold or an announcement |
@@ -11,7 +11,7 @@
 //! | `10`, … | when a draft that came before its commit last changed what a name means, which is none either |
 //!
 //! Any other format is refused. The encoding is positional, so an object can never gain a field: add a
-//! variant, or a row of another kind.
+//! variant, a row of another kind, or a [`TableExtension`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,10 +20,10 @@ use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeI
 use conclave_types::codec;
 
 use super::{
-    Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, SchemaVersion,
-    Versions,
+    Catalog, Contents, Edit, Hold, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention,
+    SchemaVersion, Versions,
 };
-use crate::stop::{Flow, error, fail};
+use crate::stop::{Flow, Stop, error, fail};
 
 /// In 7, stored text gave a built-in function the schema of a user's function of the same name.
 const FORMAT: u8 = 8;
@@ -48,12 +48,39 @@ fn change_key(version: u64) -> Vec<u8> {
 }
 
 fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Flow<T> {
-    Ok(codec::decode(bytes)
-        .map_err(|cause| error!(DATA_CORRUPTED, "bad catalog entry: {cause}"))?)
+    codec::decode(bytes).map_err(bad_entry)
+}
+
+fn bad_entry(cause: impl std::fmt::Display) -> Stop {
+    error!(DATA_CORRUPTED, "bad catalog entry: {cause}").into()
+}
+
+/// What only some tables have.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum TableExtension {
+    Retention(Retention),
+}
+
+fn encode_object(object: &Object) -> Vec<u8> {
+    let mut bytes = codec::encode(object);
+    if let Object::Table(table) = object
+        && let Some(retention) = table.retention
+    {
+        codec::encode_into(&TableExtension::Retention(retention), &mut bytes);
+    }
+    bytes
 }
 
 fn decode_object(bytes: &[u8]) -> Flow<Object> {
-    let mut object = decode(bytes)?;
+    let (mut object, mut rest) = codec::decode_prefix(bytes).map_err(bad_entry)?;
+    while !rest.is_empty() {
+        let Object::Table(table) = &mut object else { return Err(bad_entry("it is too long")) };
+        let retention;
+        (TableExtension::Retention(retention), rest) =
+            codec::decode_prefix(rest).map_err(bad_entry)?;
+        Arc::make_mut(table).retention = Some(retention);
+        table.validate_retention()?;
+    }
     prepare(&mut object).map(|()| object)
 }
 
@@ -202,12 +229,15 @@ pub async fn write_change(
         prepare(object)?;
     }
     catalog.admit(&edit)?;
+    if let Edit::Put(Object::Table(table)) = &edit {
+        catalog.admit_retention(table)?;
+    }
     let key = edit.key();
     let stored_key = object_key(&key);
     transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
     let object = if let Edit::Put(object) = edit { Some(object) } else { None };
     match &object {
-        Some(object) => transaction.put(TreeId::ROOT, &stored_key, &codec::encode(object))?,
+        Some(object) => transaction.put(TreeId::ROOT, &stored_key, &encode_object(object))?,
         None => transaction.delete(TreeId::ROOT, &stored_key)?,
     }
     let number = catalog.version.next().0;
@@ -247,12 +277,39 @@ mod tests {
     use conclave_value::{Context, Type};
 
     use super::*;
-    use crate::catalog::{Absence, Check, Domain, Exclusion, Grants, HoldTarget, Holder, Schema};
+    use crate::catalog::{
+        Absence, Check, Column, Domain, Exclusion, Grants, HoldTarget, Holder, Schema, Table,
+    };
 
     fn schema() -> Vec<u8> {
         let schema =
             Schema { oid: 4, name: "ledger".into(), grants: Grants::default(), host: None };
         codec::encode(&Object::Schema(Arc::new(schema)))
+    }
+
+    fn aged_table() -> Object {
+        let mut table = Table::new("paid".into(), Default::default());
+        let (name, declared) = ("day".into(), Type::Date.into());
+        let missing = conclave_value::Value::Null;
+        table.columns.push(Column {
+            oid: 0,
+            name,
+            declared,
+            not_null: true,
+            default: None,
+            missing,
+            is_dropped: false,
+        });
+        table.retention = Some(Retention { column: 0, horizon: conclave_transaction::RowAge(258) });
+        Object::Table(Arc::new(table))
+    }
+
+    #[test]
+    fn golden_bytes_of_a_retention() {
+        let stored = [&codec::encode(&aged_table())[..], b"\0\0\x84\x04"].concat();
+        assert_eq!(encode_object(&aged_table()), stored);
+        let Ok(Object::Table(table)) = decode_object(&stored) else { panic!("it is no table") };
+        assert_eq!(table.horizon(), Some(conclave_transaction::RowAge(258)));
     }
 
     #[test]
@@ -278,8 +335,10 @@ mod tests {
         let condition = domain.formula("value >= 0", &Context::default()).unwrap();
         domain.checks.push(Check { oid: 12, name: "sign".into(), condition, is_unproven: false });
         let domain = codec::encode(&Object::Domain(Arc::new(domain)));
-        conclave_simulator::fuzz("objects of the catalog", &[&schema(), &domain], |input| {
-            decode_object(input).ok().map(|object| codec::encode(&object))
-        });
+        conclave_simulator::fuzz(
+            "objects of the catalog",
+            &[&schema(), &domain, &encode_object(&aged_table())],
+            |input| decode_object(input).ok().map(|object| encode_object(&object)),
+        );
     }
 }

@@ -15,7 +15,7 @@ use conclave_transaction::{Prefixer, TreeId};
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Grants, NEW_OID, Oid, RoutineId, beside};
+use super::{Catalog, Grants, NEW_OID, Oid, Retention, RoutineId, beside};
 use crate::bind::{Binder, bind_formula};
 use crate::plan::Expression;
 use crate::stop::{error, fail};
@@ -41,6 +41,9 @@ pub struct Table {
     pub grants: Grants,
     #[serde(with = "StoredOnCommit")]
     pub on_commit: OnCommit,
+    /// It is stored after all the rest (`store`).
+    #[serde(skip)]
+    pub retention: Option<Retention>,
     /// The generated columns, with their formulas converted to their types.
     #[serde(skip)]
     pub generated: Vec<(usize, Expression)>,
@@ -242,6 +245,7 @@ impl Table {
     pub fn new(name: String, on_commit: OnCommit) -> Self {
         Self {
             on_commit,
+            retention: None,
             oid: NEW_OID,
             key_oid: NEW_OID,
             triggers: Vec::new(),
@@ -493,7 +497,7 @@ impl Table {
     pub fn definition(&self) -> Vec<u8> {
         let mut definition = self.clone();
         self.paths().for_each(|path| definition.set_tree(path, Self::NO_TREE));
-        conclave_types::codec::encode(&definition)
+        conclave_types::codec::encode(&(definition, self.retention))
     }
 
     pub fn set_tree(&mut self, path: Path, tree: TreeId) {

@@ -46,7 +46,8 @@ impl Samples {
         if let Some(sample) = self.0.lock().get(&table.storage_id()).filter(is_good) {
             return Ok(sample.clone());
         }
-        let read = database.sample(table.tree_of(Path::Primary), STRETCHES).await?;
+        let read =
+            database.sample(table.tree_of(Path::Primary), STRETCHES, table.horizon()).await?;
         let sample = Arc::new(Sample::new(table, read.row_count, &read.stretches, now));
         let mut all = self.0.lock();
         all.retain(|_, other| now < other.expires_at);

@@ -411,7 +411,7 @@ impl Describer<'_> {
         put!(self, pg_class, oid: table.oid, relname: unqualified(&table.name), relpersistence: persistence(&table.name),
             relkind: "r", relam: HEAP, relowner: self.owner(&table.grants),
             relnamespace: self.namespace(&table.name), reltype: table.oid + 1, relreplident: "d",
-            relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(),
+            relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(), reloptions: table.options(),
             relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
         for (at, column) in table.columns.iter().enumerate() {
             if column.is_dropped {

@@ -23,6 +23,14 @@ pub struct CreateTable {
     pub constraints: Vec<Constraint>,
     pub likenesses: Vec<Likeness>,
     pub on_commit: Option<OnCommit>,
+    pub retention: RetentionOptions,
+}
+
+/// A table's parameters `retention_column` and `retain_from`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RetentionOptions {
+    pub column: Option<String>,
+    pub from: Option<String>,
 }
 
 /// `LIKE table`, with what it is to include.
@@ -172,6 +180,8 @@ pub enum AlterAction {
     },
     /// What only concerns PostgreSQL's storage, of the table or of a column.
     Tune(Option<String>),
+    SetRetention(RetentionOptions),
+    ResetRetention,
     DropExpression {
         column: String,
         if_exists: bool,

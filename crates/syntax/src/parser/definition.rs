@@ -130,7 +130,7 @@ impl Parser<'_> {
         if !self.eat("using heap") {
             self.refuse(&["using"])?;
         }
-        self.storage_parameters()?;
+        table.retention = self.after("with", Self::table_parameters)?.unwrap_or_default();
         self.eat("without oids");
         let choices = [
             ("preserve rows", OnCommit::PreserveRows),
@@ -144,18 +144,52 @@ impl Parser<'_> {
 
     /// These tune PostgreSQL's storage, and change no answer.
     fn storage_parameters(&mut self) -> Result<()> {
-        self.after("with", Self::storage_parameter_list).map(drop)
+        let given = self.after("with", Self::option_list)?.unwrap_or_default();
+        given.iter().try_for_each(|(name, _)| self.require_tuning(name))
     }
 
-    fn storage_parameter_list(&mut self) -> Result<()> {
+    fn table_parameters(&mut self) -> Result<RetentionOptions> {
+        let mut retention = RetentionOptions::default();
+        for (name, value) in self.option_list()? {
+            let option = match name.as_str() {
+                "retention_column" => &mut retention.column,
+                "retain_from" => &mut retention.from,
+                _ => {
+                    self.require_tuning(&name)?;
+                    continue;
+                }
+            };
+            if value.is_none() || std::mem::replace(option, value).is_some() {
+                let message = format!("parameter \"{name}\" needs exactly one value");
+                return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+            }
+        }
+        Ok(retention)
+    }
+
+    fn reset_parameters(&mut self) -> Result<AlterAction> {
+        let given = self.option_list()?;
+        let ends_retention = given.iter().any(|(name, _)| name == "retention_column");
+        for (name, _) in &given {
+            match name.as_str() {
+                "retention_column" | "retain_from" if ends_retention => {}
+                "retain_from" => {
+                    return Err(SqlError::new(
+                        SqlState::INVALID_PARAMETER_VALUE,
+                        "retain_from can only rise",
+                    ));
+                }
+                _ => self.require_tuning(name)?,
+            }
+        }
+        Ok(if ends_retention { AlterAction::ResetRetention } else { AlterAction::Tune(None) })
+    }
+
+    fn require_tuning(&self, name: &str) -> Result<()> {
         const KNOWN: &str = "deduplicate_items fillfactor log_autovacuum_min_duration pages_per_range parallel_workers toast_tuple_target";
-        match self
-            .option_list()?
-            .iter()
-            .find(|(name, _)| !is_among(name, KNOWN) && !name.starts_with("autovacuum_"))
-        {
-            Some((name, _)) => Err(self.unsupported(format_args!("the storage parameter {name}"))),
-            None => Ok(()),
+        match is_among(name, KNOWN) || name.starts_with("autovacuum_") {
+            true => Ok(()),
+            false => Err(self.unsupported(format_args!("the storage parameter {name}"))),
         }
     }
 
@@ -514,8 +548,8 @@ impl Parser<'_> {
     }
 
     fn alter_action(&mut self) -> Result<AlterAction> {
-        if self.tuning()? {
-            return Ok(AlterAction::Tune(None));
+        if let Some(action) = self.parameters_action()? {
+            return Ok(action);
         } else if let Some(name) = self.after("alter constraint", Self::name)? {
             return Ok(AlterAction::SetDeferral(name, self.deferral()?));
         } else if self.at("add constraint")
@@ -575,12 +609,27 @@ impl Parser<'_> {
         })
     }
 
+    fn parameters_action(&mut self) -> Result<Option<AlterAction>> {
+        if self.at("set (") {
+            self.advance();
+            let options = self.table_parameters()?;
+            let only_tunes = options == RetentionOptions::default();
+            Ok(Some(if only_tunes {
+                AlterAction::Tune(None)
+            } else {
+                AlterAction::SetRetention(options)
+            }))
+        } else if self.at("reset (") {
+            self.advance();
+            self.reset_parameters().map(Some)
+        } else {
+            Ok(self.tuning()?.then_some(AlterAction::Tune(None)))
+        }
+    }
+
     /// Passes over a clause that only concerns PostgreSQL's storage, if one comes next.
     fn tuning(&mut self) -> Result<bool> {
-        if self.at("set (") || self.at("reset (") {
-            self.advance();
-            return self.storage_parameter_list().map(|()| true);
-        } else if self.eat("replica identity using index") {
+        if self.eat("replica identity using index") {
             return self.name().map(|_| true);
         } else if self.eat("replica identity") {
             return self.expect_one_of(&[("default", true), ("full", true), ("nothing", true)]);

@@ -23,6 +23,7 @@ pub use self::round::{Changed, Changes, Round};
 use crate::fresh::reference_key;
 use crate::manifest::ManifestRows;
 use crate::patch::{PATCHED_KEY, Patch};
+use crate::retention::HORIZON_PREFIX;
 use crate::snapshot::Coverage;
 use crate::transaction::PieceCounts;
 use crate::{Error, Intent, RESERVED, Result, Savepoint, Transaction};
@@ -276,7 +277,8 @@ impl Transaction {
         }
         for write in draft.attempt.proposal.writes.iter() {
             let is_reference = write.key.starts_with(&[RESERVED, b't']);
-            if write.tree != TreeId::ROOT || is_reference {
+            if write.tree != TreeId::ROOT || is_reference || write.key.starts_with(&HORIZON_PREFIX)
+            {
                 self.write(write.tree, write.key, write.value)?;
             }
         }

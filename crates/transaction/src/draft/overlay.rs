@@ -111,6 +111,11 @@ impl Transaction {
     /// On a snapshot, the rows that exist of these ascending keys, as they are stored. They do not
     /// count as read: a draft must watch them in some other way.
     pub async fn look_up_all(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
+        Ok(self.look_up_with_ages(tree, keys).await?.kept_from(self.horizons.of(tree)))
+    }
+
+    /// The same, but an aged tree's values still end with their ages, and some may have expired.
+    pub async fn look_up_with_ages(&mut self, tree: TreeId, keys: &[&[u8]]) -> Result<Rows> {
         let snapshot = self.attempt.snapshot.clone().expect("it is on a snapshot");
         self.require_coverage(&snapshot, tree)?;
         let _waiting = self.stopwatch.wait(Wait::Snapshot);
@@ -167,7 +172,9 @@ impl Transaction {
         are_wanted: bool,
     ) -> Result<Rows> {
         let mut rows = Rows::default();
-        for (key, value) in reader.next_rows(&self.database, are_wanted).await?.iter() {
+        for (key, value) in
+            reader.next_rows(&self.database, are_wanted, self.horizons.of(tree)).await?.iter()
+        {
             match Header::parse(value).filter(|_| are_wanted) {
                 None => rows.push(key, value),
                 Some(header) => {

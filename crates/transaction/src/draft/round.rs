@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use super::Applied;
 use crate::scan::end_of_batch;
 use crate::snapshot::Snapshot;
-use crate::{Database, Error, RESERVED, Result, Rows, Transaction};
+use crate::{Database, Error, RESERVED, Result, RowAge, Rows, Transaction};
 
 /// A round races the writers, and between machines each look-up takes several round trips.
 const LOOK_UPS_AT_ONCE: usize = 8;
@@ -32,6 +32,7 @@ pub struct Round {
 pub struct Changes {
     round: Round,
     tree: TreeId,
+    horizon: Option<RowAge>,
     rest: KeyRange,
     /// They are as they are stored. Their long values did not fit the last batch.
     untaken: Option<Changed>,
@@ -45,9 +46,10 @@ pub struct Changed {
 }
 
 impl Round {
-    pub fn changes(&self, tree: TreeId) -> Changes {
+    /// An aged tree needs its `horizon`.
+    pub fn changes(&self, tree: TreeId, horizon: Option<RowAge>) -> Changes {
         let rest = KeyRange::new(&[], &[RESERVED]);
-        Changes { round: self.clone(), tree, rest, untaken: None }
+        Changes { round: self.clone(), tree, horizon, rest, untaken: None }
     }
 }
 
@@ -116,6 +118,7 @@ impl Changes {
         {
             after.append(found);
         }
+        let [before, after] = [before, after].map(|rows| rows.kept_from(self.horizon));
         Ok(Some(Changed { keys, before, after }))
     }
 }
@@ -176,7 +179,9 @@ impl Transaction {
         // An entry that has come into the delta since the flush would hide the patch's, whatever it holds.
         let is_claim = |it: &&Applied| it.tree == tree && (it.claims_keys || !it.is_undone);
         let claims = Vec::from_iter(self.draft().patches.iter().filter(is_claim));
-        let mut changes = round.changes(tree);
+        // The rows keep their ages, since one that is replaced by an older one does not last as long.
+        let (mut changes, is_aged) = (round.changes(tree, None), self.horizons.of(tree).is_some());
+        let age_of = |stored: &[u8]| RowAge::split(stored).filter(|_| is_aged).map(|it| it.1);
         if !reads.relies_on_rows {
             let spans = claims.iter().filter_map(|it| it.patch.keys()).chain(reads.span());
             let Some(span) = spans.reduce(|a, b| a.joined_with(&b)) else { return Ok(true) };
@@ -198,7 +203,8 @@ impl Transaction {
                     return Ok(false);
                 }
             }
-            if reads.relies_on_rows && before.iter().any(|(key, _)| after.find(key).is_none()) {
+            let is_gone = |(key, old)| after.find(key).is_none_or(|new| age_of(new) < age_of(old));
+            if reads.relies_on_rows && before.iter().any(is_gone) {
                 return Ok(false);
             }
         }

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 
 use super::Snapshot;
 use crate::cold::Entry;
-use crate::overflow::Header;
+use crate::overflow::{Header, append_piece};
 use crate::rows::{Cursor, Direction, KeyRange, Rows, key_after};
 use crate::scan::next_batch;
 use crate::{Database, Intent, KeyBuffer, Result};
@@ -207,7 +207,7 @@ impl Snapshot {
             for (_, value) in
                 self.as_of_cut((cursor.tree, cursor.direction), &range, rows).await?.0.iter()
             {
-                all.get_or_insert_default().extend_from_slice(value);
+                append_piece(all.get_or_insert_default(), value);
             }
         }
         Ok(all)

@@ -140,7 +140,7 @@ impl Shortfall {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct SnapshotId {
+pub(crate) struct SnapshotId {
     opener: Member,
     number: u64,
 }
@@ -213,6 +213,11 @@ impl Snapshots {
         let (sender, opened) = oneshot::channel();
         self.waiters.try_send((coverage, sender)).map_err(|_| Error::Unavailable)?;
         opened.await.map_err(|_| Error::Unavailable)?
+    }
+
+    /// The snapshots, of any member, that can still read `tree`. A newcomer cannot tell yet.
+    pub fn covering(&self, tree: TreeId) -> Option<Vec<SnapshotId>> {
+        self.keeping.covering(tree)
     }
 
     /// Where a commit with this timestamp must leave the rows that it replaces, if anywhere.

@@ -10,6 +10,7 @@ use conclave_tree::{Fetch, TreeId};
 use futures::future::try_join_all;
 
 use crate::fresh::reference_key;
+use crate::retention::{RowAge, decode_horizon, horizon_key};
 use crate::snapshot::{Coverage, Snapshot};
 use crate::{Direction, Error, Result, Transaction};
 
@@ -21,8 +22,8 @@ pub(crate) struct Anchor {
     snapshot: Arc<Snapshot>,
     /// Those that have begun on it since it was last agreed with.
     attempts: u32,
-    /// Some of those that there were.
-    trees: BTreeSet<TreeId>,
+    /// Some of those that there were, with their horizons.
+    trees: BTreeSet<(TreeId, Option<RowAge>)>,
 }
 
 impl Anchor {
@@ -89,15 +90,26 @@ impl Transaction {
     }
 
     /// A tree that was filled since, as when a table is written anew, has no before-images to tell of that.
+    /// Nor has one whose horizon has risen.
     async fn require_trees_of_anchor(&mut self, trees: Vec<TreeId>) -> Result<()> {
         let (database, anchor) = (&self.database, self.anchor.as_mut().expect("it has an anchor"));
         for tree in trees {
-            if !anchor.trees.contains(&tree) {
+            let horizon = self.horizons.of(tree);
+            if !anchor.trees.contains(&(tree, horizon)) {
                 let (source, key) = ((TreeId::ROOT, Fetch::Borrow), reference_key(tree));
                 if anchor.snapshot.look_up_all(database, source, &[&key[..]]).await?.is_empty() {
                     return Err(Error::Conflict);
                 }
-                anchor.trees.insert(tree);
+                let key = horizon_key(tree);
+                let is_own = self.attempt.proposal.writes.get(TreeId::ROOT, &key, None).is_some();
+                if horizon.is_some() && !is_own {
+                    let rows = anchor.snapshot.look_up_all(database, source, &[&key[..]]).await?;
+                    let then = rows.get(0).map(|(key, value)| decode_horizon(key, value));
+                    if then.transpose()?.map(|(_, age)| age) != horizon {
+                        return Err(Error::Conflict);
+                    }
+                }
+                anchor.trees.insert((tree, horizon));
             }
         }
         Ok(())

@@ -30,6 +30,7 @@ use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
 use crate::overflow::{self, Header};
 use crate::reads::Source;
+use crate::retention::{Horizons, RowAge, if_kept, with_age};
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
 use crate::turns::Turn;
@@ -56,6 +57,7 @@ pub struct Transaction {
     pub(crate) coverage: Coverage,
     pub(crate) shortfall: Shortfall,
     anchor: Option<Anchor>,
+    pub(crate) horizons: Horizons,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
     conflicts: u32,
@@ -127,6 +129,7 @@ impl Transaction {
             coverage: Coverage::All,
             shortfall: Shortfall::default(),
             anchor: None,
+            horizons: Horizons::default(),
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
             conflicts: 0,
@@ -333,29 +336,43 @@ impl Transaction {
     }
 
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
-        match found {
+        let aged = match found {
             Found::Written(as_of) => self.attempt.proposal.writes.get(tree, key, as_of).flatten(),
             Found::Read => self.attempt.proposal.reads.last_value(),
-            Found::Copied => Some(&self.attempt.value),
+            Found::Copied => return Some(&self.attempt.value),
             Found::Nowhere => None,
-        }
+        };
+        if_kept(aged?, self.horizons.of(tree))
     }
 
     /// Sets the value of `key`. The key must have been read by this transaction, or be known to be
     /// absent or to hold under 256 bytes: an overflow value's pieces are found through that read.
     pub fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
+        self.put_aged(tree, key, value, None)
+    }
+
+    /// The same, with an `age` exactly if the tree is aged.
+    pub fn put_aged(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+        age: Option<RowAge>,
+    ) -> Result<()> {
         check_key(key)?;
-        let Some(header) = Header::for_value(key, value)? else {
+        let is_aged = self.horizons.of(tree).is_some();
+        assert!(age.is_some() == is_aged, "invariant 8: just the rows of aged trees have ages");
+        let Some(header) = Header::for_value(key, value, age)? else {
             self.drop_pieces(tree, key, 0)?;
-            return self.write(tree, key, Some(value));
+            return with_age(value, age, |stored| self.write(tree, key, Some(stored)));
         };
         let lost = usize::from(self.database.0.runtime.planted(Bug::LongValueLacksAPiece));
         for (piece_key, piece) in overflow::cut(key, value).skip(lost) {
-            self.write(tree, &piece_key, Some(piece))?;
+            with_age(piece, age, |stored| self.write(tree, &piece_key, Some(stored)))?;
         }
         self.drop_pieces(tree, key, header.piece_count())?;
         self.note_pieces(tree, key, header);
-        self.write(tree, key, Some(&header.to_bytes()))
+        with_age(&header.to_bytes(), age, |stored| self.write(tree, key, Some(stored)))
     }
 
     /// Deletes the row `key`, on the same condition as [`Self::put`].

@@ -54,6 +54,7 @@ impl Transaction {
         for (index, low) in keys.iter().enumerate() {
             let (mut reader, high) = (self.database.begin(), keys.get(index + 1));
             reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+            reader.heed_horizons(&self.horizons);
             let high = high.map(Vec::as_slice);
             let mut cursor = Cursor::new(tree, low, high, Direction::Forward, Intent::Read);
             // All of it will be read, and each batch costs rounds of messages.
@@ -85,6 +86,7 @@ impl Transaction {
         assert!(self.can_fork(), "invariant 3: only a snapshot can be shared");
         let mut reader = self.database.begin();
         reader.attempt.snapshot.clone_from(&self.attempt.snapshot);
+        reader.heed_horizons(&self.horizons);
         reader.shortfall = self.shortfall.clone();
         reader.attempt.proposal.attached.clone_from(&self.attempt.proposal.attached);
         reader.attempt.draft = self.attempt.draft.as_ref().map(|draft| draft.fork().into());

@@ -124,7 +124,7 @@ fn a_long_value_that_has_lost_a_piece_is_damage_and_no_conflict() {
             ordinary.get(tree, b"long", Intent::Write).await.err(),
             snapshot.get(tree, b"long", Intent::Read).await.err(),
             snapshot.scan(&mut cursor(), 1).await.err(),
-            database.scan_still(&mut cursor()).await.err(),
+            database.scan_still(&mut cursor(), None).await.err(),
             read_all(&database, tree).await.err(),
         ] {
             assert!(matches!(error, Some(Error::Corrupt(_))), "{error:?}");

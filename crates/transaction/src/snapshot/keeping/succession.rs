@@ -18,8 +18,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Keeping, Open, State};
-use crate::Database;
 use crate::snapshot::{Coverage, Era, Reply, Request, SnapshotId};
+use crate::{Database, TreeId};
 
 /// How often a newcomer asks whether the snapshots that it has adopted are still open. Their readers
 /// tell it when they close, unless that crosses its joining.
@@ -60,6 +60,12 @@ impl Keeping {
     /// Stands for all the snapshots that were open when this member joined, until it knows them.
     fn unknown_snapshots(&self) -> SnapshotId {
         SnapshotId { opener: self.membership.me(), number: 0 }
+    }
+
+    pub(in crate::snapshot) fn covering(&self, tree: TreeId) -> Option<Vec<SnapshotId>> {
+        let open = &self.state.lock().open;
+        let covering = open.iter().filter(|(_, it)| it.coverage.includes(tree)).map(|(&id, _)| id);
+        (!open.contains_key(&self.unknown_snapshots())).then(|| covering.collect())
     }
 
     /// The other members that this one speaks for, if it has all its own before-images for `id`.
