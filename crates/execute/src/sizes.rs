@@ -18,8 +18,9 @@ pub(crate) async fn estimate(executor: &mut Executor<'_>, size: Size, of: &Value
     }
     // Only the session's own instance can show a replay the same.
     executor.identity()?;
+    let Some(trees) = size.trees(executor, of)? else { return Ok(Value::Null) };
     let (mut rows, mut pages) = (0.0, 0);
-    for tree in size.trees(executor, of)? {
+    for tree in trees {
         let database = executor.engine.database();
         // A sample has only the runs that this instance knows of.
         database.read_manifest(tree).await?;

@@ -270,7 +270,7 @@ impl Work {
         self.follow_path();
     }
 
-    pub(crate) fn has_asked_for_one_snapshot(&self) -> bool {
+    pub fn has_asked_for_one_snapshot(&self) -> bool {
         self.attempt.isolation.has_one_snapshot()
     }
 
@@ -447,6 +447,9 @@ impl Work {
     /// Gives up the locks that were taken for the transaction since the mark.
     pub fn unlock_since(&mut self, mark: &Mark) {
         self.transaction.notes_mut().undo_from(mark.noted_locks);
+        if !self.answers.is_replaying() {
+            self.locks.forget_readings_after(mark.statement);
+        }
         self.attempt.effects.order.writes = mark.writes;
         let later = self
             .attempt

@@ -59,10 +59,6 @@ impl Isolation {
         matches!(self.0, Some(0 | 1))
     }
 
-    pub fn is_repeatable_read(self) -> bool {
-        self.0 == Some(1)
-    }
-
     pub fn named(name: &str) -> Option<Self> {
         LEVELS
             .iter()
@@ -478,7 +474,12 @@ impl Configuration {
     /// Gives a parameter the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Self, user: &User) -> Result<()> {
         let (name, default, _) = look_up(name).ok_or_else(|| unrecognized(name))?;
-        self.set(name, initial.shown.get(name).map_or(default, String::as_str), user)
+        self.set(name, initial.shown.get(name).map_or(default, String::as_str), user)?;
+        // What is shown does not tell which level was named, if any.
+        if name == "default_transaction_isolation" {
+            self.default_isolation = initial.default_isolation;
+        }
+        Ok(())
     }
 
     pub fn set(&mut self, name: &str, value: &str, user: &User) -> Result<()> {

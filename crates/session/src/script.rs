@@ -187,7 +187,7 @@ impl Script {
             engine.runtime().hurry();
         }
         // Moving takes a replay, which would have to read the same again. Nor can an anchor move.
-        let stays = (self.work.is_read_committed() || self.work.is_repeatable_read())
+        let stays = (self.work.is_read_committed() || self.work.has_asked_for_one_snapshot())
             && (self.work.request.is_interactive || self.first > 0);
         let may_go_remote = match self.site {
             Site::Local(_) if stays => false,
@@ -282,7 +282,7 @@ impl Script {
                 Some(Begin(modes) | Start(modes) | SetModes(modes)) => {
                     let level = modes.isolation.and_then(Isolation::named).unwrap_or_default();
                     !work.request.is_interactive
-                        || (modes.read_only != Some(true) && !level.is_repeatable_read())
+                        || (modes.read_only != Some(true) && !level.has_one_snapshot())
                 }
                 control => control == Some(&Commit),
             };

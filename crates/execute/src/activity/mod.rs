@@ -29,6 +29,8 @@ pub use self::survey::{
     Signal, all_locks, announce_offence, blocking_pids, rest_of, send_signal, serve, survey,
     waiter_for,
 };
+pub(crate) use self::survey::{give_notice, withdraw_notice};
+use crate::locks::readers::Readers;
 use crate::{Canceller, Engine};
 
 /// Of a statement's text, as in PostgreSQL.
@@ -262,6 +264,7 @@ pub struct Sessions {
     /// One survey at a time, so that no client can fill the links with them.
     asking: tokio::sync::Mutex<()>,
     last_survey: deadlock::LastSurvey,
+    readers: Readers,
 }
 
 impl Sessions {
@@ -319,6 +322,10 @@ impl Drop for Listing {
 }
 
 impl Engine {
+    pub(crate) fn readers(&self) -> &Readers {
+        &self.sessions().readers
+    }
+
     /// This instance's sessions. Only [`survey`] can tell who blocks them.
     pub fn reports(&self) -> Vec<Report> {
         let listed: Vec<_> = self.sessions().listed.lock().by_pid.values().cloned().collect();

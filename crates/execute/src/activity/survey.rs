@@ -21,6 +21,7 @@ use super::{LockWait, Pid, Report, Waiter};
 use crate::Engine;
 use crate::executor::{Executor, interruptible};
 use crate::locks::blockade::Offence;
+use crate::locks::readers::Notice;
 
 /// For questions that can do without the answer of a member that is paused or cut off.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -52,6 +53,9 @@ enum Question {
     IsAwaited(u64),
     /// How long this role has yet to rest after its holds.
     Rest(Oid),
+    Notice(Notice),
+    /// Of the notice with this number.
+    Withdrawal(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,12 +77,21 @@ pub fn serve(own: &Engine, engine: impl Fn() -> Option<Engine> + Send + Sync + '
         let engine = engine();
         async move {
             let question = codec::decode(&question).expect("members speak one protocol");
-            codec::encode(&engine.map_or(Answer::NoSuchSession, |it| answer(&it, &question)))
+            let Some(engine) = engine else { return codec::encode(&Answer::NoSuchSession) };
+            codec::encode(&answer(&engine, &question).await)
         }
     });
 }
 
-fn answer(engine: &Engine, question: &Question) -> Answer {
+async fn answer(engine: &Engine, question: &Question) -> Answer {
+    if let Question::Notice(notice) = question {
+        let are_locked = Box::pin(engine.readers().heed(engine, notice)).await;
+        return if are_locked { Answer::Noted } else { Answer::Denied };
+    }
+    if let Question::Withdrawal(number) = *question {
+        engine.readers().forget(number);
+        return Answer::Noted;
+    }
     if let Question::IsAwaited(token) = *question {
         let listed = Vec::from_iter(engine.sessions().listed.lock().by_pid.values().cloned());
         let waiters = listed.iter().filter_map(|it| it.upgrade()?.waiter_for(token));
@@ -130,7 +143,7 @@ async fn take_turn<'a>(executor: &mut Executor<'a>) -> Flow<tokio::sync::MutexGu
 async fn ask_member(engine: &Engine, member: Member, question: &Question) -> Option<Answer> {
     let membership = engine.database().membership();
     if member == membership.me() {
-        return Some(answer(engine, question));
+        return Some(answer(engine, question).await);
     }
     let mesh = membership.mesh();
     mesh.room(member, Channel::Sessions).await;
@@ -190,7 +203,7 @@ async fn ask_briefly(engine: &Engine, question: &Question) -> impl Iterator<Item
     let (view, mesh) = (membership.view(), membership.mesh());
     let ask = async |&member| {
         if member == membership.me() {
-            return Some(answer(engine, question));
+            return Some(answer(engine, question).await);
         }
         mesh.room(member, Channel::Sessions).now_or_never()?;
         let reply = mesh.call(member, Channel::Sessions, &encoded);
@@ -209,6 +222,20 @@ pub(super) async fn waits(engine: &Engine) -> Vec<Waits> {
 pub fn announce_offence(engine: &Engine, role: Oid, offence: Offence) {
     let (own, question) = (engine.clone(), Question::Offence(role, offence));
     engine.runtime().spawn(async move { drop(ask_briefly(&own, &question).await) });
+}
+
+/// Returns whether all open readers of its tables have locks on them.
+pub(crate) async fn give_notice(executor: &mut Executor<'_>, notice: Notice) -> Flow<bool> {
+    let answers = ask_all(executor, &Question::Notice(notice)).await?;
+    answers.into_iter().try_fold(true, |all, answer| Ok(!matches!(answer?, Answer::Denied) && all))
+}
+
+pub(crate) fn withdraw_notice(engine: &Engine, number: u64) {
+    let (own, question) = (engine.clone(), Question::Withdrawal(number));
+    engine.runtime().spawn(async move {
+        let view = own.database().membership().view();
+        join_all(view.members.iter().map(|&member| ask_member(&own, member, &question))).await;
+    });
 }
 
 /// The locks of the whole cluster, as `pg_locks` shows them.

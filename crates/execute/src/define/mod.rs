@@ -115,7 +115,22 @@ impl Definer<'_, '_> {
         }
         let before = self.executor.work.attempt.catalog.clone();
         let outcome = self.change_schema(statement).await?;
+        self.outwait_writers(statement, &before);
         Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
+    }
+
+    /// In PostgreSQL these statements wait for their table's open writers. So a migration may take it that no row with
+    /// an earlier serial key is yet to come. Here the commit waits, and then checks what the transaction has read.
+    fn outwait_writers(&mut self, statement: &Statement, before: &Catalog) {
+        let name = match statement {
+            Statement::AlterTable(alter) => &alter.name,
+            Statement::CreateIndex(create) => &create.table,
+            Statement::CreateTrigger(create) => &create.table,
+            _ => return,
+        };
+        if let Some(table) = before.table(name).ok().filter(|it| self.executor.needs_locks(it)) {
+            self.executor.work.transaction.outwait_lockers_of(table.storage_id());
+        }
     }
 
     /// Keeping writers out costs everybody a change of schema, so only an administrator may.

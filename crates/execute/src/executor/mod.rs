@@ -303,6 +303,9 @@ impl<'a> Executor<'a> {
         if self.catalog().has_holds() || self.work.is_draft() {
             uses.tables.iter().try_for_each(|table| self.admit_reader(table))?;
         }
+        if self.work.request.is_interactive && !self.is_worker() {
+            uses.tables.iter().for_each(|table| self.locking().note_reading(table));
+        }
         if uses.locks_rows {
             self.refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
             self.work.expect_writes();

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use conclave_locks::{Grants, Locker, Release};
 use conclave_plan::memory::Charge;
 use conclave_plan::stop::{Abort, Flow, Stop, error};
-use conclave_transaction::{Claimant, Lock, Notes, SessionId};
+use conclave_transaction::{Claimant, Lock, Notes, SessionId, TreeId};
 use serde::{Deserialize, Serialize};
 
+use super::readers::{GivenNotice, Reader};
 use crate::Engine;
 
 /// What one real lock takes, in its note, its ledger and its master's table.
@@ -32,6 +33,10 @@ pub struct TransactionLocks {
     released: Release,
     pub choices: LockChoices,
     charge: Charge,
+    reader: Option<Arc<Reader>>,
+    pub(super) notice: Option<GivenNotice>,
+    /// The tables that have had no readers since the hold with that token, each with the statement that locks it.
+    pub(super) cleared: Vec<(u32, TreeId, Option<u64>)>,
 }
 
 /// What a replay must repeat, although no answer need show it.
@@ -43,6 +48,8 @@ pub struct LockChoices {
     pub(crate) writes: Option<u64>,
     /// The same up to the last that has drawn, which counts whatever has followed.
     pub(crate) writes_with_draws: Option<u64>,
+    /// The tables that it has read while open, each with the first statement that did.
+    pub(super) read: Vec<(u32, TreeId)>,
 }
 
 impl LockChoices {
@@ -144,8 +151,28 @@ impl TransactionLocks {
         self.make_locker(engine).accept(grants)
     }
 
+    /// Has this instance know of the tables that the choices say it has read.
+    pub fn list_as_reader(&mut self, engine: &Engine) {
+        if self.reader.is_none() && !self.choices.read.is_empty() {
+            self.reader = Some(engine.readers().add(self.session()));
+        }
+        self.forget_readings_after(u32::MAX);
+    }
+
+    pub(crate) fn forget_readings_after(&mut self, statement: u32) {
+        if let Some(reader) = &self.reader {
+            self.choices.read.retain(|it| it.0 <= statement);
+            self.note_release(reader.set_tables(self.choices.read.iter().map(|it| it.1)));
+        }
+    }
+
     /// For a transaction that has ended. If its commit is in doubt, they go when that is over.
     pub fn release_all(&mut self) {
+        self.notice = None;
+        if let Some(reader) = self.reader.take() {
+            self.choices.read.clear();
+            self.note_release(reader.set_tables(std::iter::empty()));
+        }
         if let Some(locker) = self.locker.take().and_then(Arc::into_inner) {
             self.note_release(locker.release_all());
         }

@@ -13,6 +13,7 @@ mod bulk;
 pub mod held;
 pub mod hold;
 pub mod oversight;
+pub(crate) mod readers;
 pub(crate) mod rows;
 mod tables;
 pub(crate) mod taking;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use conclave_locks::{Claim, Manner};
 use conclave_plan::catalog::Table;
-use conclave_plan::stop::{Flow, fail};
-use conclave_transaction::{Lock, LockMode};
+use conclave_plan::stop::{Abort, Flow, Stop, error, fail};
+use conclave_transaction::{Lock, LockMode, TreeId};
 
 use crate::locks::taking::Locking;
 
@@ -38,6 +38,11 @@ impl Locking<'_, '_> {
         mode: LockMode,
         waits: bool,
     ) -> Flow<()> {
+        let read =
+            if mode == LockMode::AccessExclusive { self.with_readers(tables) } else { Vec::new() };
+        if !read.is_empty() {
+            self.have_readers_lock(&read).await?;
+        }
         for table in tables {
             match waits {
                 true => self.lock_table(table, mode).await?,
@@ -47,6 +52,33 @@ impl Locking<'_, '_> {
         if mode >= LockMode::Share {
             self.executor.holding().hold_locked_tables(tables, mode == LockMode::Share).await?;
         }
+        if read.is_empty() { Ok(()) } else { self.require_no_readers(&read).await }
+    }
+
+    /// Those of the tables whose open readers this statement has yet to wait for.
+    fn with_readers(&self, tables: &[Arc<Table>]) -> Vec<TreeId> {
+        let (work, token) = (&*self.executor.work, self.executor.hold_token());
+        let is_cleared = |tree| {
+            work.answers.is_replaying()
+                || work.locks.cleared.contains(&(work.attempt.statement, tree, token))
+        };
+        let shared = tables.iter().filter(|it| self.executor.needs_locks(it));
+        shared.map(|it| it.storage_id()).filter(|&tree| !is_cleared(tree)).collect()
+    }
+
+    /// For tables that it has locked and held. A reader that began unseen cannot be waited for any more.
+    async fn require_no_readers(&mut self, trees: &[TreeId]) -> Flow<()> {
+        let has_none = self.have_readers_lock(trees).await?;
+        let (token, work) = (self.executor.hold_token(), &mut *self.executor.work);
+        work.locks.notice = None;
+        if !has_none {
+            let error = error!(
+                SERIALIZATION_FAILURE,
+                "a transaction began to read the table while it was being locked"
+            );
+            return Err(Stop::Abort(Abort::Lost(error)));
+        }
+        work.locks.cleared.extend(trees.iter().map(|&tree| (work.attempt.statement, tree, token)));
         Ok(())
     }
 

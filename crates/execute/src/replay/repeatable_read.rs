@@ -1,4 +1,4 @@
-//! `REPEATABLE READ`: an open transaction that names it sees nothing that is committed after its first query.
+//! An open transaction that names `REPEATABLE READ` or `SERIALIZABLE` sees nothing that is committed after its first query.
 //!
 //! It sets an anchor just before that query's answer leaves. Later statements still read the latest rows, which are
 //! compared with the anchor's before each answer. If they differ, one that has only read runs again on the anchor. One
@@ -11,16 +11,12 @@ use crate::Engine;
 use crate::work::Work;
 
 impl Work {
-    pub fn is_repeatable_read(&self) -> bool {
-        self.attempt.isolation.is_repeatable_read()
-    }
-
     /// Must precede every answer of a transaction that commits or `stays` open.
     #[inline]
     pub async fn keep_to_first_query(&mut self, engine: &Engine, stays: bool) -> Flow<()> {
         if self.transaction.has_anchor() {
             Box::pin(self.require_rows_of_anchor(engine)).await?;
-        } else if stays && self.is_repeatable_read() && self.attempt.has_queried {
+        } else if stays && self.has_asked_for_one_snapshot() && self.attempt.has_queried {
             self.strategy.given_before_anchor = self.answers.given();
             Box::pin(self.transaction.set_anchor()).await?;
             self.transaction.exempt_reads_from_anchor();

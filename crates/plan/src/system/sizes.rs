@@ -3,6 +3,7 @@
 use conclave_transaction::TreeId;
 use conclave_value::{Type, Value};
 
+use super::RELATIONS;
 use super::SessionView;
 use super::lookup::Lookup;
 use crate::catalog::{MAINTENANCE_DATABASE, Object, Oid, Path};
@@ -41,8 +42,8 @@ impl Size {
         }
     }
 
-    /// The trees that count. A table's rows lie in its primary key, which so has the table's size.
-    pub fn trees(self, session: &dyn SessionView, subject: &Value) -> Flow<Vec<TreeId>> {
+    /// The trees that count, unless there is no such relation. A table's rows lie in its primary key, which so has the table's size.
+    pub fn trees(self, session: &dyn SessionView, subject: &Value) -> Flow<Option<Vec<TreeId>>> {
         let catalog = session.catalog();
         if let Value::Text(name) = subject {
             return match &**name {
@@ -53,9 +54,9 @@ impl Size {
                         Object::Table(table) => Some(table),
                         _ => None,
                     });
-                    Ok(tables.flat_map(|table| table.trees()).collect())
+                    Ok(Some(tables.flat_map(|table| table.trees()).collect()))
                 }
-                MAINTENANCE_DATABASE => Ok(Vec::new()),
+                MAINTENANCE_DATABASE => Ok(Some(Vec::new())),
                 name => fail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"),
             };
         }
@@ -63,14 +64,18 @@ impl Size {
             Value::Labeled(relation) => relation.number,
             _ => subject.as_int().unwrap_or_default(),
         } as Oid;
-        let Some(table) = (Lookup { catalog, administrator: "" }).table(oid) else {
-            return Ok(Vec::new());
+        let lookup = Lookup { catalog, administrator: "" };
+        let table = match (lookup.object(oid), lookup.index(oid)) {
+            (Some(Object::Table(table)), _) => table,
+            (_, Some((table, _))) => table,
+            (Some(_), _) => return Ok(Some(Vec::new())),
+            (None, _) => return Ok(RELATIONS.iter().any(|it| it.oid == oid).then(Vec::new)),
         };
         let counts = |&path: &Path| match self {
             Self::Indexes => oid == table.oid && path != Path::Primary,
             _ if oid != table.oid => oid == table.oid_of(path),
             _ => self == Self::WithIndexes || path == Path::Primary,
         };
-        Ok(table.paths().filter(counts).map(|path| table.tree_of(path)).collect())
+        Ok(Some(table.paths().filter(counts).map(|path| table.tree_of(path)).collect()))
     }
 }

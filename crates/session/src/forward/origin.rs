@@ -162,6 +162,7 @@ impl Script {
                     }
                     (self.work.attempt.drawn, self.work.tape.draws, self.work.locks.choices) =
                         (drawn.into_owned(), draws.into_owned(), choices.into_owned());
+                    self.work.locks.list_as_reader(engine);
                     self.note_away(engine, version);
                     return Ok(Some(self.merge(answers)));
                 }

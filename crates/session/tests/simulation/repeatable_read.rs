@@ -1,4 +1,4 @@
-//! A transaction that names `REPEATABLE READ` sees nothing that is committed after its first query.
+//! A transaction that names `REPEATABLE READ` or `SERIALIZABLE` sees nothing that is committed after its first query.
 
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
@@ -31,7 +31,9 @@ async fn a_reader_keeps_its_moment(world: World) {
         "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY",
         "BEGIN\nSET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
         "BEGIN\nSET transaction_isolation = 'repeatable read'\nSAVEPOINT s\nLOCK t IN ACCESS SHARE MODE",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "SET default_transaction_isolation = 'repeatable read'\nBEGIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE\nBEGIN",
     ] {
         for first in ["SELECT 1", READ] {
             for text in begin.lines() {
@@ -79,6 +81,19 @@ fn a_writer_fails_rather_than_see_a_later_commit() {
                 Ok(_) => assert_eq!((first, a.run(READ).await), (large, before), "{next}"),
             }
             a.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_serializable_writer_stores_no_later_commit_unless_it_has_named_no_level() {
+    with_two(async |a, b| {
+        for (setting, outcome) in [("serializable", Err("40001")), ("DEFAULT", Ok(()))] {
+            a.run(&format!("SET default_transaction_isolation TO {setting}")).await;
+            a.run(&format!("BEGIN; {WRITE}")).await;
+            b.run(ADD).await;
+            let stored = a.query("INSERT INTO child (pad) SELECT sum(n) FROM t; COMMIT").await;
+            assert_eq!(stored.map(drop), outcome.map_err(String::from));
         }
     });
 }

@@ -71,9 +71,13 @@ fn an_open_transaction_keeps_the_index_that_was_added_meanwhile() {
     simulate(0..3, |world| async move {
         let (cluster, mut a, mut b) = pair(&world).await;
         a.run("CREATE TABLE t (id int PRIMARY KEY, n int)").await;
-        a.run("BEGIN; INSERT INTO t VALUES (1, 7)").await;
+        a.run("BEGIN; TABLE t").await;
         b.run("CREATE INDEX ON t (n)").await;
-        a.run("COMMIT").await;
+        a.run("INSERT INTO t VALUES (1, 7)").await;
+        crate::waits_for(&world, b.run("CREATE INDEX ON t (n, id)"), a.run("COMMIT")).await;
+        a.run("BEGIN; INSERT INTO t VALUES (2, 0)").await;
+        let check = b.refusal("ALTER TABLE t ADD CHECK (n > 0)");
+        assert_eq!(crate::waits_for(&world, check, a.run("COMMIT")).await, "23514");
         assert_eq!(b.run("SELECT id FROM t WHERE n = 7").await, "1");
         assert_sound(&cluster, 1).await;
     });
@@ -214,6 +218,18 @@ fn the_functions_of_the_catalog_take_any_identifier() {
                     "{query}"
                 );
             }
+        }
+    });
+}
+
+#[test]
+fn only_a_relation_has_a_size() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = crate::pair(&world).await;
+        a.run("CREATE TABLE gone (); CREATE VIEW v AS SELECT 1").await;
+        let oid = a.run("SELECT 'gone'::regclass::oid; DROP TABLE gone").await;
+        for size in ["pg_relation_size", "pg_indexes_size", "pg_total_relation_size"] {
+            assert_eq!(a.run(&format!("SELECT {size}({oid}) IS NULL, {size}('v')")).await, "t|0");
         }
     });
 }

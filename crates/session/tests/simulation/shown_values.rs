@@ -212,7 +212,7 @@ fn an_open_transaction_shows_no_serial_of_a_table_that_has_been_locked() {
         const INSERT: &str = "INSERT INTO t (n) VALUES (0) RETURNING id";
         a.run("CREATE TABLE t (id serial, n int); SET lock_timeout = 500").await;
         a.run("BEGIN; TABLE t").await;
-        b.run("BEGIN; LOCK t").await;
+        b.run("BEGIN; LOCK t IN EXCLUSIVE MODE").await;
         assert_eq!(a.refusal(INSERT).await, "55P03");
     });
 }

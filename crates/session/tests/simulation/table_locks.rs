@@ -65,6 +65,63 @@ fn a_lock_waits_for_an_open_writer_and_sees_its_rows() {
     }
 }
 
+/// The readers' table is a gate: whoever has closed it has seen all that was inserted behind it.
+#[test]
+fn an_exclusive_lock_waits_for_open_readers_and_new_ones_wait_behind_it() {
+    simulate(0..4, |world| async move {
+        let (cluster, mut reader, mut closer) = pair(&world).await;
+        // Masters must not move on a whim, since waiters ask a new one in any order.
+        world.heal();
+        let mut late = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+        reader.run(&format!("{SETUP}; CREATE TABLE gate AS SELECT 1 AS day")).await;
+        reader.run(&format!("BEGIN; TABLE gate; {INSERT}")).await;
+        assert_eq!(verdict(&mut closer, "LOCK gate NOWAIT").await, 'X');
+        let close = closer.run("LOCK gate; UPDATE gate SET day = 2; SELECT count(*) FROM t");
+        let others = waits_for(&world, late.run("BEGIN; TABLE gate"), async {
+            reader.run("TABLE gate; UPDATE gate SET day = 1").await;
+            reader.run("COMMIT").await
+        });
+        assert_eq!(waits_for(&world, close, async { assert_eq!(others.await, "2") }).await, "2");
+    });
+}
+
+#[test]
+fn a_reader_keeps_no_lock_out_once_it_has_ended_or_gone_back() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        for (begin, end) in [("BEGIN READ ONLY", "COMMIT"), ("BEGIN; SAVEPOINT p", "ROLLBACK TO p")]
+        {
+            a.run(&format!("{begin}; TABLE t")).await;
+            assert_eq!(verdict(&mut b, "LOCK t IN EXCLUSIVE MODE NOWAIT").await, '.');
+            assert_eq!(verdict(&mut b, "LOCK t NOWAIT").await, 'X');
+            a.run(end).await;
+            assert_eq!(verdict(&mut b, "TABLE t; LOCK t NOWAIT").await, '.');
+        }
+    });
+}
+
+/// The open writer has the lower key, and would be missed for good by a migration that goes on from the highest.
+#[test]
+fn a_change_of_a_table_commits_only_after_its_open_writers() {
+    for change in [
+        "ALTER TABLE t ADD COLUMN more int",
+        "ALTER TABLE t ALTER n SET DEFAULT 0",
+        "CREATE INDEX ON t (n)",
+        "CREATE TRIGGER nothing AFTER DELETE ON t EXECUTE FUNCTION nothing()",
+    ] {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run("CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'").await;
+            a.run(&format!("BEGIN; {INSERT}")).await;
+            b.run(INSERT).await;
+            let migrate = format!("{change}; SELECT max(id), count(*) FROM t");
+            assert_eq!(waits_for(&world, b.run(&migrate), a.run("COMMIT")).await, "3|3");
+        });
+    }
+}
+
 #[test]
 fn truncate_and_drop_wait_for_open_writers_and_lockers() {
     let uses = [INSERT, "SELECT FROM t FOR SHARE", "LOCK t IN ACCESS SHARE MODE"];

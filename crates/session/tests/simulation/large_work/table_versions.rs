@@ -89,7 +89,7 @@ const RELATED: [[&str; 4]; 9] = [
     ],
     [
         "DO $$ BEGIN EXECUTE 'CALL pay(1)'; END $$",
-        "ALTER TABLE payments ADD CHECK (amount > 1)",
+        "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1 / (count(*) * 0)::int FROM rate'",
         BALANCE,
         "40001",
     ],
