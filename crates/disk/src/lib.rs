@@ -30,10 +30,13 @@
 //! 8. Once a fence is acknowledged, whatever can be read of the writes that ended before it is
 //!    durable. A write that failed, or whose flush never came, may lie in the device's cache; so
 //!    a fence flushes the device if there has been one, and so does every start.
+//! 9. A block of [`DataClient::write_whole`] is never read torn, whatever crashes or fails. One whose write
+//!    was not answered, or has failed, may land as late as the next start, but never on a later write.
 //!
 //! Heartbeat slots are kept in memory only. A beat says "I was alive a moment ago", which is of no
 //! use after a restart, and no safety argument rests on one.
 
+mod batch;
 mod client;
 mod error;
 mod protocol;
@@ -49,5 +52,5 @@ pub use settings::Settings;
 pub use vocabulary::{
     Ballot, BootId, Confirmation, Counters, FenceRecord, Header, NODES_MAX, Priority,
     RECORD_BYTES_MAX, Register, SLOT_BYTES_MAX, Slot, Slots, Stamp, Survey, TRANSFER_MAX, VolumeId,
-    Vote,
+    Vote, WHOLE_BATCH_BLOCKS,
 };

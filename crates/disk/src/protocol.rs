@@ -57,6 +57,8 @@ pub(crate) enum DataRequest {
         durable: bool,
         times: u16,
     },
+    /// Of the [`crate::batch::Batch`] in the payload.
+    WriteWhole,
     Zero {
         offset: u64,
         length: u64,

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The most bytes that one request may read or write.
 pub const TRANSFER_MAX: usize = 1 << 20;
 
+/// Up to this many blocks that are written whole share their flushes.
+pub const WHOLE_BATCH_BLOCKS: usize = 41;
+
 /// The most bytes in a fence record's payload, or in a ballot's base or value.
 pub const RECORD_BYTES_MAX: usize = 64 << 10;
 

@@ -1,17 +1,13 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
-use futures::future::join_all;
-use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::page::{self, Block, DATA_FILE, PageId, Version};
+use crate::page::{self, DATA_FILE, PageId, Version};
 use crate::stored::Stored;
 use crate::witness::{self, Mark, Marks, Witness};
 
@@ -20,9 +16,6 @@ const OPTIONS: Options = Options::database_of(BlockFormat::Versioned { tag: page
 
 /// The most pages in one write. A disk lets redo go ahead only between writes.
 const WRITE_PAGES_MAX: usize = 32;
-
-/// Far more than one power cut can tear.
-const DAMAGED_PAGES_MAX: usize = 1 << 16;
 
 /// Makes an empty data file in a new disk group.
 pub async fn format(group: &DiskGroup) -> Result<(), Error> {
@@ -54,8 +47,6 @@ pub(crate) struct DataFile {
     group: DiskGroup,
     file: File,
     witness: Witness,
-    /// Pages of which a copy was seen damaged, and that this instance has not written since.
-    damaged: Mutex<BTreeSet<PageId>>,
     growing: tokio::sync::Mutex<()>,
 }
 
@@ -72,7 +63,6 @@ impl DataFile {
             group: group.clone(),
             file: file?,
             witness: witness?,
-            damaged: Mutex::default(),
             growing: Default::default(),
         })
     }
@@ -102,26 +92,7 @@ impl DataFile {
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {
-        let stored = self.read(page, 1, Priority::Read).await?;
-        let (is_damaged, mut damaged) = (stored.page(page).is_damaged(), self.damaged.lock());
-        if is_damaged && damaged.insert(page) && damaged.len() > DAMAGED_PAGES_MAX {
-            damaged.pop_first();
-        }
-        Ok(stored)
-    }
-
-    /// Gives every copy of `page` the bytes of the best one, which cannot tear that. A new version could.
-    async fn spread_best_copy(&self, page: PageId, priority: Priority) -> Result<(), Error> {
-        let copies = match self.file.read_copies(offset_of(page), BLOCK_SIZE, priority).await {
-            Err(conclave_storage::Error::Unreadable) => return Ok(()),
-            copies => copies?.current.into_iter(),
-        };
-        let sound = copies.filter(|copy| matches!(Block::parse(page, copy), Block::Sound(..)));
-        let Some(best) = sound.max_by_key(|copy| page::label_of(copy).1) else { return Ok(()) };
-        self.context
-            .runtime
-            .probe("pages: a damaged copy was mended before the good one was overwritten");
-        Ok(self.file.write(offset_of(page), best, priority).await?)
+        self.read(page, 1, Priority::Read).await
     }
 
     /// Marks the blocks of `pages`, which are in order, and then puts them on every mirror.
@@ -139,10 +110,6 @@ impl DataFile {
         if !pages.is_empty() {
             self.witness.record(&marks_of(&blocks)).await?;
         }
-        let damaged = Vec::from_iter(pages.iter().filter(|page| self.damaged.lock().remove(page)));
-        let mended =
-            join_all(damaged.into_iter().map(|page| self.spread_best_copy(*page, priority)));
-        mended.await.into_iter().collect::<Result<(), _>>()?;
         self.file.write_many(writes, priority).await?;
         for (page, version) in blocks.chunks(BLOCK_SIZE).map(page::label_of) {
             self.context.observe(|| Event::Stored { page, version });

@@ -32,6 +32,10 @@ bugs! {
     // Disks and membership.
     /// A disk server accepts writes from a member that it has fenced.
     SkipFence,
+    /// A disk server writes pages only in place, although its device may tear them.
+    NoDoublewrite,
+    /// A disk server keeps the record of a failed write while its blocks are written again.
+    DoublewriteOutlivesLaterWrites,
     /// Heartbeats queue behind data instead of using their own lane.
     NoHeartbeatLane,
     /// A disk takes five seconds over each heartbeat. The cluster must tolerate this one.
@@ -95,6 +99,8 @@ bugs! {
     DamageDenies,
     /// A vote disk that has returned or taken a seat gets fillers in place of the blocks that it lacks.
     RefillWritesFillers,
+    /// A log goes on as soon as four of five vote disks have fillers ahead of it.
+    FillersAtFour,
     /// A sealer does not copy a log's last blocks to the vote disks that lack them.
     SealerLeavesLoneBlocks,
     /// A control node tells the ends in a directory that it has read, without writing it first.

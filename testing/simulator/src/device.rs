@@ -417,6 +417,12 @@ impl Drive {
         self.poke(offset, &[self.peek(offset, 1)[0] ^ 1 << self.world.random_in(0..8)]);
     }
 
+    /// The worst that a power cut can do, which must follow at once: it tears every block that has been written
+    /// and not flushed. Returns how many are now neither old nor new.
+    pub fn tear_unflushed(&self) -> usize {
+        self.world.lock().devices[self.index].medium.tear_cached()
+    }
+
     /// Makes the block that holds `offset` unreadable until it is next written.
     pub fn spoil_sector(&self, offset: u64) {
         let number = offset / BLOCK_SIZE as u64;

@@ -110,6 +110,22 @@ impl Medium {
             .into()
     }
 
+    /// Stores each cached block without the first sector in which it differs. Returns how many are then torn.
+    pub(crate) fn tear_cached(&mut self) -> usize {
+        let mut count = 0;
+        for (number, mut versions) in std::mem::take(&mut self.cached) {
+            let Some((_, new)) = versions.pop() else { continue };
+            let (old, mut torn) = (self.block(number), new.to_vec());
+            let mut sectors = torn.chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES));
+            if let Some((new, old)) = sectors.find(|(new, old)| new != old) {
+                new.copy_from_slice(old);
+            }
+            count += usize::from(torn != old);
+            self.store(number, &torn);
+        }
+        count
+    }
+
     /// Leaves each block at any one of the versions that it has had since it was last stored, perhaps torn.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng, tears: &mut impl Rng) {
         for (number, mut versions) in std::mem::take(&mut self.cached) {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::pipeline::{EndOnDrop, Pipeline};
 use super::{Dialer, Endpoint, Pending};
+use crate::batch::Batch;
 use crate::protocol::{ClientId, DataRequest, Hello, Opening};
 use crate::{BootId, Error, Priority, Settings, TRANSFER_MAX};
 
@@ -93,6 +94,20 @@ impl DataClient {
         let request =
             DataRequest::Write { offset, durable: durability == Durability::Durable, times };
         self.lane(priority).submit(request, data, |_| Ok(()))
+    }
+
+    /// Durably writes `pieces`, each an offset and its data, of at most [`TRANSFER_MAX`] bytes together.
+    /// Each block lands whole or not at all. On a device with smaller sectors that takes a second write.
+    pub fn write_whole(&self, pieces: &[(u64, Bytes)], priority: Priority) -> Pending<()> {
+        let lengths = pieces.iter().map(|(_, data)| data.len());
+        let total: usize = lengths.clone().sum();
+        if total > TRANSFER_MAX {
+            return Pending::failed(Error::too_large("a write", total as u64, TRANSFER_MAX));
+        } else if !lengths.into_iter().all(|length| length.is_multiple_of(BLOCK_SIZE)) {
+            return Pending::failed(Error::Invalid("a write is not of whole blocks".into()));
+        }
+        let batch = Batch::encode(pieces.iter().map(|(offset, data)| (*offset, &data[..])));
+        self.lane(priority).submit(DataRequest::WriteWhole, batch, |_| Ok(()))
     }
 
     /// Durably makes a range of any length read as zeros.

@@ -12,16 +12,19 @@ use conclave_runtime::{Bug, Device, Durability, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, HANDSHAKE_TIME_MAX, Outbox};
 use conclave_types::BLOCK_SIZE;
 use conclave_types::codec;
+use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 
 use super::control::ControlLane;
-use super::gate::{Access, Admission, Gate, Stopped};
+use super::doublewrite::Doublewrite;
+use super::gate::{Access, Admission, Gate, InFlight, Stopped};
 use super::pulse::Pulse;
 use super::superblock::Label;
 use super::written::Written;
 use super::{Event, RESERVED_BYTES};
+use crate::batch::Batch;
 use crate::protocol::{self, DataRequest, Hello, Opening, Reply, RequestId};
-use crate::{Error, Priority, Settings, TRANSFER_MAX};
+use crate::{Error, Priority, Settings, TRANSFER_MAX, WHOLE_BATCH_BLOCKS};
 
 /// A request takes one place in the device's queue for every this many bytes.
 const PLACE_BYTES: u64 = 128 << 10;
@@ -37,6 +40,7 @@ pub(super) struct DataLane {
     settings: Settings,
     label: Label,
     device: Device,
+    doublewrite: Doublewrite,
     gate: Gate,
     pulse: Arc<Pulse>,
     written: Written,
@@ -50,12 +54,13 @@ impl DataLane {
         settings: Settings,
         label: Label,
         device: Device,
+        doublewrite: Doublewrite,
         gate: Gate,
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
         let written = Written::default();
-        Self { runtime, settings, label, device, gate, pulse, written, places }
+        Self { runtime, settings, label, device, doublewrite, gate, pulse, written, places }
     }
 
     pub async fn serve(
@@ -105,9 +110,30 @@ impl DataLane {
         Err(Error::OutOfRange { offset, length, capacity })
     }
 
-    /// Checks a request, and says how many bytes it moves.
-    fn measure(&self, request: DataRequest, payload: &[u8]) -> Result<u64, Error> {
+    fn check_batch(&self, payload: &Bytes) -> Result<Batch, Error> {
+        let batch = Batch::decode(payload.clone())
+            .filter(|batch| batch.offsets().len() * BLOCK_SIZE <= TRANSFER_MAX)
+            .ok_or_else(|| Error::Invalid("a batch is malformed, or too large".into()))?;
+        batch.offsets().iter().try_for_each(|it| self.check_range(*it, BLOCK_SIZE as u64))?;
+        Ok(batch)
+    }
+
+    /// How many of a batch's writes go to the device at once. Two batches can overlap their flushes.
+    fn width(&self, batch: &Batch, priority: Priority) -> usize {
+        batch.offsets().len().clamp(1, self.settings.depth(priority).div_ceil(2) as usize)
+    }
+
+    /// Checks a request, and says how many places it would fill in the device's queue.
+    fn measure(
+        &self,
+        request: DataRequest,
+        payload: &Bytes,
+        priority: Priority,
+    ) -> Result<u64, Error> {
         let (offset, length) = match request {
+            DataRequest::WriteWhole => {
+                return self.check_batch(payload).map(|batch| self.width(&batch, priority) as u64);
+            }
             DataRequest::Read { offset, length } => (offset, length),
             DataRequest::Write { offset, times, .. } => {
                 (offset, payload.len() as u64 * u64::from(times))
@@ -126,7 +152,7 @@ impl DataLane {
         if length > TRANSFER_MAX as u64 {
             return Err(Error::too_large("a transfer", length, TRANSFER_MAX));
         }
-        self.check_range(offset, length).map(|()| length)
+        self.check_range(offset, length).map(|()| length.div_ceil(PLACE_BYTES))
     }
 }
 
@@ -146,8 +172,8 @@ impl Session {
         loop {
             self.outbox.room().await;
             let ((id, request), payload) = protocol::split(reader.next().await?)?;
-            let bytes = match lane.measure(request, &payload) {
-                Ok(bytes) => bytes,
+            let places = match lane.measure(request, &payload, priority) {
+                Ok(places) => (places as u32).clamp(1, lane.settings.depth(priority)),
                 Err(error) => {
                     self.outbox.send(&Reply::Failed(id, error));
                     continue;
@@ -159,8 +185,6 @@ impl Session {
                 return Ok(());
             }
             self.unanswered.update(|count| *count += 1);
-            let places =
-                (bytes.div_ceil(PLACE_BYTES) as u32).clamp(1, lane.settings.depth(priority));
             let places = lane.places[priority as usize].clone().acquire_many_owned(places).await;
             let session = self.clone();
             // A task of its own: a write must be seen to its end even if the connection goes.
@@ -180,6 +204,7 @@ impl Session {
                 let durability = if durable { Durability::Durable } else { Durability::Volatile };
                 self.write(offset, data, durability).await.map(done)
             }
+            DataRequest::WriteWhole => Box::pin(self.write_whole(&payload)).await.map(done),
             DataRequest::Zero { offset, length } => self.zero(offset, length).await.map(done),
             DataRequest::Flush => self.flush().await.map(done),
             DataRequest::HoldsData { offset, length } => {
@@ -201,13 +226,37 @@ impl Session {
 
     async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Stopped> {
         let _in_flight = self.admission.enter(Access::Read { bytes: length })?;
+        let unplaced = self.lane.doublewrite.unplaced(&(offset..offset + length));
         let result = self.lane.device.read(RESERVED_BYTES + offset, length as usize).await;
-        self.judge_read(result).await
+        let data = self.judge_read(result).await?;
+        if unplaced.is_empty() {
+            return Ok(data);
+        }
+        let mut data = Vec::from(data);
+        for (place, block) in unplaced {
+            data[(place - offset) as usize..][..BLOCK_SIZE].copy_from_slice(&block);
+        }
+        Ok(data.into())
     }
 
     async fn write(&self, offset: u64, data: Bytes, durability: Durability) -> Result<(), Stopped> {
         let length = data.len() as u64;
         let in_flight = self.admission.enter(Access::Write { bytes: length })?;
+        let mut result = self.lane.doublewrite.make_way(&(offset..offset + length)).await;
+        if result.is_ok() {
+            result = self.write_in_place(&in_flight, offset, data, durability).await;
+        }
+        self.judge_write(result)
+    }
+
+    async fn write_in_place(
+        &self,
+        in_flight: &InFlight,
+        offset: u64,
+        data: Bytes,
+        durability: Durability,
+    ) -> io::Result<()> {
+        let length = data.len() as u64;
         self.lane.written.note(offset..offset + length, in_flight.epoch);
         if self.lane.runtime.planted(Bug::SlowDevice)
             && (self.admission.hello.priority, data.len()) == (Priority::Background, BLOCK_SIZE)
@@ -218,9 +267,51 @@ impl Session {
             self.lane.device.write(RESERVED_BYTES + offset, data.clone(), durability).await;
         self.observe_write(offset, length, Some(data));
         if durability == Durability::Volatile || result.is_err() {
-            self.lane.gate.note_exposure(&in_flight);
+            self.lane.gate.note_exposure(in_flight);
         }
-        self.judge_write(result)
+        result
+    }
+
+    /// Each part passes the gate by itself, so that a fence need not wait for all of them.
+    async fn write_whole(&self, payload: &Bytes) -> Result<(), Stopped> {
+        let whole = self.lane.check_batch(payload).map_err(Stopped::Refused)?;
+        for batch in whole.divided(WHOLE_BATCH_BLOCKS) {
+            let slot = self.lane.doublewrite.take_slot(&batch).await;
+            let extra = slot.as_ref().map_or(0, |slot| slot.extra_bytes());
+            let bytes = (batch.offsets().len() * BLOCK_SIZE + extra) as u64;
+            let in_flight = self.admission.enter(Access::Write { bytes })?;
+            let in_place = self.write_batch_in_place(&in_flight, &batch);
+            self.judge_write(match slot {
+                Some(slot) => slot.cover(in_place).await,
+                None => in_place.await,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Every write is seen to its end, even after an error.
+    async fn write_batch_in_place(&self, in_flight: &InFlight, batch: &Batch) -> io::Result<()> {
+        let (lane, width) = (&self.lane, self.lane.width(batch, self.admission.hello.priority));
+        let write = |(offset, data)| {
+            in_flight.note_progress();
+            self.write_in_place(in_flight, offset, data, Durability::Volatile)
+        };
+        let writes = stream::iter(batch.runs()).map(write).buffer_unordered(width);
+        let results: Vec<_> = writes.collect().await;
+        if let Some(worst) =
+            results.into_iter().filter_map(Result::err).max_by_key(may_have_lost_writes)
+        {
+            return Err(worst);
+        }
+        in_flight.note_progress();
+        // A flush that fails may have lost writes, even if it lacked only space.
+        lane.gate.flush(&lane.device).await.map_err(io::Error::other)?;
+        in_flight.note_progress();
+        // So may another request's, and the record is then still needed.
+        match lane.gate.status().boot == self.admission.hello.boot {
+            true => Ok(()),
+            false => Err(io::Error::other("another request's failure may have undone a write")),
+        }
     }
 
     async fn zero(&self, offset: u64, length: u64) -> Result<(), Stopped> {
@@ -229,7 +320,10 @@ impl Session {
             let length = ZEROING_STEP_BYTES.min(end - start);
             let in_flight = self.admission.enter(Access::Write { bytes: 0 })?;
             self.lane.written.note(start..start + length, in_flight.epoch);
-            let result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
+            let mut result = self.lane.doublewrite.make_way(&(start..start + length)).await;
+            if result.is_ok() {
+                result = self.lane.device.zero(RESERVED_BYTES + start, length).await;
+            }
             self.observe_write(start, length, None);
             if result.is_err() {
                 self.lane.gate.note_exposure(&in_flight);
@@ -241,12 +335,16 @@ impl Session {
 
     async fn flush(&self) -> Result<(), Stopped> {
         let _in_flight = self.admission.enter(Access::Flush)?;
+        // Whoever flushes relies on what it has read, so no start may change that.
+        self.judge(Box::pin(self.lane.doublewrite.finish_all()).await, may_have_lost_writes)?;
         self.judge(self.lane.gate.flush(&self.lane.device).await, |_| true)
     }
 
     async fn holds_data(&self, offset: u64, length: u64) -> Result<bool, Stopped> {
         let _in_flight = self.admission.enter(Access::Read { bytes: 0 })?;
-        self.judge_read(self.lane.device.holds_data(RESERVED_BYTES + offset, length).await).await
+        let is_unplaced = !self.lane.doublewrite.unplaced(&(offset..offset + length)).is_empty();
+        let result = self.lane.device.holds_data(RESERVED_BYTES + offset, length).await;
+        Ok(self.judge_read(result).await? || is_unplaced)
     }
 
     /// What was read counts only if the device still has this server's contents afterwards.

@@ -322,6 +322,14 @@ pub(super) struct InFlight {
     entered: Instant,
 }
 
+impl InFlight {
+    /// For a request of several steps, each of which shows that the device works.
+    pub fn note_progress(&self) {
+        let now = self.gate.runtime.now();
+        self.gate.state.update(|gate| gate.progressed = now);
+    }
+}
+
 impl Drop for InFlight {
     fn drop(&mut self) {
         let now = self.gate.runtime.now();

@@ -2,6 +2,7 @@
 
 mod control;
 mod data;
+mod doublewrite;
 mod gate;
 mod pulse;
 mod superblock;
@@ -18,6 +19,7 @@ use conclave_types::{BLOCK_SIZE, DiskId, Level, Member};
 
 use self::control::ControlLane;
 use self::data::DataLane;
+use self::doublewrite::Doublewrite;
 use self::gate::Gate;
 use self::pulse::Pulse;
 pub use self::superblock::RESERVED_BYTES;
@@ -84,6 +86,7 @@ impl DiskServer {
         let (superblock, state) = Superblock::open(control_queue.clone(), blank).await?;
         let level = state.record.as_ref().and_then(|record| Level::of_record(&record.payload));
         credentials.follow(level.unwrap_or_default())?;
+        let doublewrite = Doublewrite::open(&runtime, device.clone(), state.label.volume).await?;
         let pulse =
             Arc::new(Pulse::new(control_queue.clone(), superblock.sentry(), runtime.random()));
 
@@ -97,6 +100,7 @@ impl DiskServer {
             settings.clone(),
             state.label,
             device,
+            doublewrite,
             gate.clone(),
             pulse.clone(),
         );

@@ -4,6 +4,7 @@
 //! 0        copy 0:  "CONCLDSK" checksum:u32 version:u32 sequence:u64 length:u32 State
 //! 256 KiB  copy 1:  the same
 //! 512 KiB  the two blocks of `pulse`
+//! 520 KiB  the slots of `doublewrite`
 //! 1 MiB    the blocks that the data lane addresses
 //! ```
 //!
@@ -176,9 +177,8 @@ impl Superblock {
         let (stored, replaced) = Default::default();
         let sentry = Sentry { device: device.clone(), stored, replaced };
         let mut superblock = Self { device, sentry, sequence: 0, weaker: 0 };
-        // The last server may have beaten once more on contents that had just been wiped.
-        let mut others = reserved[..pulse::PLACE.start].iter().chain(&reserved[pulse::PLACE.end..]);
-        if others.all(|&byte| byte == 0) {
+        // The last server may have left a beat or a record on contents that had just been wiped.
+        if reserved[..pulse::PLACE.start].iter().all(|&byte| byte == 0) {
             // Claims the space now, so that a full file system cannot stop a fence later.
             superblock
                 .device

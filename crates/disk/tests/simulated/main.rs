@@ -4,6 +4,7 @@ mod blocks;
 mod fencing;
 mod lanes;
 mod refusals;
+mod tears;
 mod voting;
 
 use std::time::Duration;

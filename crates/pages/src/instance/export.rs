@@ -121,7 +121,7 @@ impl Import {
         }
         blocks.chunks_mut(BLOCK_SIZE).for_each(page::set_checksum);
         let (marks, ids) = (marks_of(&blocks), Vec::from_iter(pages.into_iter().map(|it| it.page)));
-        self.file.write_many(join_neighbours(&ids, blocks.into()), Priority::Background).await?;
+        self.file.fill(join_neighbours(&ids, blocks.into()), Priority::Background).await?;
         self.book.lock().await.record_all(&marks).await
     }
 }

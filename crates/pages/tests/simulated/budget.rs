@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Flaw};
-use conclave_simulator::{Budget, Outcome, Process, World, simulate};
+use conclave_runtime::Bug;
+use conclave_simulator::{Budget, Outcome, Process, World, catch_bug_by, simulate};
 use conclave_storage::testing::DiskFaults;
 
 use crate::common::Workload;
 use crate::one_bad_disk::{begin_move, is_page};
 use crate::rig::{Rig, SECOND};
+use crate::tears::cut_power_in_a_write;
 
 async fn scenario(world: World) {
     let (disks, vote_disks) = *world.choose(&[(6, 5), (6, 5), (4, 3)]);
@@ -40,9 +42,15 @@ async fn scenario(world: World) {
             world.sleep(*world.choose(&[Duration::ZERO, SECOND / 2])).await;
             faults.strike(|block| is_within || is_page(block) || block[4..8] == *b"wit2");
         }
-        match world.random_in(0..3) {
+        match world.random_in(0..4) {
             0 => [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power),
             1 => cluster.nodes().iter().for_each(|node| drop(node.restart())),
+            2 => {
+                let cut = cut_power_in_a_write(&rig, 1..=disks);
+                if let Ok(torn) = world.runtime().timeout(2 * SECOND, cut).await {
+                    faults.strike_a_mirror_of(torn, is_page);
+                }
+            }
             _ => continue,
         }
         world.sleep(*world.choose(&[SECOND / 10, 3 * SECOND])).await;
@@ -78,6 +86,14 @@ async fn verdict(rig: &Rig, may_lack_copies: bool) -> Outcome {
 
 #[test]
 fn the_faults_of_the_budget_give_what_its_table_allows() {
-    simulate(0..24, scenario)
-        .assert_reached(&["storage: step seat moved", "storage: a disk was compared in full"]);
+    simulate(0..24, scenario).assert_reached(&[
+        "storage: step seat moved",
+        "storage: a disk was compared in full",
+        "disk: a start found blocks that may have torn",
+    ]);
+}
+
+#[test]
+fn pages_that_are_written_only_in_place_are_caught() {
+    catch_bug_by(Bug::NoDoublewrite, &["the outcome is Stops"], 0..400, scenario);
 }

@@ -13,4 +13,5 @@ mod scenarios;
 mod set_aside;
 mod standbys;
 mod stranded;
+mod tears;
 mod witness;

@@ -269,63 +269,6 @@ fn new_pages_are_blank_whichever_vote_disk_is_then_missing() {
 }
 
 #[test]
-#[should_panic(expected = "a torn page is lost")]
-fn known_issue_a_page_that_tears_on_its_only_copy_is_recovered() {
-    simulate(0..1, |world| async move {
-        let (rig, mirrors) = prepare(&world).await;
-        let [away, torn] = roles(&rig, &mirrors);
-        change(&rig, 3, PAGE).await.unwrap();
-        [rig.cluster.nodes(), rig.cluster.disks()].concat().iter().for_each(Process::cut_power);
-        torn.drive.poke(
-            torn.offset,
-            &resealed(torn.block(), |it| (it[16], it[4000]) = (3, !it[4000]))[..512],
-        );
-        away.drive.wipe();
-        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
-        assert_eq!(change(&rig, 1, PAGE).await, Ok(()), "a torn page is lost");
-    });
-}
-
-/// One copy is torn already. Whenever the next cut comes, a sound one must be at rest.
-#[test]
-fn power_cuts_that_tear_a_page_never_tear_both_its_copies() {
-    simulate(0..8, |world| async move {
-        let (rig, mirrors) = prepare(&world).await;
-        let [torn, other] = roles(&rig, &mirrors);
-        torn.drive.poke(torn.offset + 512, &[0xa5; 512]);
-        let is_sound = |it: &Mirror| resealed(it.block(), |_| ()) == it.block();
-        // Timers have a grain of a millisecond. Each step of a write must take longer than one look.
-        let delay = Duration::from_millis(3)..Duration::from_micros(3001);
-        for disk in rig.cluster.disks() {
-            world.set_link_quality(
-                &rig.cluster.node(3),
-                &disk,
-                LinkQuality { delay: delay.clone(), loss: 0.0 },
-            );
-        }
-        let watch = async {
-            let mut before = [torn, other].map(|it| (it.block(), is_sound(it)));
-            loop {
-                world.sleep(Duration::from_micros(20)).await;
-                let now = [torn, other].map(|it| (it.block(), is_sound(it)));
-                assert!(
-                    (0..2).any(|it| before[it].1 && before[it] == now[it]),
-                    "no copy was at rest"
-                );
-                before = now;
-            }
-        };
-        let work = async {
-            for _ in 0..2 {
-                change(&rig, 3, PAGE).await.unwrap();
-                checkpoint(&rig).await;
-            }
-        };
-        tokio::select! { biased; () = watch => {} () = work => {} }
-    });
-}
-
-#[test]
 fn zeros_beside_a_later_sheet_that_is_set_aside_are_no_blank_sheet() {
     simulate(0..2, |world| async move {
         let (rig, mirrors) = prepare(&world).await;

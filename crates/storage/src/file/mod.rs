@@ -24,7 +24,7 @@ use crate::mirror::{Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
-use crate::{BlockFormat, Error, Placement, Room};
+use crate::{Error, Placement, Room};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
@@ -225,8 +225,8 @@ impl File {
         Ok(Copies::join(self.node.disks.read_copies(&spans, priority).await?))
     }
 
-    /// Writes `data` durably to every copy. Each sector lands whole; a longer write may be torn by
-    /// a power cut. Once polled, it runs to its end even if this future is dropped.
+    /// Writes `data` durably to every copy. Each block of a plain or [versioned](crate::BlockFormat::Versioned) file lands whole, and
+    /// each sector of any other. Once polled, it runs to its end even if this future is dropped.
     pub async fn write(&self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
         match self.cached.kind {
             Kind::Database => {
@@ -241,14 +241,27 @@ impl File {
     }
 
     /// Makes several writes to a database file, each an offset and its data, as [`File::write`] does
-    /// one. It costs each disk one flush instead of one for each write. A [`BlockFormat::Versioned`] block
-    /// goes to one copy before the others, so that a power cut does not tear them all.
+    /// one. It costs each disk one flush for many writes.
     ///
     /// If the writer dies first, copies may agree on data that is not durable. So whoever tidies up
     /// must write these blocks again, whatever [`Copies::agree`] says.
     pub async fn write_many(
         &self,
         writes: Vec<(u64, Bytes)>,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        self.write_pieces(writes, false, priority).await
+    }
+
+    /// The same, for a file that is given up if its writer dies. So its blocks may tear, which costs less.
+    pub async fn fill(&self, writes: Vec<(u64, Bytes)>, priority: Priority) -> Result<(), Error> {
+        self.write_pieces(writes, true, priority).await
+    }
+
+    async fn write_pieces(
+        &self,
+        writes: Vec<(u64, Bytes)>,
+        is_fresh: bool,
         priority: Priority,
     ) -> Result<(), Error> {
         assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
@@ -263,14 +276,11 @@ impl File {
                 return Ok(());
             };
             let access = file.access_to(*offset, data.len()).await?;
-            let is_overwritten = matches!(access.map.options.format, BlockFormat::Versioned { .. });
-            let mut steps = [Vec::new(), Vec::new()];
+            let mut puts = Vec::new();
             for (offset, data) in writes {
-                file.for_each_put(&access, offset, data, |place, put| {
-                    steps[usize::from(is_overwritten && place > 0)].push(put);
-                });
+                file.for_each_put(&access, (offset, data), is_fresh, |_, put| puts.push(put));
             }
-            let write = || file.node.disks.write_many(&steps, priority);
+            let write = || file.node.disks.write_many(&puts, priority);
             file.on_enough_disks(&access, write).await
         };
         unstoppable(&self.node.runtime, write).await
@@ -279,7 +289,7 @@ impl File {
     async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {
         let (access, mut puts) =
             (self.access_to(offset, data.len()).await?, SmallVec::<[Put; 3]>::new());
-        self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+        self.for_each_put(&access, (offset, data), false, |_, put| puts.push(put));
         self.on_enough_disks(&access, || self.node.disks.write_noting_skips(&puts, priority)).await
     }
 
@@ -311,12 +321,14 @@ impl File {
     fn for_each_put(
         &self,
         access: &Access<'_>,
-        offset: u64,
-        mut data: Bytes,
+        (offset, mut data): (u64, Bytes),
+        is_fresh: bool,
         mut each: impl FnMut(usize, Put),
     ) {
+        let may_tear = is_fresh || !access.map.options.needs_whole_blocks();
+        let payload = if may_tear { Payload::Data } else { Payload::Whole };
         for span in access.spans(offset..offset + data.len() as u64) {
-            let puts = self.node.disks.puts(&span, Payload::Data(data.split_to(span.len())));
+            let puts = self.node.disks.puts(&span, payload(data.split_to(span.len())));
             puts.enumerate().for_each(|(place, put)| each(place, put));
         }
     }

@@ -366,7 +366,9 @@ impl Turn<'_> {
     ) -> Result<(), Error> {
         let mut steps = vec![Vec::new(); 2 * usize::from(self.access.map.options.copies)];
         for (offset, data) in writes {
-            self.file.for_each_put(&self.access, offset, data, |place, put| steps[place].push(put));
+            self.file.for_each_put(&self.access, (offset, data), false, |place, put| {
+                steps[place].push(put)
+            });
         }
         steps.retain(|step| !step.is_empty());
         steps.reverse();

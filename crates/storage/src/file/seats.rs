@@ -119,10 +119,10 @@ impl File {
         if self.node.runtime.planted(Bug::RegisterSkipsAVoteDisk) {
             let (mut puts, skipped) = (Vec::new(), self.node.disks.view()?.vote_disks().last());
             for (offset, data) in writes {
-                self.for_each_put(&access, offset, data, |_, put| puts.push(put));
+                self.for_each_put(&access, (offset, data), false, |_, put| puts.push(put));
             }
             puts.retain(|put| Some(put.disk) != skipped);
-            return self.node.disks.write_many(&[puts], priority).await.map(drop);
+            return self.node.disks.write_many(&puts, priority).await.map(drop);
         }
         drop(access);
         self.write_many(writes, priority).await

@@ -108,6 +108,11 @@ impl Options {
         Self { copies: 0, kind: Kind::Database, format, placement: Placement::VoteDisks }
     }
 
+    /// Whether a block is overwritten in place, and is of no use once it has torn.
+    pub(crate) fn needs_whole_blocks(self) -> bool {
+        self.kind == Kind::Plain || self.format.is_labelled()
+    }
+
     /// See [`BlockFormat::Ring`].
     pub const fn ring() -> Self {
         Self::on_vote_disks(BlockFormat::Ring)

@@ -224,7 +224,14 @@ impl Disks {
         }
         let write = |run: Range<usize>| {
             let offset = at(run.start);
-            let payload = payload_of(wanted[run].concat().into());
+            // An old block and the logs may be all that is left, should its source fail.
+            let old = &found[run.start * BLOCK_SIZE..run.end * BLOCK_SIZE];
+            let must_not_tear = (verifier.format.is_labelled() || verifier.sums.is_some())
+                && old.chunks(BLOCK_SIZE).any(|block| block != ZEROS);
+            let payload = match payload_of(wanted[run].concat().into()) {
+                Payload::Data(data) if must_not_tear => Payload::Whole(data),
+                other => other,
+            };
             Put { disk, offset, payload }.send(client, Durability::Durable, priority)
         };
         let writes = Vec::from_iter(runs.into_iter().map(write));

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Change;
-use conclave_disk::{DataClient, Error as DiskError, Pending, Priority, TRANSFER_MAX};
+use conclave_disk::{
+    DataClient, Error as DiskError, Pending, Priority, TRANSFER_MAX, WHOLE_BATCH_BLOCKS,
+};
 use conclave_runtime::Durability;
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
@@ -66,13 +68,17 @@ pub(crate) struct Put {
 #[derive(Clone, Debug)]
 pub(crate) enum Payload {
     Data(Bytes),
+    /// For blocks that take the place of the only ones with their contents, and so must not tear.
+    Whole(Bytes),
     Zeros(u64),
 }
 
 impl Put {
     fn bytes(&self) -> Range<u64> {
         match &self.payload {
-            Payload::Data(data) => self.offset..self.offset + data.len() as u64,
+            Payload::Data(data) | Payload::Whole(data) => {
+                self.offset..self.offset + data.len() as u64
+            }
             Payload::Zeros(length) => self.offset..self.offset + length,
         }
     }
@@ -85,9 +91,21 @@ impl Put {
     ) -> Pending<()> {
         match &self.payload {
             Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
+            Payload::Whole(data) => client.write_whole(&[(self.offset, data.clone())], priority),
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
+}
+
+/// If all of `puts` are to be written whole, their blocks in as few batches as they fit.
+fn whole_batches(puts: &[Put]) -> Option<Vec<Vec<(u64, Bytes)>>> {
+    let mut blocks = Vec::new();
+    for put in puts {
+        let Payload::Whole(data) = &put.payload else { return None };
+        let block = |at| (put.offset + at as u64, data.slice(at..at + BLOCK_SIZE));
+        blocks.extend((0..data.len()).step_by(BLOCK_SIZE).map(block));
+    }
+    Some(blocks.chunks(WHOLE_BATCH_BLOCKS).map(Vec::from).collect())
 }
 
 /// What a write has left out, on the disks that were offline. No resync of them begins while this lives.
@@ -241,26 +259,20 @@ impl Disks {
         self.send(puts, priority).await.map(drop)
     }
 
-    /// Like [`Disks::write`], but each disk is flushed once in each of the `steps` instead of once for each put.
-    /// No step starts until the one before is durable.
-    pub async fn write_many(
-        &self,
-        steps: &[Vec<Put>],
-        priority: Priority,
-    ) -> Result<Skipped, Error> {
-        let (_tracked, mut skipped) = (self.track(&steps.concat()).await?, Vec::new());
-        for mut puts in steps.iter().cloned() {
-            puts.sort_by_key(|put| put.disk);
-            let to_one_disk = |puts| async move {
-                if self.send_and_flush(puts, priority).await? {
-                    return Ok(Vec::new());
-                }
-                self.send(puts, priority).await
-            };
-            // All are seen to their ends, even after an error, as the tracking must outlast them.
-            for end in join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await {
-                skipped.extend(end?);
+    /// Like [`Disks::write`], but each disk is flushed once for many puts.
+    pub async fn write_many(&self, puts: &[Put], priority: Priority) -> Result<Skipped, Error> {
+        let (_tracked, mut skipped, mut puts) =
+            (self.track(puts).await?, Vec::new(), puts.to_vec());
+        puts.sort_by_key(|put| put.disk);
+        let to_one_disk = |puts| async move {
+            if self.send_and_flush(puts, priority).await? {
+                return Ok(Vec::new());
             }
+            self.send(puts, priority).await
+        };
+        // All are seen to their ends, even after an error, as the tracking must outlast them.
+        for end in join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await {
+            skipped.extend(end?);
         }
         Ok(Skipped { puts: skipped, _tracked })
     }
@@ -272,6 +284,10 @@ impl Disks {
         let Some(client) = routes.client(puts[0].disk).filter(|_| puts.len() > 1) else {
             return Ok(false);
         };
+        if let Some(batches) = whole_batches(puts) {
+            let writes = join_all(batches.iter().map(|batch| client.write_whole(batch, priority)));
+            return Ok(writes.await.iter().all(Result::is_ok));
+        }
         let writes =
             join_all(puts.iter().map(|put| put.send(client, Durability::Volatile, priority)));
         Ok(writes.await.iter().all(Result::is_ok) && client.flush(priority).await.is_ok())

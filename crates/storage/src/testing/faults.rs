@@ -127,10 +127,28 @@ impl DiskFaults {
     /// Makes one fault, if the budget allows any. Those of single blocks are limited to those that are `at_risk`.
     /// A disk that is away stays so until it is revived.
     pub fn strike(&self, at_risk: impl Fn(&[u8]) -> bool) {
+        self.strike_among(&Vec::from_iter(&self.targets), at_risk);
+    }
+
+    /// The same, for a disk that mirrors `disk`.
+    pub fn strike_a_mirror_of(&self, disk: DiskId, at_risk: impl Fn(&[u8]) -> bool) {
+        let pairs = self.account.lock().pairs.clone();
+        let is_mirror =
+            |id| id != disk && pairs.iter().any(|it| it.contains(&id) && it.contains(&disk));
+        self.strike_among(
+            &Vec::from_iter(self.targets.iter().filter(|it| is_mirror(it.id))),
+            at_risk,
+        );
+    }
+
+    fn strike_among(&self, targets: &[&Target], at_risk: impl Fn(&[u8]) -> bool) {
         use Fault::{
             Away, BadSectors, Blank, DroppedWrites, FlippedBits, Garbage, RolledBack, Zeros,
         };
         let world = &self.world;
+        if targets.is_empty() {
+            return;
+        }
         let draw = |_| {
             let (kind, faults) = match world.chance(0.4) {
                 true => (DiskFault::Lies, &[DroppedWrites, DroppedWrites, RolledBack][..]),
@@ -139,7 +157,7 @@ impl DiskFaults {
                     &[Away, Away, Blank, FlippedBits, Garbage, Zeros, BadSectors][..],
                 ),
             };
-            let (target, mut account) = (world.choose(&self.targets), self.account.lock());
+            let (target, mut account) = (*world.choose(targets), self.account.lock());
             let mut budget = account.budget.clone();
             let mut mirrors = account.pairs.iter().filter(|it| it.contains(&target.id)).flatten();
             if self.spares_mirrors
