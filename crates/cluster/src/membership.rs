@@ -103,6 +103,11 @@ impl Membership {
         view.expect("a membership exists only once admitted")
     }
 
+    /// That of [`Self::view`]. It takes no lock.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.agent().epoch.load(Ordering::Acquire))
+    }
+
     /// Waits for a view of a later epoch than `epoch`.
     pub async fn view_after(&self, epoch: Epoch) -> Result<Arc<View>, Evicted> {
         self.agent().view_where(|view| view.epoch > epoch).await

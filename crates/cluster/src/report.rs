@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_types::{DiskId, Epoch, Member, NodeId};
+use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Seat, Token};
@@ -178,6 +178,13 @@ impl Contact {
 }
 
 impl Report {
+    /// So much of an encoded report says whose it is.
+    pub const HEAD_BYTES: usize = 23;
+
+    pub fn token_of(head: &[u8]) -> Option<Token> {
+        codec::decode_prefix::<(Member, Token)>(head).ok().map(|((_, token), _)| token)
+    }
+
     pub fn peer(&self, token: Token) -> Contact {
         self.peers.get(&token).copied().unwrap_or_default()
     }
@@ -189,7 +196,7 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
-    use conclave_types::{Incarnation, codec};
+    use conclave_types::Incarnation;
 
     use super::*;
     use crate::NodeAddresses;
@@ -239,7 +246,9 @@ mod tests {
             disks: (0..DISKS_MAX).map(|it| (DiskId(u16::MAX - it as u16), contact)).collect(),
             timings: (0..TIMINGS_MAX).map(|it| (Epoch(most - it as u64), timing)).collect(),
         };
-        assert!(codec::encode(&report).len() <= conclave_disk::SLOT_BYTES_MAX);
+        let encoded = codec::encode(&report);
+        assert!(encoded.len() <= conclave_disk::SLOT_BYTES_MAX);
+        assert_eq!(Report::token_of(&encoded[..Report::HEAD_BYTES]), Some(Token(most)));
     }
 
     #[test]

@@ -88,7 +88,7 @@ pub(crate) enum ControlRequest {
 pub(crate) enum MemoryRequest {
     Header,
     Survey,
-    Beat { member: Member, payload: Bytes },
+    Beat { member: Member, payload: Bytes, bytes_wanted: usize },
     Confirm { member: Member },
 }
 

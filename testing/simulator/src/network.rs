@@ -112,6 +112,8 @@ pub(crate) struct Network {
     qualities: HashMap<(usize, usize), LinkQuality>,
     /// By sender, receiver and lane: the added delay, or `None` for a cut.
     harmed_lanes: HashMap<(usize, usize, u8), Option<Range<Duration>>>,
+    /// By lane: the packets of data so far, and their bytes.
+    carried: HashMap<u8, (u64, u64)>,
 }
 
 impl Network {
@@ -168,6 +170,10 @@ impl State {
         if let Segment::Data(bytes) = &segment {
             let greeting = &mut sockets[from.side].greeting;
             greeting.extend(bytes.iter().take(LANE_AT + 1 - greeting.len()));
+            if let Some(&lane) = sockets[0].greeting.get(LANE_AT) {
+                let carried = self.network.carried.entry(lane).or_default();
+                *carried = (carried.0 + 1, carried.1 + bytes.len() as u64);
+            }
         }
         let (sender, receiver) = (sockets[from.side].process, sockets[from.peer().side].process);
         let mut time = self.now + self.packet_delay(sender, receiver);
@@ -269,6 +275,11 @@ impl State {
 }
 
 impl World {
+    /// How many packets of data have been sent on lanes of this kind, and their bytes.
+    pub fn carried(&self, lane: Lane) -> (u64, u64) {
+        self.lock().network.carried.get(&(lane as u8)).copied().unwrap_or_default()
+    }
+
     /// Stops all packets from `from` to `to`, but not the other way.
     pub fn cut_one_way(&self, from: &Process, to: &Process) {
         tracing::info!("the link from {from:?} to {to:?} is cut");

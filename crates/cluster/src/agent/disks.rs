@@ -9,6 +9,7 @@ use conclave_types::{DiskId, codec};
 use super::Agent;
 use crate::knowledge::Exchange;
 use crate::observe::{newest_record, survey_remembered};
+use crate::report::Report;
 use crate::{Settings, View};
 
 pub(super) struct DiskLink {
@@ -101,22 +102,28 @@ impl Agent {
 
     async fn watch_disk(self: Arc<Self>, client: ControlClient) {
         let disk = client.disk();
-        let mut failures = 0_u64;
+        let (mut failures, mut next_beat) = (0_u64, self.runtime.now());
         loop {
             let (alarm, asked) = (self.alarm.get(), self.runtime.now());
             let record = self.record.get();
             let entry = record.as_ref().and_then(|record| record.view.disks.get(&disk));
             let votes = entry.is_some_and(|entry| entry.vote);
-            let Err(error) = self.ask_disk(&client, votes).await else {
+            // In a hurry, polls fill the gaps between the beats of a large cluster.
+            let (beats, gap) = (votes && asked >= next_beat, self.know(|it| it.least_gap()));
+            if beats {
+                next_beat = asked + gap;
+            }
+            let Err(error) = self.ask_disk(&client, beats).await else {
                 failures = 0;
                 if votes {
-                    self.rest(alarm).await;
+                    self.rest_at_least(gap.min(self.settings().hurried_period), alarm).await;
                 } else {
                     // An alarm brings the next poll forward, but there is no hurried pace.
                     let Settings { poll_period, hurried_period, .. } = *self.settings();
                     let alarmed = self.alarm.wait_until(|&latest| latest != alarm);
                     let _ = self.runtime.timeout(poll_period, alarmed).await;
-                    self.runtime.sleep_until(asked + hurried_period).await;
+                    let gap = self.know(|knowledge| knowledge.least_gap_between_calls());
+                    self.runtime.sleep_until(asked + hurried_period.max(gap)).await;
                 }
                 continue;
             };
@@ -144,10 +151,15 @@ impl Agent {
 
     async fn ask_disk(self: &Arc<Self>, client: &ControlClient, beat: bool) -> Result<(), Error> {
         let asked = self.runtime.now();
-        let report = beat.then(|| self.know(|knowledge| knowledge.report())).flatten();
+        let report = beat.then(|| self.know(|knowledge| knowledge.heartbeat())).flatten();
         let (header, slots) = match report {
             Some(report) => {
-                let answer = client.beat(report.seat.member, codec::encode(&report).into()).await?;
+                let (member, payload) = (report.seat.member, codec::encode(&report).into());
+                let is_hurried = asked < self.alarm.get().hurry_until;
+                let answer = match self.know(|it| it.take_turn_at_slots(is_hurried)) {
+                    true => client.beat(member, payload).await?,
+                    false => client.beat_briefly(member, payload, Report::HEAD_BYTES).await?,
+                };
                 (answer.header, Some(answer.slots))
             }
             None => (client.header().await?, None),

@@ -15,7 +15,7 @@ mod trials;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -66,6 +66,8 @@ pub(crate) struct Agent {
     /// Set before the first view is published.
     pub admission: OnceLock<(Member, Mesh)>,
     pub standing: Watched<Standing>,
+    /// That of the view in `standing`.
+    pub epoch: AtomicU64,
     /// Why a node that was never admitted gave up.
     pub failure: Mutex<Option<Error>>,
     scope: Mutex<Option<Scope>>,
@@ -122,6 +124,7 @@ impl Agent {
             has_answers: AtomicBool::new(true),
             admission: OnceLock::new(),
             standing: Watched::default(),
+            epoch: AtomicU64::default(),
             failure: Mutex::default(),
             scope: Mutex::new(Some(scope)),
         });
@@ -152,7 +155,7 @@ impl Agent {
         let now = self.runtime.now();
         knowledge.advance(now);
         let result = visit(&mut knowledge);
-        if std::mem::take(&mut knowledge.alarmed) {
+        if knowledge.take_alarm() {
             let level = knowledge.record.as_ref().map(|record| record.view.level);
             if let Err(outdated) = self.config.credentials.follow(level.unwrap_or_default()) {
                 drop(knowledge);
@@ -228,6 +231,15 @@ impl Agent {
         let is_hurried = self.runtime.now() < seen.hurry_until;
         let period = if is_hurried { settings.hurried_period } else { settings.beat_period };
         let _ = self.runtime.timeout(period, self.alarm.wait_until(|&alarm| alarm != seen)).await;
+    }
+
+    /// The same, but for no less than `gap`.
+    async fn rest_at_least(&self, gap: Duration, seen: Alarm) {
+        let until = self.runtime.now() + gap;
+        self.rest(seen).await;
+        if self.runtime.now() < until {
+            self.runtime.sleep_until(until).await;
+        }
     }
 
     /// How long the node that is `rank`th in line leaves a step to those before it. A ballot that began

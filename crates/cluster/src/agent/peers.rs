@@ -30,7 +30,7 @@ impl Agent {
                     (address, self.runtime.spawn_owned(watcher))
                 });
             }
-            self.rest(alarm).await;
+            self.rest_at_least(self.know(|knowledge| knowledge.least_gap()), alarm).await;
         }
     }
 
@@ -50,7 +50,7 @@ impl Agent {
                 Ok(Err(Error::TimedOut)) | Err(_) => {}
                 Ok(Err(_)) => {
                     self.know(|knowledge| knowledge.peer_refused(node, asked));
-                    self.rest(alarm).await;
+                    self.rest_at_least(self.know(|it| it.least_gap_between_calls()), alarm).await;
                 }
             }
         }
@@ -68,21 +68,34 @@ impl Agent {
             let Beat { report, settled } = answer.map_err(|_| Error::TimedOut)??;
             self.take_settled(settled.as_deref());
             let exchange = Exchange { asked, ended: self.runtime.now() };
+            let peer = report.as_ref().map(|report| report.seat.token);
             self.know(|knowledge| knowledge.peer_answered(node, report, exchange));
             // At uneven times, or calls could keep step with a peer that runs in fits and starts.
             let pause = self.settings().beat_period * self.runtime.random_in(40..100) as u32 / 100;
+            let (pause, gap) =
+                self.know(|it| (it.plan_next_call(peer, pause), it.least_gap_between_calls()));
+            let hurry = async {
+                if !gap.is_zero() {
+                    self.runtime.sleep(gap).await;
+                }
+                if self.runtime.now() < alarm.hurry_until {
+                    self.rest(alarm).await;
+                } else {
+                    self.alarm.wait_until(|&latest| latest != alarm).await;
+                }
+            };
             tokio::select! {
                 biased;
                 // A peer never speaks unasked, so this is its socket closing.
                 ended = reader.next() => return Err(ended.err().unwrap_or(Error::Closed)),
-                _ = self.runtime.timeout(pause, self.rest(alarm)) => {}
+                _ = self.runtime.timeout(pause, hurry) => {}
             }
         }
     }
 
     fn beat_for(&self, peer: Option<NodeId>) -> Beat {
         let (report, settled) = self.know(|knowledge| {
-            (knowledge.report(), peer.and_then(|node| knowledge.settled_record_for(node)))
+            (knowledge.heartbeat(), peer.and_then(|node| knowledge.settled_record_for(node)))
         });
         Beat { report, settled: settled.map(|record| record.encode()) }
     }

@@ -1,6 +1,7 @@
 //! Handing settled epochs to the mesh and the layers above.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use conclave_mesh::{Mesh, Peer, answer_probes};
 use conclave_runtime::Listener;
@@ -76,7 +77,10 @@ impl Agent {
             tracing::info!(epoch = %view.epoch, "{event}");
         }
         self.workers.observe(|| Published { member: me, view: view.clone() });
-        self.standing.update(|standing| standing.view = Some(view));
+        self.standing.update(|standing| {
+            self.epoch.store(view.epoch.0, Ordering::Release);
+            standing.view = Some(view);
+        });
     }
 
     fn peer(&self, view: &View, seat: &Seat) -> Peer {

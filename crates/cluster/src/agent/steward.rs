@@ -48,7 +48,7 @@ impl Agent {
                     continue;
                 }
             }
-            self.rest(alarm).await;
+            self.rest_at_least(self.know(|knowledge| knowledge.least_gap()), alarm).await;
         }
     }
 

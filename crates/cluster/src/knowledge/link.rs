@@ -25,6 +25,8 @@ pub(super) struct Link {
     pub delays: Delays,
     /// How late an answer may be before it is missed.
     pub allowance: Duration,
+    /// For how much longer than a beat period nothing is asked after the last answer.
+    pub slack: Duration,
 }
 
 impl Link {
@@ -36,6 +38,7 @@ impl Link {
             closed: false,
             delays: Delays::default(),
             allowance: Duration::ZERO,
+            slack: Duration::ZERO,
         }
     }
 
@@ -79,10 +82,10 @@ impl Link {
         if self.is_heard(now, settings) { now - self.reached_since } else { Duration::ZERO }
     }
 
-    /// Since the last answer, whatever the allowance.
+    /// Since the last answer and the slack after it, whatever the allowance.
     pub fn quiet_for(&self, now: Instant, awake_since: Instant) -> Duration {
-        let heard = self.last_answer.map_or(self.watched_since, |exchange| exchange.ended);
-        (now - heard.max(awake_since)).min(SILENCE_MAX)
+        let heard = self.last_answer.map_or(self.watched_since, |it| it.ended + self.slack);
+        (now - heard.max(awake_since).min(now)).min(SILENCE_MAX)
     }
 
     pub fn contact(&self, now: Instant, awake_since: Instant, settings: &Settings) -> Contact {

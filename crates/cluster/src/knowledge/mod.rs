@@ -8,6 +8,7 @@ mod pace;
 mod probation;
 mod relapses;
 mod summary;
+mod tempo;
 mod trials;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use link::Link;
 use pace::Threads;
 use probation::Probation;
 use relapses::Relapses;
+use tempo::Tempo;
 pub(crate) use trials::FarEnd;
 use trials::{Doubts, Trial};
 
@@ -71,6 +73,7 @@ pub(crate) struct Knowledge {
     haste: Haste,
     relapses: Relapses,
     doubts: Doubts,
+    tempo: Tempo,
     /// How late the answers of at least two disks are.
     common_lateness: Duration,
     /// As of the last [`Knowledge::evidence`].
@@ -140,6 +143,7 @@ impl Knowledge {
             haste: Haste::new(now),
             relapses: Relapses::default(),
             doubts: Doubts::default(),
+            tempo: Tempo::default(),
             common_lateness: Duration::ZERO,
             admitted_at: None,
             broken_links: Vec::new(),
@@ -240,7 +244,7 @@ impl Knowledge {
     /// Takes the answer to a heartbeat or a poll. Those go to a disk one at a time, so only they
     /// can tell which of two boots is the later.
     pub fn disk_answered(&mut self, header: &Header, exchange: Exchange) {
-        let settings = &self.settings;
+        let (settings, heeds_losses) = (&self.settings, self.is_alarmed_by_losses());
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, self.held_up_at, settings);
         watch.is_reconnecting = false;
@@ -253,7 +257,7 @@ impl Knowledge {
             asked: exchange.asked.max(self.awake_since).min(exchange.ended),
             ..exchange
         });
-        self.alarmed |= watch.link.delays.has_lost_at(exchange.ended);
+        self.alarmed |= heeds_losses && watch.link.delays.has_lost_at(exchange.ended);
         match &mut watch.shown {
             Some(shown) if shown.boot == header.boot => shown.stalled_for = header.stalled_for,
             other => (*other, watch.met_at, self.alarmed) = (Some(header.into()), self.now, true),
@@ -283,20 +287,23 @@ impl Knowledge {
         self.disk(disk).link.refused(asked);
     }
 
-    /// Takes the slots that `disk` returned for a heartbeat sent at `asked`.
+    /// Takes the slots that `disk` returned for a heartbeat sent at `asked`. They may be only heads.
     pub fn read_slots(&mut self, disk: DiskId, slots: &[Slot], asked: Instant) {
         let mut connected = Vec::new();
         for slot in slots {
-            let Ok(report) = codec::decode::<Report>(&slot.payload) else { continue };
-            let token = report.seat.token;
+            let Some(token) = Report::token_of(&slot.payload) else { continue };
             connected.extend(slot.connected.then_some(token));
             // The slot of a node that is long gone would otherwise keep introducing it.
             let is_current = slot.connected && slot.age < self.settings.suspicion;
             if token != self.token && (is_current || self.lives.contains_key(&token)) {
                 let age = u64::try_from(slot.age.as_nanos()).unwrap_or(u64::MAX);
                 let arrived = Instant::from_nanos(self.now.as_nanos().saturating_sub(age));
-                let life = self.hear(report);
-                life.beat_at = life.beat_at.max(arrived);
+                if slot.payload.len() > Report::HEAD_BYTES
+                    && let Ok(report) = codec::decode(&slot.payload)
+                {
+                    self.hear(report);
+                }
+                self.lives.entry(token).and_modify(|it| it.beat_at = it.beat_at.max(arrived));
             }
         }
         self.disk(disk).connected = Some((asked, connected));
@@ -311,7 +318,8 @@ impl Knowledge {
             self.hear(report);
             let life = self.lives.get_mut(&token).expect("it was just heard");
             life.link.answered(exchange, self.held_up_at, &self.settings);
-            self.alarmed |= life.link.delays.has_lost_at(exchange.ended);
+            self.alarmed |=
+                life.link.delays.has_lost_at(exchange.ended) && self.is_alarmed_by_losses();
         }
     }
 
@@ -383,7 +391,8 @@ impl Knowledge {
         let known = self.life(&report.seat).report.clone();
         self.alarmed |= known.as_ref().is_none_or(|known| {
             // Whether its losses are its own shows only if this node asks often enough to have some too.
-            let loses_more = report.vigour.losses.now > known.vigour.losses.now;
+            let loses_more =
+                report.vigour.losses.now > known.vigour.losses.now && self.is_alarmed_by_losses();
             report.leaving && !known.leaving
                 || loses_more && known.sequence < report.sequence
                 || known.opening && !report.opening && known.sequence < report.sequence

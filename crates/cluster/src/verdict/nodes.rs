@@ -15,6 +15,10 @@ use crate::{Reason, Settings, View};
 /// Heartbeats that take less are in no queue.
 const UNQUEUED: Duration = Duration::from_millis(200);
 
+/// Enough to find the best group after any split into a few sides. Many scattered cuts, as between newcomers
+/// that are still meeting, would take for ever, and then a good group will do.
+const BRANCHES_MAX: usize = 512;
+
 #[derive(Default)]
 pub(super) struct Roll<'a> {
     pub evicted: Vec<Eviction>,
@@ -252,14 +256,29 @@ impl Court<'_> {
         linked: &impl Fn(&NodeEvidence, &NodeEvidence) -> bool,
     ) -> Vec<&'n NodeEvidence> {
         let agree = |a: &NodeEvidence, b: &NodeEvidence| std::ptr::eq(a, b) || linked(a, b);
-        let conflicts = |node: &NodeEvidence| nodes.iter().filter(|it| !agree(node, it)).count();
-        let pivot = nodes.iter().copied().max_by_key(|node| conflicts(node));
-        let Some(pivot) = pivot.filter(|node| conflicts(node) > 0) else { return nodes };
-        // The best group either lacks the pivot, or lacks all that are cut from it.
-        let without = nodes.iter().copied().filter(|&it| !std::ptr::eq(it, pivot)).collect();
-        let with = nodes.iter().copied().filter(|it| agree(pivot, it)).collect();
-        let groups = [self.best_group(without, linked), self.best_group(with, linked)];
-        groups.into_iter().max_by_key(|group| self.merit(group)).expect("there are two")
+        let conflicts = Vec::from_iter(
+            nodes.iter().map(|a| Vec::from_iter(nodes.iter().map(|b| !agree(a, b)))),
+        );
+        let (mut open, mut whole) = (vec![Vec::from_iter(0..nodes.len())], Vec::new());
+        let mut branches = 0;
+        while let Some(group) = open.pop() {
+            let count = |node: usize| group.iter().filter(|&&it| conflicts[node][it]).count();
+            let pivot = group.iter().copied().max_by_key(|&node| count(node));
+            let Some(pivot) = pivot.filter(|&node| count(node) > 0) else {
+                whole.push(Vec::from_iter(group.iter().map(|&it| nodes[it])));
+                continue;
+            };
+            // The best group either lacks the pivot, or lacks all that are cut from it.
+            open.push(group.iter().copied().filter(|&it| it != pivot).collect());
+            if branches < BRANCHES_MAX {
+                open.push(group.iter().copied().filter(|&it| !conflicts[pivot][it]).collect());
+                branches += 1;
+            }
+        }
+        whole
+            .into_iter()
+            .max_by_key(|group| self.merit(group))
+            .expect("every search ends in a group")
     }
 
     fn merit(&self, group: &[&NodeEvidence]) -> impl Ord + use<> {

@@ -63,15 +63,18 @@ pub(crate) fn diagnose(
 
     let between = |a: &NodeEvidence, b: &NodeEvidence| a.peer(b).delay.max(b.peer(a).delay);
     let delay = median(others.iter().map(|other| between(node, other)))?;
+    if delay < limit.max(median(others.iter().map(|other| vigour(other).delay))? * MARGIN) {
+        return None;
+    }
+    // Only now, since this goes through every link.
     let pairs =
         others.iter().enumerate().flat_map(|(i, a)| others[..i].iter().map(move |b| (a, b)));
     let usual_link = median(pairs.map(|(a, b)| between(a, b))).unwrap_or_default();
-    let usual = median(others.iter().map(|other| vigour(other).delay))?.max(usual_link);
     let is_at_fault = match others[..] {
         [other] => is_the_slow_end(node, other, delay),
         _ => true,
     };
-    (delay >= limit.max(usual * MARGIN) && is_at_fault).then_some(Slowness::Late)
+    (delay >= usual_link * MARGIN && is_at_fault).then_some(Slowness::Late)
 }
 
 /// Of two nodes, each has the same link. But the one at fault is late in other ways too, or finds the

@@ -4,6 +4,7 @@ mod age;
 mod disks;
 mod harness;
 mod histories;
+mod large;
 mod lasting;
 mod late;
 mod links;

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use crate::harness::*;
 
 #[derive(Clone, Copy, Debug)]
-enum Limp {
+pub enum Limp {
     Delay(u64),
     Loss(f64),
     /// Milliseconds of running, and of being stopped.
@@ -21,7 +21,7 @@ enum Limp {
     Deadlock,
 }
 
-const LIMPS: [Limp; 8] = [
+pub const LIMPS: [Limp; 8] = [
     Limp::Delay(30),
     Limp::Delay(400),
     Limp::Loss(0.2),
@@ -33,7 +33,7 @@ const LIMPS: [Limp; 8] = [
 ];
 
 impl Limp {
-    fn slowness(self) -> Slowness {
+    pub fn slowness(self) -> Slowness {
         match self {
             Self::Starvation => Slowness::Starved,
             Self::Deadlock => Slowness::Stuck,
@@ -42,7 +42,7 @@ impl Limp {
     }
 
     /// It never ends. Once it is dropped, healing the world undoes the rest.
-    async fn afflict(self, cluster: &Cluster, victim: Process) {
+    pub async fn afflict(self, cluster: &Cluster, victim: Process) {
         let world = &cluster.world;
         let degrade = |delay: u64, loss| {
             let quality = LinkQuality { delay: millis(delay)..millis(delay + 1), loss };
@@ -66,7 +66,7 @@ impl Limp {
     }
 }
 
-async fn during<T>(fault: impl Future, course: impl Future<Output = T>) -> T {
+pub async fn during<T>(fault: impl Future, course: impl Future<Output = T>) -> T {
     tokio::select! {
         biased;
         _ = fault => unreachable!("it never ends"),

@@ -84,7 +84,17 @@ impl ControlClient {
     /// Puts `payload` in the slot of `member`'s node, and reads every slot. The slot is left alone
     /// if the member has been fenced, or is none and the slot is held by a member or a higher incarnation.
     pub fn beat(&self, member: Member, payload: Bytes) -> Pending<Slots> {
-        self.ask_memory(MemoryRequest::Beat { member, payload })
+        self.beat_briefly(member, payload, crate::SLOT_BYTES_MAX)
+    }
+
+    /// The same, but reads only the first `bytes_wanted` of each slot's payload.
+    pub fn beat_briefly(
+        &self,
+        member: Member,
+        payload: Bytes,
+        bytes_wanted: usize,
+    ) -> Pending<Slots> {
+        self.ask_memory(MemoryRequest::Beat { member, payload, bytes_wanted })
     }
 
     pub fn confirm(&self, member: Member) -> Pending<Confirmation> {

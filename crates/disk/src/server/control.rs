@@ -177,8 +177,10 @@ impl ControlLane {
         Ok(match request {
             MemoryRequest::Header => encode(&self.header()),
             MemoryRequest::Survey => encode(&self.survey()),
-            MemoryRequest::Beat { member, payload } => {
-                encode(&self.beat(member, payload, connected)?)
+            MemoryRequest::Beat { member, payload, bytes_wanted } => {
+                let mut answer = self.beat(member, payload, connected)?;
+                answer.slots.iter_mut().for_each(|slot| slot.payload.truncate(bytes_wanted));
+                encode(&answer)
             }
             MemoryRequest::Confirm { member } => encode(&self.gate.confirm(member)),
         })
