@@ -9,6 +9,7 @@ scratch cluster on the ports from 15433, whose instances have one thread each. 2
 
 A stage is a group of crates. What a library does counts for the stage that called it. Heartbeats are left out, since
 they go by the clock. Callgrind's files are kept in target/instructions, for callgrind_annotate.
+Their event `Ge` counts atomic instructions.
 """
 
 import argparse
@@ -201,11 +202,13 @@ class Cluster(ExitStack):
         for instance in self.instances:
             instance.wait()
         configuration.write_text(plain + "[tuning]\nslow_instance_ms = 0\n")
-        options = f"--instr-atstart=no --fair-sched=yes --separate-threads=yes --callgrind-out-file={self.directory}/%p"
-        self.start(["valgrind", "--tool=callgrind", *options.split()])
+        options = "--tool=callgrind --instr-atstart=no --fair-sched=yes --separate-threads=yes --collect-bus=yes"
+        self.start(["valgrind", *options.split(), f"--callgrind-out-file={self.directory}/%p"])
         self.connect()
         self.connections[0].execute("SELECT sum(balance) FROM accounts")
-        self.send(Case(), 2 * REQUESTS)
+        # All the code is now translated anew. A hub that had been busy would be evicted for that silence.
+        self.tell_callgrind("instrumentation on")
+        self.send(Case(), REQUESTS)
 
     def start(self, wrapper: list[str]) -> None:
         numbers = range(self.ledger.instances)
@@ -272,13 +275,11 @@ class Cluster(ExitStack):
 
     def measure(self, name: str) -> Iterator[tuple[str, list[Profile]]]:
         self.send(CASES[name], REQUESTS // 2)
-        self.tell_callgrind("instrumentation on")
-        self.send(CASES[name], CONNECTIONS)
+        roles = self.roles()
         self.tell_callgrind("zero")
         self.send(CASES[name], REQUESTS)
         self.tell_callgrind("dump")
-        self.tell_callgrind("instrumentation off")
-        for instance, role in zip(self.instances, self.roles()):
+        for instance, role in zip(self.instances, roles):
             for stale in KEPT.glob(f"{name}{role}.thread-*"):
                 stale.unlink()
             profiles = []
@@ -296,6 +297,12 @@ class Cluster(ExitStack):
         instances = json.loads(self.run("status --json"))["instances"]
         sent = [sum(layer.get("forwarded", 0) for layer in it["activity"].values()) for it in instances]
         return [".origin" if count == max(sent) else ".hub" for count in sent]
+
+
+def cluster_of(name: str) -> tuple[Ledger, str]:
+    """Cases share a cluster, unless one instance may evict another while that writes its counts."""
+    ledger = CASES[name].ledger
+    return ledger, name if ledger.instances > 1 else ""
 
 
 def count(profiles: list[Profile]) -> dict[str, int]:
@@ -338,7 +345,7 @@ def main() -> None:
     limits: dict[str, dict[str, int]] = json.loads(LIMITS.read_text())
     excesses = []
     print(f"{'':26}" + "".join(f"{stage:>12}" for stage in ["all", *STAGES]))
-    for ledger, group in groupby((name for name in CASES if name in names), lambda name: CASES[name].ledger):
+    for (ledger, _), group in groupby((name for name in CASES if name in names), cluster_of):
         with Cluster(os.path.abspath(options.program), ledger) as cluster:
             cluster.load()
             for row, profiles in (each for name in group for each in cluster.measure(name)):
