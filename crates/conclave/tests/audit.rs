@@ -44,6 +44,15 @@ fn every_promise_holds_while_runs_are_written_and_freed() {
 }
 
 #[test]
+fn every_promise_holds_while_rows_are_retired() {
+    let mut round = Round::new(&[Fault::KillWhileFlushing, Fault::KillHub]);
+    round.load.trades = &[Trade::Retirements];
+    let verdict = run(&round);
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn every_promise_holds_through_an_upgrade_that_is_taken_back_and_then_finalized() {
     let verdict = run(&Round::new(&[Fault::UpgradeBackAndFinalize]));
     println!("{verdict}");

@@ -51,13 +51,15 @@ pub enum Trade {
     Registers,
     /// Clients ask for another database, or look for the tables in `postgres`
     Strays,
+    /// Rows are retired by a horizon, while their keys are sent again
+    Retirements,
 }
 
 impl Trade {
     /// What a flaw in its answers or its tables disproves.
     pub fn claim(self) -> Claim {
         match self {
-            Self::Batches | Self::Queues | Self::Archives => Claim::Moves,
+            Self::Batches | Self::Queues | Self::Archives | Self::Retirements => Claim::Moves,
             Self::Balances | Self::Sequences | Self::Renumbering | Self::Reservations => {
                 Claim::Numbers
             }

@@ -52,6 +52,9 @@ fn rows_below_the_horizon_are_gone_and_their_keys_are_free() {
         INSERT INTO paid VALUES (10, -10, '2030-01-01') => 23514
         INSERT INTO paid VALUES (100, -20, '2030-02-01', 0, repeat('y', 3000)); SELECT length(note) FROM paid WHERE token = -20 => 3000
         INSERT INTO paid VALUES (20, 20, '2030-02-01', 9) ON CONFLICT (id) DO UPDATE SET amount = 8 RETURNING amount => 9
+        BEGIN; CREATE TABLE copied AS SELECT n FROM generate_series(1, 5000) n, paid WHERE id = 1; INSERT INTO copied SELECT id FROM paid
+        SELECT id FROM paid WHERE id = 31 FOR UPDATE => 31
+        COMMIT
         UPDATE paid SET amount = 1 WHERE id IN (30, 31) RETURNING id => 31
         DELETE FROM paid WHERE id IN (20, 30, 100) RETURNING id => 20 100
         UPDATE paid SET day = day + 1 WHERE id = 31 => 0A000

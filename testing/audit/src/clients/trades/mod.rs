@@ -9,6 +9,7 @@ mod moves;
 mod numbers;
 mod renumbering;
 mod reservations;
+mod retirements;
 mod roles;
 mod savepoints;
 mod sessions;
@@ -64,6 +65,7 @@ fn charter(trade: Trade) -> Charter {
         Trade::Sweeps => closings::SWEEPS,
         Trade::Archives => closings::ARCHIVES,
         Trade::Registers => closings::REGISTERS,
+        Trade::Retirements => retirements::RETIREMENTS,
         Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",
