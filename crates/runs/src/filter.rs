@@ -18,6 +18,7 @@ impl KeyHash {
     }
 
     /// The first slot of the key's window in a plane of so many words, and its pattern.
+    #[inline]
     fn equation(self, words: usize) -> (usize, u64) {
         let starts = (words - 1) * WINDOW;
         let start = (u128::from(self.0) * starts as u128) >> u64::BITS;
@@ -73,6 +74,13 @@ fn eliminate(hashes: &[KeyHash], words: usize) -> Vec<u64> {
         band[slot] = pattern;
     }
     band
+}
+
+/// Has the processor load what [`may_contain`] will read.
+#[inline]
+pub(crate) fn prefetch(plane: &[u8], hash: KeyHash) {
+    let (start, _) = hash.equation(plane.len() / size_of::<u64>());
+    prefetch_index::prefetch_index(plane, start / u8::BITS as usize);
 }
 
 /// False only if the key is not among those that `plane` was built for.

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::filter::KeyHash;
+use crate::heads::Heads;
 use crate::layout::{RunId, RunMeta};
 use crate::residency::Demand;
-use crate::run::{Probe, Run, first_overlapping};
+use crate::run::{InMemory, Probe, Run, first_overlapping, reaching_beyond, surrounding};
 use crate::{Result, Store};
 
 number_type! {
@@ -55,14 +56,16 @@ pub struct Levels {
     pub(crate) runs: Vec<(Rank, Arc<Run>)>,
     /// The same runs, so that a key is in one run of each layer at most. Newest first.
     pub(crate) layers: Vec<Layer>,
+    /// For each layer, of the first key of each run.
+    lows: Vec<Heads>,
     pub(crate) demand: Arc<Demand>,
 }
 
 impl Store {
     /// The runs of a tree that has none yet.
     pub fn no_runs(&self) -> Arc<Levels> {
-        let (runs, layers, demand) = Default::default();
-        Arc::new(Levels { store: self.clone(), runs, layers, demand })
+        let (runs, layers, lows, demand) = Default::default();
+        Arc::new(Levels { store: self.clone(), runs, layers, lows, demand })
     }
 }
 
@@ -100,7 +103,9 @@ impl Levels {
         let order = |(rank, run): &(Rank, Arc<Run>)| (Reverse(*rank), run.meta().keys.low.clone());
         runs.sort_by_cached_key(order);
         let (store, demand) = (self.store.clone(), self.demand.clone());
-        Arc::new(Self { layers: into_layers(&runs), runs, store, demand })
+        let layers = into_layers(&runs);
+        let lows = |layer: &Layer| Heads::of(layer.iter().map(|run| &run.meta().keys.low[..]));
+        Arc::new(Self { lows: layers.iter().map(lows).collect(), layers, runs, store, demand })
     }
 
     /// The same tree after `edit`.
@@ -132,12 +137,18 @@ impl Levels {
     /// The runs that may hold `key`, newest first, as far as memory can tell.
     fn candidates(&self, key: &[u8]) -> SmallVec<[&Arc<Run>; 4]> {
         let (hash, mut candidates, mut needs_filters) = (KeyHash::of(key), SmallVec::new(), false);
-        for layer in &self.layers {
-            let index = layer.partition_point(|run| &run.meta().keys.high[..] <= key);
-            let Some(run) = layer.get(index).filter(|run| &run.meta().keys.low[..] <= key) else {
-                continue;
+        let mut looks = SmallVec::<[_; 8]>::new();
+        for (layer, lows) in self.layers.iter().zip(&self.lows) {
+            if let Some(index) = surrounding(lows, |at| &layer[at].meta().keys, key) {
+                let segment = layer[index].around(key).inspect(|it| it.prefetch_filter(hash));
+                looks.push((&layer[index], segment));
+            }
+        }
+        for &(run, ref segment) in &looks {
+            let probe = match segment {
+                Ok(segment) => segment.probe(run, (key, hash), !needs_filters),
+                Err(probe) => *probe,
             };
-            let probe = run.probe(key, hash);
             needs_filters |= probe != Probe::InGap;
             if probe == Probe::Maybe {
                 candidates.push(run);
@@ -179,11 +190,25 @@ impl Levels {
     /// The part of `range` after the last key that any run may have in it, from memory alone.
     pub fn empty_tail(&self, range: &KeyRange) -> KeyRange {
         self.demand.count(false);
-        let mut tail = range.clone();
-        for layer in &self.layers {
-            let mut rest = tail.clone();
-            skip_gap(layer, &mut rest, Direction::Backward);
-            tail.low = rest.high;
+        let mut tail = KeyRange::new(&range.low, &range.high);
+        let mut looks = SmallVec::<[(InMemory, usize); 8]>::new();
+        for (layer, lows) in self.layers.iter().zip(&self.lows) {
+            if let Some(index) = reaching_beyond(lows, |at| &layer[at].meta().keys, &mut tail)
+                && let Some(segment) = layer[index].reaching_beyond(&mut tail)
+            {
+                looks.push((segment, 0));
+            }
+        }
+        for (segment, restart) in &mut looks {
+            *restart = segment.ends().map_or(0, |ends| ends.approach(&tail.low));
+        }
+        let is_hasty = self.store.runtime().planted(Bug::TailIgnoresOpenGroup);
+        for (segment, restart) in &looks {
+            let skipped = segment.ends().map(|ends| ends.skip_keys(*restart, &mut tail, is_hasty));
+            if skipped != Some(Ok(())) {
+                tail.exhaust(Direction::Forward);
+                break;
+            }
         }
         tail
     }

@@ -7,7 +7,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `file`, `list`, `layout` | the bytes of a run |
-//! | `filter`, `ends` | proving without I/O that a key, or a range of keys, is absent |
+//! | `filter`, `ends`, `heads` | proving without I/O that a key, or a range of keys, is absent |
 //! | `writer`, `run` | making one run, and looking into one |
 //! | `levels`, `many`, `scan` | looking into all the runs of a tree |
 //! | `policy`, `merge`, `pace` | choosing what to compact, and doing it without bursts |
@@ -31,7 +31,7 @@
 //!    overlap. [`Levels::admits`] refuses an edit that would break this.
 //! 5. **A merge loses nothing.** It drops a tombstone, or a row that has expired, only if no older run can hold the key, and checks
 //!    that the count and the hash of its inputs equal those of what it wrote and dropped.
-//! 6. **Memory does not grow with the data,** but for 150 bytes for each segment of about 2 MiB. The
+//! 6. **Memory does not grow with the data,** but for 160 bytes for each segment of about 2 MiB. The
 //!    filters give way to those.
 //! 7. **Only a filter that has been tested says "absent".** The writer tries every key on it, and puts
 //!    its checksum into the directory. One that differs from that says "maybe". (`seal`)
@@ -41,6 +41,7 @@ mod excise;
 mod expiry;
 mod file;
 mod filter;
+mod heads;
 mod layout;
 mod levels;
 mod list;

@@ -13,7 +13,8 @@
 
 use std::cmp::Ordering;
 
-use conclave_types::{KeyBuffer, common_prefix_length};
+use conclave_types::{KeyBuffer, common_prefix_length, compare_keys};
+use prefetch_index::prefetch_index;
 
 const RESTART_INTERVAL: usize = 32;
 const ESCAPE: usize = 15;
@@ -83,7 +84,7 @@ fn put_varint(mut number: usize, output: &mut Vec<u8>) {
     output.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 fn take_varint(input: &mut &[u8]) -> Option<usize> {
     let mut number = 0;
     for shift in [0, 7, 14] {
@@ -112,11 +113,21 @@ struct Stored<'a> {
     value: &'a [u8],
 }
 
+/// The first entry that is not below some key. It shares no more with the one before than with that key.
+struct Found<'a> {
+    index: usize,
+    stored: Stored<'a>,
+    /// The entries after it.
+    rest: &'a [u8],
+    is_equal: bool,
+}
+
 impl<'a> List<'a> {
     pub fn of_rows(bytes: &'a [u8]) -> Result<Self, Malformed> {
         Ok(Self { has_values: true, ..Self::of_keys(bytes)? })
     }
 
+    #[inline]
     pub fn of_keys(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (count, rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let count = u32::from_le_bytes(*count) as usize;
@@ -146,37 +157,47 @@ impl<'a> List<'a> {
 
     /// How many keys are below `key`, and whether the next is `key` itself. It copies no key.
     pub fn rank(self, key: &[u8]) -> Result<(usize, bool), Malformed> {
-        let found = self.search(key)?;
-        Ok((found.0, found.1.is_some()))
+        let found = self.search(self.restart_for(key)?, key)?;
+        Ok(found.map_or((self.count, false), |it| (it.index, it.is_equal)))
     }
 
     /// The row with this key, which is `None` for a tombstone.
     pub fn row(self, key: &[u8]) -> Result<Option<Option<&'a [u8]>>, Malformed> {
-        Ok(self.search(key)?.1.map(|stored| (stored.number > 0).then_some(stored.value)))
+        let found = self.search(self.restart_for(key)?, key)?.filter(|it| it.is_equal);
+        Ok(found.map(|Found { stored, .. }| (stored.number > 0).then_some(stored.value)))
     }
 
-    fn search(self, key: &[u8]) -> Result<(usize, Option<Stored<'a>>), Malformed> {
-        let restart = self.restart_for(key)?;
+    /// A cursor at the first key that is not below `key`. The key at `restart` is not above it, or is the first.
+    #[inline]
+    pub fn seek(self, restart: usize, key: &[u8]) -> Result<Option<Cursor<'a>>, Malformed> {
+        Ok(self.search(restart, key)?.map(|Found { index, stored, rest, .. }| {
+            let mut key = KeyBuffer::from_slice(&key[..stored.shared]);
+            key.extend_from_slice(stored.suffix);
+            let Stored { number, value, .. } = stored;
+            Cursor { list: self, rest, passed: index + 1, key, number, value }
+        }))
+    }
+
+    #[inline(always)]
+    fn search(self, restart: usize, key: &[u8]) -> Result<Option<Found<'a>>, Malformed> {
         let mut rest = self.entries_from(restart)?;
-        // How much of `key` the previous entry matched. That entry was below `key`.
-        let mut matched = 0;
-        let end = self.count.min((restart + 1) * RESTART_INTERVAL);
-        for index in restart * RESTART_INTERVAL..end {
+        // How much of `key` the previous entry matched, and the remainder. That entry was below `key`.
+        let (mut matched, mut wanted) = (0, key);
+        for index in restart * RESTART_INTERVAL..self.count {
             let stored = self.take(&mut rest).ok_or(Malformed)?;
-            match stored.shared.cmp(&matched) {
-                Ordering::Greater => continue,
-                Ordering::Less => return Ok((index, None)),
-                Ordering::Equal => {}
+            let order = match (stored.shared.cmp(&matched), stored.suffix, wanted) {
+                (Ordering::Greater, ..) => continue,
+                (Ordering::Less, ..) => Ordering::Greater,
+                (_, [first, ..], [other, ..]) if first < other => continue,
+                (_, suffix, _) => compare_keys(suffix, wanted),
+            };
+            if order.is_ge() {
+                return Ok(Some(Found { index, stored, rest, is_equal: order.is_eq() }));
             }
-            let wanted = &key[matched..];
-            let common = common_prefix_length(stored.suffix, wanted);
-            match stored.suffix.get(common).cmp(&wanted.get(common)) {
-                Ordering::Less => matched += common,
-                Ordering::Equal => return Ok((index, Some(stored))),
-                Ordering::Greater => return Ok((index, None)),
-            }
+            matched += common_prefix_length(stored.suffix, wanted);
+            wanted = &key[matched..];
         }
-        Ok((end, None))
+        Ok(None)
     }
 
     /// The last whole key that is not above `key`, or else the first.
@@ -184,12 +205,29 @@ impl<'a> List<'a> {
         let (mut low, mut high) = (0, self.restarts.len());
         while high - low > 1 {
             let middle = low.midpoint(high);
-            let stored = self.take(&mut self.entries_from(middle)?).ok_or(Malformed)?;
-            *(if stored.suffix <= key { &mut low } else { &mut high }) = middle;
+            let is_reached = compare_keys(self.key_at_restart(middle)?, key).is_le();
+            *(if is_reached { &mut low } else { &mut high }) = middle;
         }
         Ok(low)
     }
 
+    pub fn restart_count(self) -> usize {
+        self.restarts.len()
+    }
+
+    pub fn key_at_restart(self, restart: usize) -> Result<&'a [u8], Malformed> {
+        Ok(self.take(&mut self.entries_from(restart)?).ok_or(Malformed)?.suffix)
+    }
+
+    /// Has the processor load what a search from `restart` is likely to read.
+    #[inline]
+    pub fn prefetch_from(self, restart: usize) {
+        if let Ok(entries) = self.entries_from(restart) {
+            [0, 64, 128].into_iter().for_each(|at| prefetch_index(entries, at));
+        }
+    }
+
+    #[inline]
     fn entries_from(self, restart: usize) -> Result<&'a [u8], Malformed> {
         let offset = self.restarts.get(restart).map(|&offset| u32::from_le_bytes(offset));
         offset.map_or(Some(&[][..]), |at| self.entries.get(at as usize..)).ok_or(Malformed)
@@ -200,14 +238,16 @@ impl<'a> List<'a> {
         Ok(Cursor { rest, passed, ..self.cursor() })
     }
 
-    #[inline]
+    #[inline(always)]
     fn take(self, input: &mut &'a [u8]) -> Option<Stored<'a>> {
         let lengths = usize::from(*input.split_off_first()?);
-        let mut length = |nibble| match nibble {
-            ESCAPE => Some(ESCAPE + take_varint(input)?),
-            _ => Some(nibble),
-        };
-        let (shared, suffix_length) = (length(lengths >> 4)?, length(lengths & ESCAPE)?);
+        let (mut shared, mut suffix_length) = (lengths >> 4, lengths & ESCAPE);
+        if shared == ESCAPE {
+            shared += take_varint(input)?;
+        }
+        if suffix_length == ESCAPE {
+            suffix_length += take_varint(input)?;
+        }
         let number = take_varint(input)?;
         let suffix = input.split_off(..suffix_length)?;
         let value_length = if self.has_values { number.saturating_sub(1) } else { 0 };

@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
+use crate::ends::Ends;
 use crate::filter::PLANES;
 use crate::layout::Segment;
 use crate::run::{Parts, Resident};
@@ -356,7 +357,8 @@ impl Run {
     /// The memory for a part, with what the allocator loses by rounding.
     fn bytes_of(&self, part: Part) -> u64 {
         let bytes = match part {
-            Part::Ends => self.meta().ends_bytes,
+            // The index has 8 bytes for 32 ends, which take 4 or more each.
+            Part::Ends => self.meta().ends_bytes + self.meta().ends_bytes / 16,
             Part::Indexes => self.index_bytes(),
             Part::Plane(_) => self.meta().plane_bytes(),
         };
@@ -388,8 +390,8 @@ impl Run {
         let segments = &directory.segments;
         let mut resident = Resident::clone(&self.resident.load());
         if allowance.ends && resident.ends.is_none() && self.meta().ends_bytes > 0 {
-            resident.ends =
-                Some(read_parts(segments, |it| self.read_ends((directory, it))).await?.into());
+            let lists = read_parts(segments, |it| self.read_ends((directory, it))).await?;
+            resident.ends = Some(lists.into_iter().map(Ends::new).collect());
         }
         if allowance.indexes && resident.indexes.is_none() {
             let read =

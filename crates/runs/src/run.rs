@@ -4,19 +4,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use bytes::Bytes;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
-use conclave_types::{Direction, KeyRange};
+use conclave_types::{Direction, KeyRange, compare_keys};
 use tokio::sync::OnceCell;
 
+use crate::ends::Ends;
 use crate::file::{PAYLOAD_SIZE, RunFile};
 use crate::filter::{self, KeyHash};
+use crate::heads::Heads;
 use crate::layout::{RunMeta, Section, Segment, decode_directory};
 use crate::list::{List, Malformed};
 use crate::residency::Fading;
-use crate::{Error, Result, Store, ends};
+use crate::{Error, Result, Store};
 
 /// What a block typically adds to its segment's index.
 const INDEX_BYTES_PER_BLOCK: u64 = 8;
@@ -37,6 +39,8 @@ pub struct Run {
 pub(crate) struct Directory {
     pub file: RunFile,
     pub segments: Vec<Segment>,
+    /// Of the first key of each segment.
+    lows: Heads,
     index_bytes: u64,
 }
 
@@ -46,7 +50,7 @@ pub(crate) type Parts = Arc<[Box<[u8]>]>;
 /// What of a run's filter, prefix ends and block indexes is in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Resident {
-    pub ends: Option<Parts>,
+    pub ends: Option<Arc<[Ends]>>,
     pub indexes: Option<Arc<[Bytes]>>,
     pub planes: Vec<Parts>,
 }
@@ -58,6 +62,38 @@ pub(crate) enum Probe {
     InGap,
     Filtered,
     Maybe,
+}
+
+/// What is in memory of one segment. Look-ups take each step in all layers before the next, so that their
+/// misses of the processor's caches overlap.
+pub(crate) struct InMemory {
+    resident: Guard<Arc<Resident>>,
+    segment: usize,
+}
+
+impl InMemory {
+    pub fn ends(&self) -> Option<&Ends> {
+        Some(&self.resident.ends.as_ref()?[self.segment])
+    }
+
+    pub fn prefetch_filter(&self, hash: KeyHash) {
+        for plane in self.resident.planes.iter().take(GOOD_PLANES) {
+            filter::prefetch(&plane[self.segment], hash);
+        }
+    }
+
+    /// Unless it `minds_how`, a key in a gap may count as filtered, which is cheaper to find out.
+    pub fn probe(&self, run: &Run, (key, hash): (&[u8], KeyHash), minds_how: bool) -> Probe {
+        let planes = &self.resident.planes;
+        let passes = planes.iter().all(|plane| filter::may_contain(&plane[self.segment], hash))
+            && !(planes.is_empty() && run.store.runtime().planted(Bug::MissingFilterSaysAbsent));
+        let is_in_gap = || self.ends().is_some_and(|ends| ends.may_contain(key) == Ok(false));
+        match passes {
+            _ if (passes || minds_how) && is_in_gap() => Probe::InGap,
+            true => Probe::Maybe,
+            false => Probe::Filtered,
+        }
+    }
 }
 
 impl Run {
@@ -79,7 +115,9 @@ impl Run {
 
     /// The memory that its directory takes.
     pub(crate) fn directory_bytes(&self) -> u64 {
-        self.directory.get().map_or(0, |it| size_of_val(&it.segments[..]) as u64)
+        self.directory
+            .get()
+            .map_or(0, |it| (it.segments.len() * size_of::<(Segment, u64)>()) as u64)
     }
 
     /// A guess, until the directory has been read.
@@ -96,7 +134,8 @@ impl Run {
         let bytes = self.read_section(&file, self.meta.directory, Priority::Read).await?;
         let segments = decode_directory(&bytes).ok_or_else(|| self.malformed(Malformed))?;
         let index_bytes = segments.iter().map(|it| u64::from(it.index_bytes)).sum();
-        Ok(Directory { file, segments, index_bytes })
+        let lows = Heads::of(segments.iter().map(|it| &it.keys.low[..]));
+        Ok(Directory { file, segments, lows, index_bytes })
     }
 
     pub(crate) fn malformed(&self, _: Malformed) -> Error {
@@ -104,19 +143,26 @@ impl Run {
     }
 
     pub(crate) fn probe(&self, key: &[u8], hash: KeyHash) -> Probe {
-        let Some(directory) = self.directory.get() else { return Probe::Maybe };
-        let Some(segment) = directory.segment_of(key) else { return Probe::InGap };
-        let resident = self.resident.load();
-        let ends = resident.ends.as_ref();
-        if ends.is_some_and(|ends| ends::may_contain(&ends[segment], key) == Ok(false)) {
-            return Probe::InGap;
-        }
-        if resident.planes.is_empty() && self.store.runtime().planted(Bug::MissingFilterSaysAbsent)
-        {
-            return Probe::Filtered;
-        }
-        let passes = |plane: &Parts| filter::may_contain(&plane[segment], hash);
-        if resident.planes.iter().all(passes) { Probe::Maybe } else { Probe::Filtered }
+        self.around(key).map_or_else(|probe| probe, |it| it.probe(self, (key, hash), true))
+    }
+
+    /// The segment whose keys surround `key`, or else all that can be said of that.
+    #[inline]
+    pub(crate) fn around(&self, key: &[u8]) -> Result<InMemory, Probe> {
+        let directory = self.directory.get().ok_or(Probe::Maybe)?;
+        let segment = directory.segment_of(key).ok_or(Probe::InGap)?;
+        Ok(InMemory { resident: self.resident.load(), segment })
+    }
+
+    /// See [`reaching_beyond`].
+    #[inline]
+    pub(crate) fn reaching_beyond(&self, tail: &mut KeyRange) -> Option<InMemory> {
+        let Some(Directory { segments, lows, .. }) = self.directory.get() else {
+            tail.exhaust(Direction::Forward);
+            return None;
+        };
+        let segment = reaching_beyond(lows, |at| &segments[at].keys, tail)?;
+        Some(InMemory { resident: self.resident.load(), segment })
     }
 
     pub(crate) fn has_good_filter(&self) -> bool {
@@ -160,7 +206,7 @@ impl Run {
                 return rest.exhaust(direction);
             }
             // Ends that make no sense skip nothing.
-            let _ = ends::skip_gap(&ends[segment], rest, direction);
+            let _ = ends[segment].skip_gap(rest, direction);
         }
     }
 
@@ -236,8 +282,7 @@ impl Run {
 
 impl Directory {
     fn segment_of(&self, key: &[u8]) -> Option<usize> {
-        let index = self.segments.partition_point(|segment| &segment.keys.high[..] <= key);
-        self.segments.get(index).filter(|segment| &segment.keys.low[..] <= key).map(|_| index)
+        surrounding(&self.lows, |at| &self.segments[at].keys, key)
     }
 
     /// The first segment that a walk over `range` meets.
@@ -261,4 +306,31 @@ pub(crate) fn first_overlapping<T>(
     };
     let overlaps = !range.is_empty() && keys(sorted.get(index)?).overlaps(range);
     overlaps.then_some(index)
+}
+
+/// Among sorted ranges that do not overlap and begin at `lows`, the one that contains `key`.
+#[inline]
+pub(crate) fn surrounding<'a>(
+    lows: &Heads,
+    keys: impl Fn(usize) -> &'a KeyRange,
+    key: &[u8],
+) -> Option<usize> {
+    let index = lows.rank(key, |at| &keys(at).low[..] <= key).checked_sub(1)?;
+    compare_keys(key, &keys(index).high).is_lt().then_some(index)
+}
+
+/// Among such ranges, the one that lies across the end of `tail`. If there is none, the start of `tail`
+/// is moved past all that end within it.
+#[inline]
+pub(crate) fn reaching_beyond<'a>(
+    lows: &Heads,
+    keys: impl Fn(usize) -> &'a KeyRange,
+    tail: &mut KeyRange,
+) -> Option<usize> {
+    let index = lows.rank(&tail.high, |at| keys(at).low < tail.high).checked_sub(1)?;
+    if compare_keys(&keys(index).high, &tail.high).is_gt() {
+        return Some(index);
+    }
+    tail.advance_to(&keys(index).high, Direction::Forward);
+    None
 }

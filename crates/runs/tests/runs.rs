@@ -120,7 +120,9 @@ impl Tree {
             assert!(found.iter().eq(expected.iter().take(limit)));
             let found = self.scan(range.clone(), Direction::Backward, limit).await;
             assert!(found.iter().eq(expected.iter().rev().take(limit)));
-            assert_eq!(rows(&self.levels.empty_tail(&range)), []);
+            assert_eq!(rows(&self.levels.empty_tail(&range)), [], "a tail has rows");
+            let group = KeyRange::new(&key, &[&key[..], &[u8::MAX]].concat());
+            assert_eq!(rows(&self.levels.empty_tail(&group)), [], "a tail has rows");
         }
     }
 }
@@ -156,6 +158,12 @@ fn runs_hold_what_a_map_holds_through_flushes_and_compactions() {
 #[test]
 fn a_tombstone_that_is_dropped_early_is_noticed() {
     catch_bug(Bug::DropTombstonesEarly, 0..12, runs_hold_what_a_map_holds);
+}
+
+#[test]
+fn a_tail_that_has_rows_is_noticed() {
+    let failure = catch_bug(Bug::TailIgnoresOpenGroup, 0..12, runs_hold_what_a_map_holds);
+    assert!(failure.contains("a tail has rows"), "{failure}");
 }
 
 fn entries_of(accounts: u16, numbers: std::ops::Range<u8>) -> Entries {

@@ -83,6 +83,10 @@ bugs! {
     MissingFilterSaysAbsent,
     /// A scan backwards takes a run for empty once it has the ends of its prefixes in memory.
     EndsHideRowsBackwards,
+    /// A group of keys that ends beyond a range is taken to have no key within it.
+    TailIgnoresOpenGroup,
+    /// A write goes to the slot that its read found, although the leaf has changed since.
+    SlotOutlivesVersion,
 
     // Redo.
     /// A log position is reported durable before its write has finished.

@@ -2,11 +2,13 @@
 
 use conclave_pages::{Mode, PageId};
 use conclave_tree::{Side, TreeId, Want};
+use conclave_types::key_head;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::findings::Findings;
 use crate::rows::end_of_prefix;
-use crate::{Direction, KeyBuffer};
+use crate::{Database, Direction, KeyBuffer};
 
 /// Whether the transaction expects to write what it reads. Only a hint: it saves a second fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +30,12 @@ impl Intent {
 /// runs, and lets its leaves be fetched in one wave.
 #[derive(Clone, Debug, Default)]
 pub struct AccessSet {
-    touches: SmallVec<[Touch; 6]>,
+    touches: Vec<Touch>,
+    /// What [`Database::look_ahead`] has found, and the touches that it has left open.
+    pub(crate) findings: Findings,
+    pub(crate) unsettled: Vec<usize>,
+    /// Whether [`Database::locate`] has found all the leaves here since the last touch was added.
+    is_located: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +45,8 @@ pub(crate) struct Touch {
     pub side: Side,
     intent: Intent,
     pub extent: Extent,
+    #[serde(skip)]
+    near: Option<PageId>,
 }
 
 /// What is read at the place of a touch, and so what the runs should be asked for.
@@ -70,29 +79,54 @@ impl AccessSet {
 
     pub fn clear(&mut self) {
         self.touches.clear();
+        self.findings.0.clear();
+        self.unsettled.clear();
+        self.is_located = false;
+    }
+
+    /// For [`crate::Transaction::take_findings`], on any member.
+    pub fn findings(&self) -> &[u8] {
+        &self.findings.0
+    }
+
+    /// Whether [`Database::look_ahead`] has left anything for [`Database::read_ahead`].
+    pub fn needs_reads(&self) -> bool {
+        !self.unsettled.is_empty()
+    }
+
+    pub(crate) fn is_located(&self) -> bool {
+        self.is_located
+    }
+
+    #[inline(always)]
+    fn add(
+        &mut self,
+        tree: TreeId,
+        (key, side): (KeyBuffer, Side),
+        intent: Intent,
+        extent: Extent,
+    ) {
+        if self.touches.capacity() == 0 {
+            self.touches.reserve(6);
+        }
+        self.touches.push(Touch { tree, key, side, intent, extent, near: None });
+        self.is_located = false;
     }
 
     /// A key that is looked up.
     pub fn add_key(&mut self, tree: TreeId, key: &[u8], intent: Intent) {
-        self.touches.push(Touch {
-            tree,
-            key: key.into(),
-            side: Side::At,
-            intent,
-            extent: Extent::Row,
-        });
+        self.add(tree, (KeyBuffer::from_slice(key), Side::At), intent, Extent::Row);
     }
 
     /// An insert of which only `prefix` is known, which most likely lands after all keys that begin so.
     pub fn add_append(&mut self, tree: TreeId, prefix: &[u8]) {
-        let (key, extent) = (end_of_prefix(prefix), Extent::Tail { prefix: prefix.into() });
-        self.touches.push(Touch { tree, key, side: Side::Below, intent: Intent::Write, extent });
+        let extent = Extent::Tail { prefix: KeyBuffer::from_slice(prefix) };
+        self.add(tree, (end_of_prefix(prefix), Side::Below), Intent::Write, extent);
     }
 
     /// A write that reads nothing, to the last key that begins with `prefix`.
     pub fn add_blind_write(&mut self, tree: TreeId, prefix: &[u8]) {
-        let (key, intent) = (end_of_prefix(prefix), Intent::Write);
-        self.touches.push(Touch { tree, key, side: Side::Below, intent, extent: Extent::Unread });
+        self.add(tree, (end_of_prefix(prefix), Side::Below), Intent::Write, Extent::Unread);
     }
 
     /// A scan of up to `limit` rows whose keys begin with `prefix`, from those that begin with `start`.
@@ -107,49 +141,102 @@ impl AccessSet {
             Direction::Forward => (start.into(), Side::At, end_of_prefix(prefix)),
             Direction::Backward => (end_of_prefix(start), Side::Below, prefix.into()),
         };
-        self.touches.push(Touch { tree, key, side, intent, extent: Extent::Rows { end, limit } });
+        self.add(tree, (key, side), intent, Extent::Rows { end, limit });
     }
 
-    pub(crate) fn touches(&self) -> impl Iterator<Item = &Touch> {
+    pub(crate) fn touches(&self) -> std::slice::Iter<'_, Touch> {
         self.touches.iter()
     }
 
     /// The leaves that it needs.
+    #[inline]
     pub fn wants(&self) -> impl Iterator<Item = Want<'_>> {
-        self.touches
-            .iter()
-            .map(|touch| Want::new(touch.tree, &touch.key, touch.side, touch.intent.mode()))
+        self.touches()
+            .map(|it| Want::new(it.tree, &it.key, it.side, it.intent.mode()).near(it.near))
+    }
+}
+
+/// Calls for many transactions together, which cost less than one for each.
+impl Database {
+    /// Notes in each set what memory alone says of its rows in the runs.
+    pub fn look_ahead<'a>(&self, sets: impl IntoIterator<Item = &'a mut AccessSet>) {
+        let has_runs = self.has_runs();
+        for set in sets.into_iter().filter(|_| has_runs) {
+            set.unsettled = set.findings.settle_all(self, &set.touches);
+        }
+    }
+
+    /// Adds what [`Self::look_ahead`] has left open, from a proxy or the disks.
+    pub async fn read_ahead(&self, set: &mut AccessSet) {
+        let touches = Vec::from_iter(set.unsettled.drain(..).map(|at| &set.touches[at]));
+        if !touches.is_empty() {
+            set.findings.fetch(self, touches).await;
+        }
+    }
+
+    /// Notes in each set where its leaves are, and has the processor load them. It waits for nothing.
+    pub fn locate<'a>(&self, sets: impl IntoIterator<Item = &'a mut AccessSet>) {
+        let (sets, forest) = (SmallVec::<[_; 16]>::from_iter(sets), self.forest());
+        let mut wants = Vec::with_capacity(sets.iter().map(|set| set.touches.len()).sum());
+        sets.iter().for_each(|set| wants.extend(set.wants()));
+        let are_all_here = forest.warm(&mut wants);
+        let mut pages = Vec::from_iter(wants.iter().map(|want| want.near)).into_iter();
+        for set in sets {
+            set.touches.iter_mut().zip(&mut pages).for_each(|(touch, page)| touch.near = page);
+            let peek = |want: Want| forest.pages().peek(want.near?, want.mode);
+            set.is_located = are_all_here || set.wants().all(|want| peek(want).is_some());
+        }
     }
 }
 
 /// Where a prefetch found its leaves, which spares the lookups that follow a second descent.
 #[derive(Default)]
-pub(crate) struct Landmarks(SmallVec<[Landmark; 6]>);
+pub(crate) struct Landmarks(Vec<Landmark>);
 
+/// The keys whose first `length` bytes have this `digest` are probably on `page`.
 struct Landmark {
     tree: TreeId,
-    /// The keys that begin with this are probably on `page`.
-    prefix: KeyBuffer,
+    length: usize,
+    digest: u64,
     page: PageId,
+}
+
+/// Of a short key's first and last bytes. Raising its last byte by one adds one.
+#[inline]
+fn digest(key: &[u8]) -> u64 {
+    match key.split_last_chunk() {
+        Some((front, back)) => {
+            u64::from_be_bytes(*back).wrapping_add(key_head(front).rotate_left(29))
+        }
+        None => key_head(key).unbounded_shr(u64::BITS - 8 * key.len() as u32),
+    }
 }
 
 impl Landmarks {
     /// Beyond this, searching the list would cost more than the descent.
-    const MAX: usize = 12;
+    const MAX: usize = 16;
 
-    pub fn of(acquired: &[Want]) -> Self {
-        let landmark = |want: &Want| {
-            let mut prefix = KeyBuffer::from_slice(want.key);
-            if want.side == Side::Below {
-                *prefix.last_mut()? = prefix.last()?.checked_sub(1)?;
-            }
-            Some(Landmark { tree: want.tree, prefix, page: want.near? })
-        };
-        Self(acquired.iter().take(Self::MAX).filter_map(landmark).collect())
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 
+    #[inline]
+    pub fn note<'a>(&mut self, located: impl Iterator<Item = Want<'a>>) {
+        self.0.clear();
+        self.0.reserve(Self::MAX);
+        for Want { tree, key, side, near, .. } in located.take(Self::MAX) {
+            let digest = digest(key).wrapping_sub((side == Side::Below).into());
+            if let Some(page) = near {
+                self.0.push(Landmark { tree, length: key.len(), digest, page });
+            }
+        }
+    }
+
+    #[inline]
     pub fn near(&self, tree: TreeId, key: &[u8]) -> Option<PageId> {
-        let found = self.0.iter().find(|it| it.tree == tree && key.starts_with(&it.prefix));
-        found.map(|landmark| landmark.page)
+        let leads_there = |it: &&Landmark| {
+            it.tree == tree && key.get(..it.length).is_some_and(|start| digest(start) == it.digest)
+        };
+        self.0.iter().find(leads_there).map(|landmark| landmark.page)
     }
 }

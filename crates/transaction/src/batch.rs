@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::cold::Entry;
 use crate::findings::decode_all;
 use crate::manifest::Manifest;
-use crate::reads::Source;
+use crate::reads::Spot;
 use crate::{Error, Intent, KeyBuffer, Result, Transaction};
 
 /// So many leaves are fetched together, and then other tasks get a turn.
@@ -210,11 +210,14 @@ impl Transaction {
         // As with findings, a generation that has not arrived here is not trusted, nor one before a patch.
         let is_current = |it: &Manifest| (it.floor()..=it.generation()).contains(&agrees_with);
         let is_trusted = self.database.0.manifests.with_known(tree, is_current) == Some(true);
-        let is_free = |leaf: &Leaf| match Entry::of(leaf, &key) {
-            Entry::Decided(value) => value.is_none().then(|| Source::of(leaf)),
-            Entry::InRuns(trimmed) => {
-                let agrees = is_trusted && self.database.suffices(agrees_with, trimmed);
-                agrees.then(|| Source::of(leaf))
+        let is_free = |leaf: &Leaf| {
+            let spot = Spot::of(leaf, &key);
+            match Entry::at(leaf, spot.slot) {
+                Entry::Decided(value) => value.is_none().then_some(spot),
+                Entry::InRuns(trimmed) => {
+                    let agrees = is_trusted && self.database.suffices(agrees_with, trimmed);
+                    agrees.then_some(spot)
+                }
             }
         };
         let free = matches!(last.fact, Fact::Absent)
@@ -237,7 +240,7 @@ impl Transaction {
         if matches!(fact, Fact::Present) {
             reads.disregard_last_value();
         }
-        self.attempt.proposal.writes.locate(tree, &key, reads.recent_page(tree, &key));
+        self.attempt.proposal.writes.locate(tree, &key, reads.recent_spot(tree, &key));
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use conclave_runs::{Levels, Scan};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Leaf, TreeId};
+use conclave_tree::{Generation, Leaf, Slot, TreeId};
 use conclave_types::{Direction, KeyBuffer, KeyRange, key_after};
 
 use crate::clutter::TOMBSTONES_BEARABLE;
@@ -40,7 +40,12 @@ pub(crate) enum Entry<'a> {
 impl<'a> Entry<'a> {
     #[inline]
     pub fn of(leaf: &Leaf<'a>, key: &[u8]) -> Self {
-        match (leaf.get(key), leaf.marks().trimmed) {
+        Self::at(leaf, leaf.slot_of(key))
+    }
+
+    #[inline]
+    pub fn at(leaf: &Leaf<'a>, slot: Slot) -> Self {
+        match (leaf.value_at(slot), leaf.marks().trimmed) {
             (Some(stored), _) => Self::Decided(unless_tombstone(stored)),
             (None, Generation::NONE) => Self::Decided(None),
             (None, trimmed) => Self::InRuns(trimmed),

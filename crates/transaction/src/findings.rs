@@ -6,9 +6,10 @@
 
 use conclave_pages::Mode;
 use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
-use conclave_types::{Direction, KeyRange, codec, key_after};
+use conclave_types::codec::{self, append_number, try_take_number};
+use conclave_types::{Direction, KeyRange, compare_keys, key_after};
 use futures::future::{BoxFuture, join_all};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::access_set::{Extent, Touch};
 use crate::cold::{Beneath, Cold, Entry, Portion};
@@ -21,11 +22,11 @@ const BYTES_MAX: usize = 24 << 10;
 const BYTES_OF_ONE_MAX: usize = 8 << 10;
 
 /// Encoded [`Finding`]s, each followed by its rows in ascending order.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Findings(pub Vec<u8>);
 
 /// The runs of this generation have just so many rows from `low` up to `high`.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq)]
 struct Finding<'a> {
     tree: TreeId,
     generation: Generation,
@@ -36,8 +37,34 @@ struct Finding<'a> {
 }
 
 impl<'a> Finding<'a> {
+    #[inline]
+    fn append_to(&self, output: &mut Vec<u8>) {
+        output.reserve(64);
+        self.tree.append_to(output);
+        append_number(output, self.generation.0.into());
+        for bytes in [self.low, self.high, self.rows] {
+            append_number(output, bytes.len() as u64);
+            if !bytes.is_empty() {
+                output.extend_from_slice(bytes);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn take_from(input: &mut &'a [u8]) -> Option<Self> {
+        let tree = TreeId::take_from(input)?;
+        let generation = Generation(try_take_number(input)?.try_into().ok()?);
+        let mut bytes = || {
+            let length = try_take_number(input)?.try_into().ok()?;
+            input.split_off(..length)
+        };
+        Some(Self { tree, generation, low: bytes()?, high: bytes()?, rows: bytes()? })
+    }
+
+    #[inline]
     fn contains(&self, key: &[u8]) -> bool {
-        key == self.low || (self.low < key && key < self.high)
+        let order = compare_keys(key, self.low);
+        order.is_eq() || (order.is_gt() && compare_keys(key, self.high).is_lt())
     }
 
     fn rows(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
@@ -58,10 +85,13 @@ impl Findings {
     fn add(&mut self, tree: TreeId, (low, high): (&[u8], &[u8]), cold: &Cold) {
         let mut rows = Vec::new();
         cold.rows.iter().for_each(|row| codec::encode_into(&row, &mut rows));
-        if self.0.len() + rows.len() <= BYTES_MAX {
-            self.0.reserve(128);
-            let finding = Finding { tree, generation: cold.generation, low, high, rows: &rows };
-            codec::encode_into(&finding, &mut self.0);
+        self.push(Finding { tree, generation: cold.generation, low, high, rows: &rows });
+    }
+
+    #[inline]
+    fn push(&mut self, finding: Finding) {
+        if self.0.len() + finding.rows.len() <= BYTES_MAX {
+            finding.append_to(&mut self.0);
         }
     }
 
@@ -74,7 +104,8 @@ impl Findings {
     ) -> impl Iterator<Item = Finding<'a>> {
         let known = database.0.manifests.with_known(tree, |it| it.floor()..=it.generation());
         let known = known.unwrap_or(Generation::NONE..=Generation::NONE);
-        decode_all(&self.0).filter(move |it: &Finding| {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || Finding::take_from(&mut rest)).filter(move |it| {
             it.tree == tree
                 && known.contains(&it.generation)
                 && database.suffices(it.generation, trimmed)
@@ -118,20 +149,45 @@ pub(crate) enum Lack {
 }
 
 impl Findings {
+    /// Becomes what memory says of `touches`. Returns the indexes of those that are worth a [fetch](Self::fetch).
+    pub fn settle_all(&mut self, database: &Database, touches: &[Touch]) -> Vec<usize> {
+        let mut unsettled = Vec::new();
+        self.0.clear();
+        if !database.has_runs() {
+            return unsettled;
+        }
+        for (index, touch) in touches.iter().enumerate().take(TOUCHES_MAX) {
+            let is_warm = || database.0.meters.lookups.is_warm(touch.tree);
+            if matches!(touch.extent, Extent::Row) && is_warm() {
+                continue;
+            }
+            let lack = self.settle(database, touch);
+            let is_open =
+                lack == Lack::Read || (lack == Lack::Ends && database.0.proxies.are_wanted());
+            // A row that is both checked as a parent and updated is read once.
+            let is_twin = |&other: &usize| touch.is_same_row_as(&touches[other]);
+            if is_open && !unsettled.iter().any(is_twin) && !touch.is_decided_here(database) {
+                unsettled.push(index);
+            }
+        }
+        unsettled
+    }
+
     pub fn settle(&mut self, database: &Database, touch: &Touch) -> Lack {
         let settle = |manifest: &Manifest| {
-            let nothing = Cold { generation: manifest.generation(), rows: Rows::default() };
+            let (tree, generation) = (touch.tree, manifest.generation());
+            let nothing = Finding { tree, generation, low: &touch.key, high: &[], rows: &[] };
             match &touch.extent {
                 Extent::Unread => {}
                 Extent::Row if manifest.levels.excludes(&touch.key) => {
-                    self.add(touch.tree, (&touch.key, &[]), &nothing);
+                    self.push(nothing);
                 }
                 Extent::Tail { prefix } => {
                     let tail = manifest.levels.empty_tail(&KeyRange::new(prefix, &touch.key));
                     if tail.is_empty() {
                         return Lack::Ends;
                     }
-                    self.add(touch.tree, (&tail.low, &tail.high), &nothing);
+                    self.push(Finding { low: &tail.low, high: &tail.high, ..nothing });
                 }
                 Extent::Row | Extent::Rows { .. } => return Lack::Read,
             }
@@ -194,5 +250,22 @@ impl Touch {
         let (Cold { generation, rows }, covered) =
             database.cold_rows(&mut None, beneath, portion).await.ok()?;
         (!covered.is_empty()).then(|| (Cold { generation, rows: rows.ordered(direction) }, covered))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_findings() {
+        let (tree, generation, mut sound) = (TreeId::ROOT, Generation(300), Vec::new());
+        Finding { tree, generation, low: b"a", high: b"bb", rows: &[] }.append_to(&mut sound);
+        conclave_simulator::fuzz("findings", &[&sound], |mut input| {
+            let (finding, mut again) = (Finding::take_from(&mut input)?, Vec::new());
+            finding.append_to(&mut again);
+            assert_eq!(Finding::take_from(&mut &again[..]), Some(finding));
+            Some(again)
+        });
     }
 }

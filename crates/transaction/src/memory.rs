@@ -59,10 +59,15 @@ impl Budget {
     }
 
     /// Grows `share` so that it covers `used_bytes`.
+    #[inline]
     pub fn cover(&self, share: &mut Share, used_bytes: usize) -> Result<()> {
         if used_bytes <= share.bytes + STEP_BYTES || matches!(share.payer, Payer::System) {
             return Ok(());
         }
+        self.grow(share, used_bytes)
+    }
+
+    fn grow(&self, share: &mut Share, used_bytes: usize) -> Result<()> {
         let (more, mut accounts) = (used_bytes - share.bytes, self.0.lock());
         let left = accounts.free_bytes.checked_sub(more).ok_or(Error::TooLarge)?;
         if let Payer::Role(role) = &share.payer {

@@ -12,6 +12,9 @@ use crate::{Lock, LockKind, LockMode, SessionId};
 /// A new note is compared with so many of the last, which keeps a loop over a few rows from adding any.
 const RECENT_NOTES: usize = 4;
 
+/// Room for so many serves the next transaction too.
+const KEPT_NOTES_MAX: usize = 32;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Note {
     pub lock: Lock,
@@ -85,6 +88,13 @@ pub trait LockCheck: Send + Sync {
 }
 
 impl Notes {
+    /// Becomes the default, but keeps its list's buffer.
+    pub(crate) fn clear(&mut self) {
+        self.list.clear();
+        self.list.shrink_to(KEPT_NOTES_MAX);
+        *self = Self { list: std::mem::take(&mut self.list), ..Self::default() };
+    }
+
     pub fn all(&self) -> &[Note] {
         &self.list
     }

@@ -2,10 +2,10 @@
 
 use std::cell::OnceCell;
 
-use conclave_pages::{Lsn, Mode, PageId, Version};
+use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Side, TreeId, Want};
-use conclave_types::{Direction, KeyBuffer, KeyRange};
+use conclave_tree::{Generation, Latched, Leaf, Side, Slot, Source, TreeId, Want};
+use conclave_types::{Direction, KeyBuffer, KeyRange, compare_keys};
 
 use crate::batch::{Assumption, Fact};
 use crate::cold::{Beneath, Cold, Entry, Portion, unless_tombstone};
@@ -15,17 +15,17 @@ use crate::{Database, Error, Result, Rows};
 /// More lookups than an ordinary transaction makes, and than a table has indexes.
 const RUN_POINTS: usize = 16;
 
-/// The state of a leaf when it was read. While it is unchanged, so is whatever was read from it, and
-/// from the runs beneath it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Source {
-    page: PageId,
-    version: Version,
+/// Where a key was looked up.
+#[derive(Clone, Copy)]
+pub(crate) struct Spot {
+    pub source: Source,
+    pub slot: Slot,
 }
 
-impl Source {
-    pub fn of(leaf: &Leaf) -> Self {
-        Self { page: leaf.page(), version: leaf.version() }
+impl Spot {
+    #[inline]
+    pub fn of(leaf: &Leaf, key: &[u8]) -> Self {
+        Self { source: Source::of(leaf), slot: leaf.slot_of(key) }
     }
 }
 
@@ -40,6 +40,7 @@ struct Point {
     /// A generation whose runs are known to give this value, if it is not `NONE`.
     agrees_with: Generation,
     source: Source,
+    slot: Slot,
 }
 
 /// A range of keys within one leaf, and all the rows that it held, in ascending order.
@@ -91,6 +92,18 @@ pub struct ReadMark {
 }
 
 impl ReadSet {
+    /// Forgets all, and keeps its buffers.
+    pub fn clear(&mut self) {
+        let Self { points, point_rows, segments, segment_bytes, cuts, compared } = self;
+        points.clear();
+        point_rows.truncate(0);
+        (*segments, *segment_bytes, *cuts, *compared) = Default::default();
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.points.capacity() * size_of::<Point>() + self.point_rows.capacity_bytes()
+    }
+
     /// Forgets all scans, and the look-ups of other keys.
     pub fn keep_only(&mut self, is_kept: impl Fn(TreeId, &[u8]) -> bool) {
         let Self { points, point_rows, .. } = std::mem::take(self);
@@ -143,20 +156,23 @@ impl ReadSet {
         }
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.points.len() + self.segments.len()
     }
 
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.points.len() * size_of::<Point>() + self.point_rows.memory_bytes() + self.segment_bytes
     }
 
     /// `agrees_with` is the generation of the runs that gave the value, if the leaf did not.
+    #[inline]
     pub fn add_point(
         &mut self,
         (tree, key): (TreeId, &[u8]),
         (agrees_with, value): (Generation, Option<&[u8]>),
-        source: Source,
+        Spot { source, slot }: Spot,
     ) {
         if self.points.is_empty() {
             // Growing by doubling from nothing would cost a typical transaction eight allocations.
@@ -170,11 +186,13 @@ impl ReadSet {
             is_exempt: false,
             agrees_with,
             source,
+            slot,
         });
         self.point_rows.push(key, value.unwrap_or_default());
     }
 
     /// What the latest `add_point` found.
+    #[inline]
     pub fn last_value(&self) -> Option<&[u8]> {
         self.value(self.points.len() - 1)
     }
@@ -226,23 +244,31 @@ impl ReadSet {
         })
     }
 
+    #[inline]
     fn value(&self, index: usize) -> Option<&[u8]> {
         self.points[index].present.then(|| self.point_rows.row(index).1)
     }
 
     /// The leaf of a large transaction's last lookup in `tree`. A load in order of key wants the same
     /// again, and the inner-node cache may not know it yet.
+    #[inline]
     pub fn page_of_run(&self, tree: TreeId) -> Option<PageId> {
         let recent = self.points.get(RUN_POINTS..)?.iter().rev().take(RUN_POINTS);
         recent.filter(|point| point.tree == tree).map(|point| point.source.page).next()
     }
 
-    /// The leaf in which `key` was just looked up, if it was: a write usually follows its read.
-    pub fn recent_page(&self, tree: TreeId, key: &[u8]) -> Option<PageId> {
-        let mut recent = self.points.iter().zip(0..self.points.len()).rev().take(4);
-        let found = recent
-            .find(|&(point, index)| point.tree == tree && self.point_rows.row(index).0 == key);
-        found.map(|(point, _)| point.source.page)
+    /// Where `key` was just looked up, if it was: a write usually follows its read.
+    #[inline]
+    pub fn recent_spot(&self, tree: TreeId, key: &[u8]) -> Option<Spot> {
+        let mut recent = self.points.len().saturating_sub(4)..self.points.len();
+        let Point { source, slot, .. } =
+            self.points[recent.rfind(|&at| self.is_of(at, tree, key))?];
+        Some(Spot { source, slot })
+    }
+
+    #[inline]
+    fn is_of(&self, index: usize, tree: TreeId, key: &[u8]) -> bool {
+        self.points[index].tree == tree && compare_keys(self.point_rows.row(index).0, key).is_eq()
     }
 
     /// `rows` and `cold` are in the order of `direction`.
@@ -270,12 +296,20 @@ impl ReadSet {
 
     /// One leaf for each read, in the order that `check` expects.
     pub fn wants(&self) -> impl Iterator<Item = Want<'_>> {
+        self.seen_wants().map(|(want, _)| want)
+    }
+
+    /// The same, each with the state in which its leaf was read.
+    #[inline]
+    pub fn seen_wants(&self) -> impl Iterator<Item = (Want<'_>, Option<Source>)> {
         let want = |tree, key, source: Option<Source>| {
             let near = source.map(|source| source.page);
-            Want::new(tree, key, Side::At, Mode::Shared).near(near)
+            (Want::new(tree, key, Side::At, Mode::Shared).near(near), source)
         };
-        let points = self.points.iter().zip(self.point_rows.iter());
-        let points = points.map(move |(point, (key, _))| want(point.tree, key, Some(point.source)));
+        let points = self.points.iter().enumerate();
+        let points = points.map(move |(at, point)| {
+            want(point.tree, self.point_rows.row(at).0, Some(point.source))
+        });
         let segments = self.segments.iter();
         points.chain(segments.map(move |read| want(read.tree, &read.range.low, read.source)))
     }
@@ -284,13 +318,12 @@ impl ReadSet {
     pub fn check(&self, database: &Database, latched: &Latched) -> Verdict {
         let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
-            let leaf = latched.leaf(index);
             let is_excused = point.agrees_with > Generation::NONE
                 && database.0.runtime.planted(Bug::RunHitExcusesDelta);
-            if Source::of(&leaf) == point.source || is_excused {
+            if latched.source(index) == point.source || is_excused {
                 continue;
             }
-            match Entry::of(&leaf, self.point_rows.row(index).0) {
+            match Entry::of(&latched.leaf(index), self.point_rows.row(index).0) {
                 Entry::Decided(value) if self.admits(index, value) => {}
                 Entry::Decided(_) => return Verdict::Changed(point.tree),
                 Entry::InRuns(trimmed) if database.suffices(point.agrees_with, trimmed) => {}
@@ -375,8 +408,7 @@ impl<'a> Lookup<'a> {
         let reads = self.reads;
         let mut exact = (0..reads.points.len()).filter(|&at| !reads.points[at].is_any_value);
         if reads.points.len() <= RUN_POINTS {
-            return exact
-                .find(|&at| reads.points[at].tree == tree && reads.point_rows.row(at).0 == key);
+            return exact.find(|&at| reads.is_of(at, tree, key));
         }
         let points = self.points.get_or_init(|| {
             let point = |at: usize| (reads.points[at].tree, reads.point_rows.row(at).0, at);
@@ -388,6 +420,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// The value that was read for `key`. It finds any that was looked up, and most that were scanned.
+    #[inline]
     pub fn value(&self, tree: TreeId, key: &[u8]) -> Option<Option<&'a [u8]>> {
         let reads = self.reads;
         if let Some(point) = self.point(tree, key) {

@@ -62,17 +62,22 @@ impl Rows {
         self.bytes[start as usize..end as usize].split_at((middle - start) as usize)
     }
 
+    #[inline]
     pub(crate) fn truncate(&mut self, count: usize) {
         self.ends.truncate(count);
         self.bytes.truncate(self.ends.last().map_or(0, |end| end.1 as usize));
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
         self.push_parts(&[], key, value);
     }
 
+    #[inline]
     pub fn push_parts(&mut self, key_prefix: &[u8], key_suffix: &[u8], value: &[u8]) {
-        self.bytes.extend_from_slice(key_prefix);
+        if !key_prefix.is_empty() {
+            self.bytes.extend_from_slice(key_prefix);
+        }
         self.bytes.extend_from_slice(key_suffix);
         let middle = self.bytes.len();
         self.bytes.extend_from_slice(value);
@@ -83,6 +88,10 @@ impl Rows {
     pub(crate) fn reserve(&mut self, rows: usize, bytes: usize) {
         self.ends.reserve(rows);
         self.bytes.reserve(bytes);
+    }
+
+    pub(crate) fn capacity_bytes(&self) -> usize {
+        self.bytes.capacity()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use conclave_pages::{Mode, PageId};
 use conclave_profile::Wait;
-use conclave_tree::{Forest, Generation, Leaf, Marks, TreeId};
+use conclave_tree::{Forest, Generation, Leaf, Marks, Source, TreeId};
 use conclave_types::BLOCK_SIZE;
 use futures::future::BoxFuture;
 
@@ -12,7 +12,6 @@ use crate::clutter::TOMBSTONES_BEARABLE;
 use crate::cold::{Beneath, Cold, Portion, TOMBSTONE, unless_tombstone};
 use crate::findings::Findings;
 use crate::overflow::Header;
-use crate::reads::Source;
 use crate::rows::{Cursor, Direction, KeyRange, Rows};
 use crate::{Database, Error, Intent, KeyBuffer, Result, RowAge, Savepoint, Transaction};
 

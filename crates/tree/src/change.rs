@@ -104,10 +104,12 @@ impl<'a> Step<'a> {
             Self::Image { shape: (tree, level, low, next, marks), count, mut cells } => {
                 let next = next.map(|(high, right)| (high, PageId(right)));
                 let shape = Shape { tree, level, low, next, marks };
-                (shape.size(std::iter::empty()) <= BODY_SIZE).then(|| node::format(body, shape))?;
-                (0..count).try_for_each(|index| {
-                    take_cell(&mut cells).and_then(|cell| add(body, index, cell.suffix, cell.value))
-                })
+                let cells = (0..count).map_while(|_| take_cell(&mut cells));
+                node::fill(
+                    body,
+                    shape,
+                    cells.map(|it| (Key { prefix: &[], suffix: it.suffix }, it.value)),
+                )
             }
             Self::Store(bytes) if bytes.first() == Some(&(Kind::Node as u8)) => None,
             Self::Store(bytes) => {
@@ -151,10 +153,7 @@ fn cut_off(body: &mut Body, kept: usize, high: &[u8], right: PageId) -> Option<(
     let old = *body;
     let old = Node::any(&old)?;
     let shape = Shape { next: Some((high, right)), ..old.shape() };
-    let entries = old.entries().take(kept);
-    let is_within = entries.clone().all(|(key, _)| key.len() >= shape.prefix_length());
-    (is_within && shape.size(entries.clone()) <= BODY_SIZE)
-        .then(|| node::build(body, shape, entries))
+    node::fill(body, shape, shape.cells(old.entries().take(kept)))
 }
 
 fn add(body: &mut Body, index: usize, suffix: &[u8], value: &[u8]) -> Option<()> {
@@ -205,9 +204,7 @@ pub(crate) fn image<'e>(
         output,
     );
     put_length(entries.len(), output);
-    for (index, (key, value)) in entries.enumerate() {
-        Cell::encode(shape.stored(index, key), value, output);
-    }
+    shape.cells(entries).for_each(|(suffix, value)| Cell::encode(suffix, value, output));
 }
 
 pub(crate) fn mark(marks: Marks, output: &mut Vec<u8>) {
@@ -227,11 +224,13 @@ pub(crate) fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(bytes);
 }
 
+#[inline]
 pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_length(input)?;
     input.split_off(..length)
 }
 
+#[inline]
 fn take_cell<'a>(input: &mut &'a [u8]) -> Option<Cell<'a>> {
     let cell = Cell::try_parse(input)?;
     *input = &input[cell.bytes.len()..];

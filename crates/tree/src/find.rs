@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_pages::{Body, Claim, Mode, PageId, ReadLatch};
+use conclave_pages::{Claim, Mode, PageId, Peek, ReadLatch};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use crate::announce::{Boundary, News};
 use crate::inner_cache::CachedNode;
 use crate::key::{Place, Side};
 use crate::node::{self, Bearing, Node};
-use crate::{Error, Forest, Leaf, Result, TreeId};
+use crate::{Error, Forest, Leaf, Result, Slot, TreeId};
 
 /// A search whose leaves keep being taken away is given up after so many waves and so long.
 const WAVES_WITHOUT_LIMIT: usize = 16;
@@ -29,10 +29,10 @@ const FAR_TRAILS_MAX: usize = 64;
 const GUESSES_MAX: u32 = 8;
 
 /// A typical leaf's header, fences and slots.
-const WARMED_BYTES: usize = 512;
+const WARMED_BYTES: usize = 576;
 
-/// The processor cannot wait for the memory of many more leaves at a time.
-const WARMED_AT_ONCE: usize = 8;
+/// What is loaded for many more leaves would not stay in the processor's nearest cache.
+const WARMED_AT_ONCE: usize = 32;
 
 /// How long a lookup that the cached nodes cannot help gives the splits to be posted.
 const POSTING_PAUSE: Duration = Duration::from_millis(1);
@@ -62,11 +62,13 @@ pub struct Want<'a> {
 }
 
 impl<'a> Want<'a> {
+    #[inline]
     pub fn new(tree: TreeId, key: &'a [u8], side: Side, mode: Mode) -> Self {
         Self { tree, key, side, mode, near: None, level: 0 }
     }
 
     #[must_use]
+    #[inline]
     pub fn near(self, page: Option<PageId>) -> Self {
         Self { near: page, ..self }
     }
@@ -79,15 +81,18 @@ impl<'a> Want<'a> {
         self.level
     }
 
+    #[inline]
     pub(crate) fn place(&self) -> Place<'a> {
         Place::new(self.key, self.side)
     }
 
+    #[inline]
     pub(crate) fn bearing<'b>(&self, body: &'b [u8]) -> Bearing<'b> {
         Bearing::of(body, self.tree, self.level, self.place())
     }
 
     /// The node in `body`, if it is the wanted one.
+    #[inline]
     pub(crate) fn found_in<'b>(&self, body: &'b [u8]) -> Option<Node<'b>> {
         match self.bearing(body) {
             Bearing::Here(node) => Some(node),
@@ -150,13 +155,14 @@ pub(crate) enum Descent {
     Fresh,
 }
 
+#[inline]
 fn show<R>(latch: &ReadLatch, look: impl FnOnce(&Leaf) -> R) -> R {
-    look(&Leaf {
-        node: Node::new(latch.body()),
-        page: latch.page(),
-        version: latch.version(),
-        logged_at: latch.logged_at(),
-    })
+    look(&leaf_in(latch, Node::new(latch.body())))
+}
+
+#[inline]
+fn leaf_in<'a>(latch: &ReadLatch, node: Node<'a>) -> Leaf<'a> {
+    Leaf { node, page: latch.page(), version: latch.version(), logged_at: latch.logged_at() }
 }
 
 impl Forest {
@@ -166,10 +172,37 @@ impl Forest {
     }
 
     /// The same, if the wanted leaf is this very page.
+    #[inline]
     pub fn read_at<R>(&self, page: PageId, want: Want, look: impl FnOnce(&Leaf) -> R) -> Option<R> {
         let latch = self.pages().read(page)?;
         want.found_in(latch.body())?;
         Some(show(&latch, look))
+    }
+
+    /// Like [`Self::read`] for the leaf [at](Side::At) a key, and also shows the slot of that.
+    #[inline]
+    pub fn look_up<R>(&self, want: &Want, look: impl FnOnce(&Leaf, Slot) -> R) -> Option<R> {
+        let (mut latch, mut tries) = (want.near.and_then(|page| self.pages().read(page)), 0);
+        loop {
+            if let Some(latch) = &latch
+                && let Some(node) = Node::of(latch.body(), want.tree).filter(|it| it.level() == 0)
+            {
+                let leaf = leaf_in(latch, node);
+                let slot = leaf.slot_of(want.key);
+                // Only beyond a leaf's first or last key does it take the fences to tell.
+                let is_amid = slot.index().err().is_none_or(|at| 0 < at && at < node.count());
+                if is_amid || node.covers(Place::at(want.key)) {
+                    return Some(look(&leaf, slot));
+                }
+            }
+            drop(latch);
+            tries += 1;
+            latch = match tries {
+                1 => self.glimpse(want).and_then(|page| self.pages().read(page)),
+                2 => self.find_cached(want),
+                _ => return None,
+            };
+        }
     }
 
     /// The page that probably holds the wanted leaf, by the cached nodes alone.
@@ -180,15 +213,42 @@ impl Forest {
     /// Notes in each want where the cached nodes say that its leaf is, and returns whether all those pages
     /// are here. It waits for no latch, and has the processor load what looking the keys up will read.
     pub fn warm(&self, wants: &mut [Want]) -> bool {
-        wants.chunks_mut(WARMED_AT_ONCE).for_each(|wants| self.0.inner_cache.guess_all(wants));
-        wants.chunks(WARMED_AT_ONCE).all(|wants| {
-            let pages = wants.iter().map(|want| Some((want.near?, want.mode)));
-            let slots = |_, body: &Body| node::prefetch(&body[..WARMED_BYTES]);
-            let cells = |index: usize, body: &Body| {
-                Node::any(body).inspect(|node| node.prefetch_cells(wants[index].key));
-            };
-            let pages = pages.collect::<Option<SmallVec<[_; WARMED_AT_ONCE]>>>();
-            pages.is_some_and(|pages| self.pages().warm(&pages, &[&slots, &cells]))
+        let mut are_all_here = true;
+        for wants in wants.chunks_mut(WARMED_AT_ONCE) {
+            wants.iter_mut().for_each(|want| want.near = Some(self.root_of(want.tree)));
+            self.0.inner_cache.glimpse_all(wants);
+            // Each step is taken for all before the next, which gives the memory its time.
+            wants.iter().filter_map(|want| want.near).for_each(|page| self.pages().prefetch(page));
+            let mut peeks = [None; WARMED_AT_ONCE];
+            for (want, peek) in wants.iter_mut().zip(&mut peeks) {
+                *peek = self.peek(want);
+                peek.inspect(|it| it.look(|body| node::prefetch(&body[..WARMED_BYTES])));
+                are_all_here &= peek.is_some();
+            }
+            for (want, peek) in wants.iter().zip(&peeks) {
+                let cells = |node: &Node| node.prefetch_cells(want.place());
+                peek.inspect(|it| it.look(|body| _ = Node::any(body).inspect(cells)));
+            }
+        }
+        are_all_here
+    }
+
+    /// Whether the wanted leaf seems to be here, in its mode.
+    pub fn has_leaf(&self, want: Want) -> bool {
+        self.peek(&mut want.near(self.glimpse(&want))).is_some()
+    }
+
+    fn glimpse(&self, want: &Want) -> Option<PageId> {
+        self.0.inner_cache.glimpse(self.root_of(want.tree), want)
+    }
+
+    /// If the page that `want` is near is not here, it gets a better guess.
+    #[inline]
+    fn peek(&self, want: &mut Want) -> Option<Peek<'_>> {
+        let peek = |want: &Want| self.pages().peek(want.near?, want.mode);
+        peek(want).or_else(|| {
+            want.near = self.guess(*want);
+            peek(want)
         })
     }
 

@@ -1,19 +1,19 @@
 //! Unlocked copies of inner nodes, which say where a leaf probably is.
 //!
 //! They sit in a set-associative table of fixed size. A lookup takes no lock and writes nothing that
-//! another thread reads; a change replaces a whole copy.
+//! another thread reads; a change replaces a whole copy. Those that transactions keep passing also get a `dense` form.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 
 use arc_swap::{ArcSwapOption, Guard};
 use conclave_pages::{BODY_SIZE, PageId};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
+use crate::dense::{DenseNode, DenseNodes};
 use crate::key::{Key, Place};
 use crate::node::{self, Bearing, Node, Shape, child_value, entry_size};
 use crate::roots::Roots;
@@ -24,27 +24,29 @@ const WAYS: usize = 8;
 /// Roomier than a page, because a cached node learns of splits before its page does.
 const CACHED_NODE_SIZE: usize = BODY_SIZE + BODY_SIZE / 8;
 
-/// The header, fences and slots of a node of short keys that is two thirds full.
-const PREFETCHED_BYTES: usize = 1024;
+/// Dense nodes have one of so many parts of the memory. Only the parents of cached leaves need any.
+const PARTS_PER_DENSE_PART: usize = 8;
+
+/// Making a dense node costs about as much as so many searches without it.
+const SEARCHES_PER_DENSE_NODE: u8 = 32;
 
 /// Copies of different ages may link in a circle, so a walk over them must be bounded.
 const STEPS_MAX: usize = 64;
 
 pub(crate) struct CachedNode {
-    used: AtomicBool,
     body: [u8; CACHED_NODE_SIZE],
 }
 
 impl CachedNode {
     fn new<'e>(shape: Shape, entries: impl Iterator<Item = (Key<'e>, &'e [u8])>) -> Self {
-        let mut cached_node = Self { used: AtomicBool::new(true), body: [0; CACHED_NODE_SIZE] };
+        let mut cached_node = Self { body: [0; CACHED_NODE_SIZE] };
         node::build(&mut cached_node.body, shape, entries);
         cached_node
     }
 
     /// The room beyond the page's end is a gap like any other, and is closed when it is needed.
     fn copy_of(node: Node) -> Self {
-        let mut cached_node = Self { used: AtomicBool::new(true), body: [0; CACHED_NODE_SIZE] };
+        let mut cached_node = Self { body: [0; CACHED_NODE_SIZE] };
         cached_node.body[..node.body().len()].copy_from_slice(node.body());
         cached_node
     }
@@ -58,14 +60,7 @@ impl CachedNode {
     fn changed(&self, change: impl FnOnce(&mut [u8])) -> Self {
         let mut body = self.body;
         change(&mut body);
-        Self { used: AtomicBool::new(self.used.load(Relaxed)), body }
-    }
-
-    fn touch(&self) -> &Self {
-        if !self.used.load(Relaxed) {
-            self.used.store(true, Relaxed);
-        }
-        self
+        Self { body }
     }
 
     pub fn node(&self) -> Node<'_> {
@@ -78,9 +73,25 @@ struct Set {
     /// The page of each cached node. Page 0 is never a node.
     pages: [AtomicU64; WAYS],
     cached_nodes: [ArcSwapOption<CachedNode>; WAYS],
+    used: [AtomicBool; WAYS],
+    /// The number of the dense node that each last had.
+    dense: [AtomicU32; WAYS],
+    /// Counts the searches of each that had none.
+    slow_searches: [AtomicU8; WAYS],
 }
 
 impl Set {
+    /// The way of `page`, which then counts as used.
+    #[inline]
+    fn visit(&self, page: PageId) -> Option<usize> {
+        let way = self.way_of(page)?;
+        if !self.used[way].load(Relaxed) {
+            self.used[way].store(true, Relaxed);
+        }
+        Some(way)
+    }
+
+    #[inline]
     fn way_of(&self, page: PageId) -> Option<usize> {
         self.pages.iter().position(|held| held.load(Relaxed) == page.0)
     }
@@ -88,16 +99,9 @@ impl Set {
     /// An empty way, or else one that has not been used since the last time all of them were.
     fn victim(&self) -> usize {
         let cached_nodes = self.cached_nodes.each_ref().map(ArcSwapOption::load_full);
-        let unused = |cached_node: &Option<Arc<CachedNode>>| {
-            cached_node.as_ref().is_none_or(|h| !h.used.load(Relaxed))
-        };
-        let victim =
-            cached_nodes.iter().position(Option::is_none).or(cached_nodes.iter().position(unused));
-        victim.unwrap_or_else(|| {
-            cached_nodes
-                .iter()
-                .flatten()
-                .for_each(|cached_node| cached_node.used.store(false, Relaxed));
+        let unused = self.used.iter().position(|used| !used.load(Relaxed));
+        cached_nodes.iter().position(Option::is_none).or(unused).unwrap_or_else(|| {
+            self.used.iter().for_each(|used| used.store(false, Relaxed));
             let level = |way: &usize| {
                 cached_nodes[*way].as_ref().map(|cached_node| cached_node.node().level())
             };
@@ -112,16 +116,19 @@ pub(crate) type Turn = tokio::sync::OwnedMutexGuard<()>;
 pub(crate) struct InnerNodeCache {
     pub roots: Roots,
     sets: Box<[Set]>,
-    /// Held for every change to `sets`.
+    dense: DenseNodes,
+    /// Held for every change to `sets` or `dense`.
     writer: Mutex<()>,
     fetches: Mutex<HashMap<PageId, std::sync::Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl InnerNodeCache {
     pub fn new(bytes: usize) -> Self {
+        let dense = DenseNodes::new(bytes / PARTS_PER_DENSE_PART);
+        let bytes = bytes - bytes / PARTS_PER_DENSE_PART;
         let sets = (0..(bytes / size_of::<CachedNode>() / WAYS).max(1)).map(|_| Set::default());
         let (roots, writer, fetches) = Default::default();
-        Self { roots, sets: sets.collect(), writer, fetches }
+        Self { roots, sets: sets.collect(), dense, writer, fetches }
     }
 
     /// The page that probably holds the node of `level` that covers `place`.
@@ -133,30 +140,73 @@ impl InnerNodeCache {
         })
     }
 
-    /// Notes the guess in each of a few wants. Their parents are mostly not in the processor's
-    /// cache, so each step is taken for all before the next.
-    pub fn guess_all(&self, wants: &mut [Want]) {
-        let parent = |want: &Want| self.guess(want.tree, want.level() + 1, want.place());
-        let pages: SmallVec<[_; 8]> = wants.iter().map(parent).collect();
-        let place = |page: &Option<PageId>| {
-            let set = self.set_of((*page)?);
-            Some(&set.cached_nodes[set.way_of((*page)?)?])
-        };
-        let places: SmallVec<[_; 8]> = pages.iter().map(place).collect();
-        let guards: SmallVec<[_; 8]> =
-            places.iter().map(|place| place.map(|it| it.load())).collect();
-        let parents = || guards.iter().map(|guard| guard.as_ref()?.as_deref());
-        parents().flatten().for_each(|parent| node::prefetch(&parent.body[..PREFETCHED_BYTES]));
-        for (want, parent) in wants.iter().zip(parents()) {
-            parent.inspect(|parent| parent.node().prefetch_cells(want.key));
+    /// A quicker guess at a leaf, which is wrong more often. Its page must not be fetched.
+    #[inline]
+    pub fn glimpse(&self, root: PageId, want: &Want) -> Option<PageId> {
+        let mut page = root;
+        for _ in 0..STEPS_MAX {
+            match self.step(page, want)? {
+                (leaf, 0) => return Some(leaf),
+                (inner, _) => page = inner,
+            }
         }
-        for (want, parent) in wants.iter_mut().zip(parents()) {
-            let (tree, level, place) = (want.tree, want.level(), want.place());
-            let bearing = parent.map(|it| Bearing::of(&it.touch().body, tree, level + 1, place));
-            want.near = match bearing {
-                Some(Bearing::Here(node)) => Some(node.child(node.child_index(place))),
-                _ => self.guess(tree, level, place),
-            };
+        None
+    }
+
+    /// Notes the same in each of up to 64 wants, which must be `near` their roots. Each level is searched
+    /// for all before the next, so that the processor waits for several at a time.
+    pub fn glimpse_all(&self, wants: &mut [Want]) {
+        let mut open = u64::MAX.unbounded_shr(u64::BITS - wants.len() as u32);
+        for _ in 0..STEPS_MAX {
+            let mut rest = open;
+            while rest != 0 {
+                let index = rest.trailing_zeros();
+                let want = &mut wants[index as usize];
+                let next = want.near.and_then(|page| self.step(page, want));
+                want.near = next.map(|(page, _)| page);
+                open ^= u64::from(next.is_none_or(|(_, level)| level == 0)) << index;
+                rest &= rest - 1;
+            }
+            if open == 0 {
+                return;
+            }
+        }
+    }
+
+    /// The next page on the way from `page` to `want`, and its level.
+    #[inline(always)]
+    fn step(&self, page: PageId, want: &Want) -> Option<(PageId, u8)> {
+        let set = self.set_of(page);
+        let way = set.visit(page)?;
+        let dense = self.dense.get(set.dense[way].load(Relaxed), page);
+        dense.and_then(|it| it.child(want)).or_else(|| self.step_slowly((set, way), page, want))
+    }
+
+    #[inline(never)]
+    fn step_slowly(
+        &self,
+        (set, way): (&Set, usize),
+        page: PageId,
+        want: &Want,
+    ) -> Option<(PageId, u8)> {
+        if self.dense_of(page).is_none() {
+            let searches = (set.slow_searches[way].load(Relaxed) + 1) % SEARCHES_PER_DENSE_NODE;
+            set.slow_searches[way].store(searches, Relaxed);
+            if searches == 0
+                && let Some(_writer) = self.writer.try_lock()
+                && let Some(number) = self.get(page).and_then(|it| self.dense.add(page, it.node()))
+            {
+                set.dense[way].store(number, Relaxed);
+            }
+        }
+        let guard = set.cached_nodes[way].load();
+        let node = guard.as_ref()?.node();
+        match Bearing::of(node.body(), want.tree, node.level(), want.place()) {
+            Bearing::Here(_) => {
+                Some((node.child(node.child_index(want.place())), node.level() - 1))
+            }
+            Bearing::Right(_, right) => Some((right, node.level())),
+            Bearing::Stray => None,
         }
     }
 
@@ -252,42 +302,44 @@ impl InnerNodeCache {
 
     fn add_child(&self, boundary: &Boundary, child: PageId) -> bool {
         let mut size = 0;
-        self.change_parent(boundary, |cached_node| {
+        self.with_parent_of(boundary, |page, cached_node| {
             let (node, value) = (cached_node.node(), child_value(child));
             let suffix = &boundary.fence[node.prefix().len()..];
             size = node.size() + entry_size(suffix.len(), value.len());
             if size > CACHED_NODE_SIZE {
                 // Dropping a full cached node would lose the way to the start of the links as well.
-                return None;
+                return;
             }
-            Some(cached_node.changed(|body| {
-                let found = node.search(&boundary.fence);
+            let found = node.search(&boundary.fence);
+            let changed = Arc::new(cached_node.changed(|body| {
                 let index = found.inspect(|&index| node::remove(body, index));
                 node::insert(body, index.unwrap_or_else(|index| index), suffix, &value);
-            }))
+            }));
+            match (found, self.dense_of(page)) {
+                (Err(index), Some(dense)) => {
+                    dense.insert(changed.node(), index);
+                    self.put_beside_dense(page, changed);
+                }
+                _ => self.put(page, changed),
+            }
         });
         size > BODY_SIZE
     }
 
     fn remove_child(&self, boundary: &Boundary) {
-        self.change_parent(boundary, |cached_node| {
-            let index = cached_node.node().search(&boundary.fence).ok()?;
-            Some(cached_node.changed(|body| node::remove(body, index)))
+        self.with_parent_of(boundary, |page, cached_node| {
+            if let Ok(index) = cached_node.node().search(&boundary.fence) {
+                self.put(page, Arc::new(cached_node.changed(|body| node::remove(body, index))));
+            }
         });
     }
 
-    /// Offers `change` the cached node above `boundary`, if the boundary lies inside it.
-    fn change_parent(
-        &self,
-        boundary: &Boundary,
-        change: impl FnOnce(&CachedNode) -> Option<CachedNode>,
-    ) {
+    /// Shows `look` the cached node above `boundary`, if the boundary lies inside it.
+    fn with_parent_of(&self, boundary: &Boundary, look: impl FnOnce(PageId, &CachedNode)) {
         let Boundary { tree, level, fence } = boundary;
         self.with_parent(*tree, *level, Place::at(fence), |page, cached_node| {
             if cached_node.node().level() == level + 1 && cached_node.node().low() < &fence[..] {
-                change(cached_node)
-                    .into_iter()
-                    .for_each(|changed| self.put(page, Arc::new(changed)));
+                look(page, cached_node);
             }
         });
     }
@@ -316,6 +368,7 @@ impl InnerNodeCache {
         }
     }
 
+    #[inline]
     fn set_of(&self, page: PageId) -> &Set {
         let scattered = page.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         &self.sets[((scattered * self.sets.len() as u64) >> 32) as usize]
@@ -324,16 +377,25 @@ impl InnerNodeCache {
     /// During a replacement this may yield another page's node, which is then just a bad guess.
     fn load(&self, page: PageId) -> Option<Guard<Option<Arc<CachedNode>>>> {
         let set = self.set_of(page);
-        let guard = set.cached_nodes[set.way_of(page)?].load();
-        guard.as_ref()?.touch();
-        Some(guard)
+        Some(set.cached_nodes[set.visit(page)?].load()).filter(|guard| guard.is_some())
+    }
+
+    fn dense_of(&self, page: PageId) -> Option<&DenseNode> {
+        let set = self.set_of(page);
+        self.dense.get(set.dense[set.way_of(page)?].load(Relaxed), page)
     }
 
     fn put(&self, page: PageId, cached_node: Arc<CachedNode>) {
+        self.put_beside_dense(page, cached_node);
+        self.dense_of(page).inspect(|dense| dense.void());
+    }
+
+    fn put_beside_dense(&self, page: PageId, cached_node: Arc<CachedNode>) {
         let set = self.set_of(page);
         let way = set.way_of(page).unwrap_or_else(|| set.victim());
         set.cached_nodes[way].store(Some(cached_node));
         set.pages[way].store(page.0, Relaxed);
+        set.used[way].store(true, Relaxed);
     }
 
     fn remove(&self, page: PageId) {

@@ -2,18 +2,7 @@
 
 use std::cmp::Ordering;
 
-pub(crate) use conclave_types::common_prefix_length;
-
-/// Keys are short, and mostly differ early: calling `memcmp` costs more than comparing them.
-#[inline]
-pub(crate) fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    const SHORT: usize = 12;
-    match a.iter().zip(b).take(SHORT).find(|(a, b)| a != b) {
-        Some((a, b)) => a.cmp(b),
-        None if a.len().min(b.len()) <= SHORT => a.len().cmp(&b.len()),
-        None => a[SHORT..].cmp(&b[SHORT..]),
-    }
-}
+pub(crate) use conclave_types::{common_prefix_length, compare_keys as compare};
 
 /// A key as a node stores it: the part that the whole node shares, and the rest.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +12,7 @@ pub struct Key<'a> {
 }
 
 impl<'a> Key<'a> {
+    #[inline]
     pub fn len(&self) -> usize {
         self.prefix.len() + self.suffix.len()
     }
@@ -31,8 +21,11 @@ impl<'a> Key<'a> {
         self.len() == 0
     }
 
+    #[inline]
     pub fn append_to(&self, buffer: &mut Vec<u8>) {
-        buffer.extend_from_slice(self.prefix);
+        if !self.prefix.is_empty() {
+            buffer.extend_from_slice(self.prefix);
+        }
         buffer.extend_from_slice(self.suffix);
     }
 
@@ -41,12 +34,14 @@ impl<'a> Key<'a> {
     }
 
     /// How this key sorts against `other`.
+    #[inline]
     pub fn compare(&self, other: &[u8]) -> Ordering {
         let (front, back) = other.split_at(self.prefix.len().min(other.len()));
-        self.prefix.cmp(front).then_with(|| self.suffix.cmp(back))
+        compare(self.prefix, front).then_with(|| compare(self.suffix, back))
     }
 
     /// This key without its first `length` bytes.
+    #[inline]
     pub(crate) fn skip(self, length: usize) -> Key<'a> {
         match length.checked_sub(self.prefix.len()) {
             None => Key { prefix: &self.prefix[length..], suffix: self.suffix },
@@ -74,6 +69,7 @@ pub(crate) struct Place<'a> {
 }
 
 impl<'a> Place<'a> {
+    #[inline]
     pub fn new(key: &'a [u8], side: Side) -> Self {
         let side = if side == Side::Below && key.is_empty() { Side::At } else { side };
         Self { key, side }
@@ -84,11 +80,12 @@ impl<'a> Place<'a> {
     }
 
     /// Whether this place belongs to the right-hand side of the boundary `fence`.
+    #[inline]
     pub fn reaches(self, fence: &[u8]) -> bool {
-        match self.side {
-            Side::At => compare(self.key, fence).is_ge(),
-            Side::Below => compare(self.key, fence).is_gt(),
-            Side::Last => true,
+        match compare(self.key, fence) {
+            Ordering::Greater => true,
+            Ordering::Equal => self.side != Side::Below,
+            Ordering::Less => self.side == Side::Last,
         }
     }
 }

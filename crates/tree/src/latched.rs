@@ -1,19 +1,17 @@
 //! Changing leaves: all at once, in one redo record, with whatever splits that takes.
 
-use std::ops::Range;
-
-use conclave_pages::{CommitHeader, Lsn, Mode, PageId, Reservation};
+use conclave_pages::{CommitHeader, Lsn, Mode, PageId, Reservation, WriteLatch};
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
-use crate::key::{Key, Place, Side};
-use crate::latches::{Changes, Latches};
+use crate::key::{Key, Place, Side, compare};
+use crate::latches::{Changes, Latches, Wanted};
 use crate::node::{Node, Shape, child_value};
 use crate::row::{Describe, NoRows, PlainRows};
 use crate::spares::{Allowance, Spares};
 use crate::split::{Edit, Split, edit_in_place};
 use crate::upkeep::{Cause, UNDERFULL_SIZE};
-use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, TreeId, Want, change};
+use crate::{ENTRY_SIZE_MAX, Forest, KEY_SIZE_MAX, Leaf, Result, Source, TreeId, Want, change};
 
 /// Roughly, beyond those that its page knows of. More are posted without the usual delay.
 const SPLITS_A_CACHED_NODE_HOLDS: usize = 16;
@@ -79,27 +77,55 @@ impl Supplies {
 pub struct Latched<'a> {
     forest: &'a Forest,
     pub(crate) latches: Latches<'a>,
-    /// The page of each want.
-    pages: SmallVec<[PageId; 16]>,
+    /// For each want, the index of its latch.
+    places: SmallVec<[u32; 16]>,
 }
 
 impl Forest {
     /// Latches all the wanted leaves, or none if any is not cached here in its mode.
     pub fn latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
-        self.latch_at(wants, |want| want.near.or_else(|| self.guess(*want)))
-            .or_else(|| self.latch_at(wants, |want| Some(self.find_cached(want)?.page())))
+        self.latch_seen(|| wants.iter().map(|&want| (want, None)))
     }
 
-    fn latch_at(
+    /// The same for wants that may come with a state in which their leaf was seen to be the right one.
+    #[inline]
+    pub fn latch_seen<'w, Wants: Iterator<Item = (Want<'w>, Option<Source>)>>(
         &self,
-        wants: &[Want],
-        locate: impl Fn(&Want) -> Option<PageId>,
+        wants: impl Fn() -> Wants,
     ) -> Option<Latched<'_>> {
-        let pages: SmallVec<[_; 16]> = wants.iter().map(locate).collect::<Option<_>>()?;
-        let located = || pages.iter().copied().zip(wants);
-        let latches = Latches::take(self.pages(), located().map(|(page, want)| (page, want.mode)))?;
-        let all_found = located().all(|(page, want)| want.found_in(latches.body(page)).is_some());
-        all_found.then(|| Latched { forest: self, latches, pages })
+        for is_astray in [false, true] {
+            let (mut located, mut is_whole) = (SmallVec::<[Wanted; 16]>::new(), true);
+            wants().for_each(|(want, _)| {
+                match want.near.filter(|_| !is_astray).or_else(|| self.locate(want, is_astray)) {
+                    Some(page) => located.push(Wanted::new(page, want.mode)),
+                    None => is_whole = false,
+                }
+            });
+            let mut sorted = SmallVec::<[Wanted; 16]>::from_slice(&located);
+            let Some(latches) =
+                is_whole.then(|| Latches::take(self.pages(), &mut sorted)).flatten()
+            else {
+                continue;
+            };
+            let mut latched = Latched { forest: self, latches, places: SmallVec::new() };
+            let mut pages = located.iter().map(|it| it.page());
+            wants().for_each(|(want, seen)| {
+                let page = pages.next().expect("each want has a page");
+                let place = latched.latches.index_of(page);
+                let (body, version, _) = latched.latches.state_at(place);
+                is_whole &= seen == Some(Source { page, version }) || covers(body, want);
+                latched.places.push(place as u32);
+            });
+            if is_whole {
+                return Some(latched);
+            }
+        }
+        None
+    }
+
+    #[inline(never)]
+    fn locate(&self, want: Want, follows_links: bool) -> Option<PageId> {
+        if follows_links { Some(self.find_cached(&want)?.page()) } else { self.guess(want) }
     }
 
     /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
@@ -149,6 +175,11 @@ impl Forest {
     }
 }
 
+#[inline(never)]
+fn covers(body: &[u8], want: Want) -> bool {
+    want.found_in(body).is_some()
+}
+
 /// What a record does to the shape of trees, to be acted on once it is committed.
 #[derive(Default)]
 struct Effects {
@@ -156,39 +187,48 @@ struct Effects {
     underfull: Vec<Boundary>,
 }
 
-impl Latched<'_> {
+impl<'a> Latched<'a> {
     /// The leaf of the want with this index.
+    #[inline]
     pub fn leaf(&self, want: usize) -> Leaf<'_> {
-        let page = self.pages[want];
-        let (body, version, logged_at) = self.latches.state(page);
-        Leaf { node: Node::new(body), page, version, logged_at }
+        let place = self.places[want] as usize;
+        let (body, version, logged_at) = self.latches.state_at(place);
+        Leaf { node: Node::new(body), page: self.latches.page_at(place), version, logged_at }
+    }
+
+    /// The state of that leaf.
+    #[inline]
+    pub fn source(&self, want: usize) -> Source {
+        let place = self.places[want] as usize;
+        Source { page: self.latches.page_at(place), version: self.latches.state_at(place).1 }
     }
 
     /// Makes `writes` and logs them as the rows of one commit. They may come in any order; of two with
     /// the same key, the later counts. Returns the position to wait for.
-    pub fn apply(self, writes: &[Write], supplies: &mut Supplies) -> Result<Lsn, Needs> {
-        let commit = self.plain_commit();
-        self.apply_as(&commit, writes, supplies, drop)
+    pub fn apply(mut self, writes: &[Write], supplies: &mut Supplies) -> Result<Lsn, Needs> {
+        self.apply_as(&self.plain_commit(), &self.edits_of(writes), supplies, drop)
     }
 
     /// The same for entries that are no rows. They are logged for recovery alone.
     pub(crate) fn apply_quietly(
-        self,
+        mut self,
         writes: &[Write],
         supplies: &mut Supplies,
     ) -> Result<Lsn, Needs> {
-        self.apply_with(Changes::default(), writes, None, supplies, drop)
+        self.apply_with((Changes::default(), None), &self.edits_of(writes), None, supplies, drop)
     }
 
-    /// Like [`Latched::apply`], and gives `logged` its result while the leaves are still latched.
+    /// Like [`Latched::apply`], for `edits` that have those of each leaf together. It gives `logged` its
+    /// result while the leaves are still latched, and then lets go of them.
+    #[inline]
     pub fn apply_as(
-        self,
+        &mut self,
         commit: &Logging,
-        writes: &[Write],
+        edits: &[Edit],
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
-        self.apply_with(Changes::with_capacity(512), writes, Some(commit), supplies, logged)
+        self.apply_with((Changes::with_capacity(512), None), edits, Some(commit), supplies, logged)
     }
 
     pub(crate) fn plain_commit(&self) -> Logging<'static> {
@@ -197,22 +237,24 @@ impl Latched<'_> {
         Logging { header, rows: &PlainRows, attachments: &[], note: &[] }
     }
 
-    /// Like [`Latched::apply`], in a record that already holds `changes`.
+    /// Like [`Latched::apply`], in a record that already holds `changes`, perhaps to one `spare` page.
+    #[inline]
     pub(crate) fn apply_with(
-        mut self,
-        mut changes: Changes,
-        writes: &[Write],
+        &mut self,
+        (mut changes, spare): (Changes, Option<WriteLatch<'a>>),
+        edits: &[Edit],
         commit: Option<&Logging>,
         supplies: &mut Supplies,
         logged: impl FnOnce(Lsn),
     ) -> Result<Lsn, Needs> {
         let (forest, mut effects) = (self.forest, Effects::default());
-        let (edits, groups) = self.group(writes);
         let (rows, mut splits) =
             (commit.map_or::<&dyn Describe, _>(&NoRows, |it| it.rows), Vec::new());
-        for (page, range) in groups {
-            let (node, edits) = (Node::new(self.latches.body(page)), &edits[range]);
-            let cut = self.cut_for_contention(page, node, edits);
+        let places = &self.places[..];
+        for edits in edits.chunk_by(|one, other| places[one.want] == places[other.want]) {
+            let Leaf { node, page, .. } = self.leaf(edits[0].want);
+            require_fitting(node, edits);
+            let cut = self.cut_for_contention(places[edits[0].want] as usize, node, edits);
             let edit = || changes.add(page, |output| edit_in_place(node, edits, rows, output));
             match cut.is_none().then(edit).flatten() {
                 Some(size) => effects.note_size(node, size),
@@ -246,8 +288,8 @@ impl Latched<'_> {
         let log_bytes = changes.log_size(commit);
         let reservation = forest.reserve(&mut supplies.reservation, log_bytes);
         let reservation = reservation.ok_or(Needs { spare_pages, log_bytes })?;
-        if spare_pages > 0 {
-            self.latches.extend(spares);
+        if spare_pages > 0 || spare.is_some() {
+            self.latches.extend(spares.into_iter().chain(spare));
         }
         let position = self.latches.commit(reservation, &changes, commit, logged);
         supplies.spares.spend(spare_pages);
@@ -257,7 +299,7 @@ impl Latched<'_> {
 
     /// Makes `changes`, which need no new page. `before` sees the leaves once nothing can fail.
     pub(crate) fn rewrite(
-        self,
+        mut self,
         changes: &Changes,
         supplies: &mut Supplies,
         before: impl FnOnce(&Self),
@@ -271,13 +313,14 @@ impl Latched<'_> {
 
     /// Where to cut a leaf whose writers keep waiting for each other. Cuts beside the rows that they
     /// update soon leave each of the busiest alone on its leaf.
-    fn cut_for_contention(&self, page: PageId, node: Node, edits: &[Edit]) -> Option<usize> {
-        let [Edit { key, value: Some(_) }] = edits else { return None };
+    #[inline]
+    fn cut_for_contention(&self, place: usize, node: Node, edits: &[Edit]) -> Option<usize> {
+        let [Edit { key, value: Some(_), .. }] = edits else { return None };
         let runtime = &self.forest.0.runtime;
         let on_a_whim = || {
             runtime.buggify("tree: a leaf is taken for contended") && runtime.random_in(0..16) == 0
         };
-        let is_contended = self.latches.take_contention(page) || on_a_whim();
+        let is_contended = self.latches.take_contention(place) || on_a_whim();
         if !is_contended || node.level() > 0 || node.count() < 2 || node.tree() == TreeId::ROOT {
             return None;
         }
@@ -287,30 +330,28 @@ impl Latched<'_> {
         Some(index.max(1))
     }
 
-    /// The edits in order of page and key, and the range of them that belongs to each page.
-    fn group<'w>(&self, writes: &[Write<'w>]) -> (SmallVec<[Edit<'w>; 8]>, Groups) {
-        let mut sorted: SmallVec<[_; 8]> = writes.iter().collect();
-        sorted.sort_by_key(|write| (self.pages[write.want], write.key));
-        let (mut edits, mut groups) = (SmallVec::with_capacity(writes.len()), Groups::new());
-        for same_page in sorted.chunk_by(|a, b| self.pages[a.want] == self.pages[b.want]) {
-            let (leaf, start) = (self.leaf(same_page[0].want), edits.len());
-            for same_key in same_page.chunk_by(|a, b| a.key == b.key) {
-                let Write { key, value, .. } = *same_key[same_key.len() - 1];
-                let size = key.len() + value.map_or(0, <[u8]>::len);
-                assert!(key.len() <= KEY_SIZE_MAX && size <= ENTRY_SIZE_MAX, "an entry is too big");
-                assert!(
-                    leaf.node.covers(Place::at(key)),
-                    "tree invariant 1: this is the wrong leaf"
-                );
-                edits.push(Edit { key, value });
-            }
-            groups.push((leaf.page, start..edits.len()));
-        }
-        (edits, groups)
+    /// In order of leaf and key, and only the last for each key.
+    fn edits_of<'w>(&self, writes: &[Write<'w>]) -> Vec<Edit<'w>> {
+        let edit = |&Write { want, key, value }: &Write<'w>| Edit { want, key, value, slot: None };
+        let mut edits = Vec::from_iter(writes.iter().rev().map(edit));
+        edits.sort_by_key(|edit| (self.places[edit.want], edit.key));
+        edits.dedup_by_key(|edit| (self.places[edit.want], edit.key));
+        edits
     }
 }
 
-type Groups = SmallVec<[(PageId, Range<usize>); 8]>;
+#[inline]
+fn require_fitting(node: Node, edits: &[Edit]) {
+    assert!(edits.is_sorted_by(|a, b| compare(a.key, b.key).is_lt()), "a leaf's edits must ascend");
+    for &Edit { key, value, slot, .. } in edits {
+        let size = key.len() + value.map_or(0, <[u8]>::len);
+        assert!(key.len() <= KEY_SIZE_MAX && size <= ENTRY_SIZE_MAX, "an entry is too big");
+        assert!(
+            slot.is_some() || node.covers(Place::at(key)),
+            "tree invariant 1: this is the wrong leaf"
+        );
+    }
+}
 
 struct Splitting<'a> {
     page: PageId,

@@ -17,6 +17,27 @@ enum Latch<'a> {
     Write(WriteLatch<'a>),
 }
 
+/// A page and a mode in one number, which sorts by the page and then has the stronger mode first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wanted(u64);
+
+impl Wanted {
+    #[inline]
+    pub fn new(page: PageId, mode: Mode) -> Self {
+        Self(page.0 << 1 | u64::from(mode == Mode::Shared))
+    }
+
+    #[inline]
+    pub fn page(self) -> PageId {
+        PageId(self.0 >> 1)
+    }
+
+    #[inline]
+    fn is_shared(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
 /// Latches on a set of pages, in page order.
 pub(crate) struct Latches<'a> {
     pages: &'a Pages,
@@ -25,17 +46,16 @@ pub(crate) struct Latches<'a> {
 
 impl<'a> Latches<'a> {
     /// Latches each page once, in the strongest mode that is wanted for it.
-    pub fn take(pages: &'a Pages, wanted: impl Iterator<Item = (PageId, Mode)>) -> Option<Self> {
-        let mut wanted: SmallVec<[_; 16]> = wanted.collect();
-        wanted.sort_unstable_by_key(|&(page, mode)| (page, std::cmp::Reverse(mode)));
-        wanted.dedup_by_key(|(page, _)| *page);
-        let mut held = SmallVec::with_capacity(wanted.len());
-        for (page, mode) in wanted {
-            let latch = match mode {
-                Mode::Shared => Latch::Read(pages.read(page)?),
-                Mode::Exclusive => Latch::Write(pages.write(page)?),
+    #[inline]
+    pub fn take(pages: &'a Pages, wanted: &mut [Wanted]) -> Option<Self> {
+        wanted.sort_unstable();
+        let (mut held, mut last) = (SmallVec::new(), None);
+        for wanted in wanted.iter().filter(|it| last.replace(it.page()) != Some(it.page())) {
+            let latch = match wanted.is_shared() {
+                true => Latch::Read(pages.read(wanted.page())?),
+                false => Latch::Write(pages.write(wanted.page())?),
             };
-            held.push((page, latch));
+            held.push((wanted.page(), latch));
         }
         Some(Self { pages, held })
     }
@@ -60,7 +80,17 @@ impl<'a> Latches<'a> {
     }
 
     pub fn state(&self, page: PageId) -> (&Body, Version, Lsn) {
-        match &self.held[self.index_of(page)].1 {
+        self.state_at(self.index_of(page))
+    }
+
+    #[inline]
+    pub fn page_at(&self, index: usize) -> PageId {
+        self.held[index].0
+    }
+
+    #[inline]
+    pub fn state_at(&self, index: usize) -> (&Body, Version, Lsn) {
+        match &self.held[index].1 {
             Latch::Read(latch) => (latch.body(), latch.version(), latch.logged_at()),
             Latch::Write(latch) => (latch.body(), latch.version(), latch.logged_at()),
         }
@@ -71,14 +101,15 @@ impl<'a> Latches<'a> {
     }
 
     /// See [`WriteLatch::take_contention`].
-    pub fn take_contention(&self, page: PageId) -> bool {
-        matches!(&self.held[self.index_of(page)].1, Latch::Write(latch) if latch.take_contention())
+    #[inline]
+    pub fn take_contention(&self, index: usize) -> bool {
+        matches!(&self.held[index].1, Latch::Write(latch) if latch.take_contention())
     }
 
     /// Makes `changes`, logs them, as `commit` if they are one, and lets go. Just before
     /// that it tells `logged` where the record ends.
     pub fn commit(
-        mut self,
+        &mut self,
         reservation: Reservation,
         changes: &Changes,
         commit: Option<&Logging>,
@@ -104,10 +135,13 @@ impl<'a> Latches<'a> {
             Latch::Write(latch) => Some(latch),
         }));
         logged(position);
+        self.held.clear();
         position
     }
 
-    fn index_of(&self, page: PageId) -> usize {
+    /// It holds until the next [`Self::extend`].
+    #[inline]
+    pub fn index_of(&self, page: PageId) -> usize {
         let found = match self.held.spilled() {
             true => self.held.binary_search_by_key(&page, |(page, _)| *page).ok(),
             false => self.held.iter().position(|(held, _)| *held == page),
@@ -129,6 +163,7 @@ impl Changes {
     }
 
     /// Adds whatever `write` appends as a change to `page`.
+    #[inline]
     pub fn add<R>(&mut self, page: PageId, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
         let start = self.bytes.len();
         let result = write(&mut self.bytes);
@@ -189,7 +224,8 @@ impl Forest {
         loop {
             claim.acquire(&wanted).await?;
             let bytes = {
-                let Some(latches) = Latches::take(self.pages(), wanted.iter().copied()) else {
+                let mut wanted = Vec::from_iter(wanted.iter().map(|it| Wanted::new(it.0, it.1)));
+                let Some(mut latches) = Latches::take(self.pages(), &mut wanted) else {
                     continue;
                 };
                 let mut changes = Changes::default();

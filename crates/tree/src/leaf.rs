@@ -18,7 +18,34 @@ pub struct Leaf<'a> {
     pub(crate) logged_at: Lsn,
 }
 
+/// The state of a leaf when it was read. While it is unchanged, so is whatever was read from it, and
+/// from the runs beneath it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub page: PageId,
+    pub(crate) version: Version,
+}
+
+impl Source {
+    #[inline]
+    pub fn of(leaf: &Leaf) -> Self {
+        Self { page: leaf.page, version: leaf.version }
+    }
+}
+
+/// Where a key is in one version of a leaf, or else where it would go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(Result<u16, u16>);
+
+impl Slot {
+    #[inline]
+    pub(crate) fn index(self) -> Result<usize, usize> {
+        self.0.map(usize::from).map_err(usize::from)
+    }
+}
+
 impl<'a> Leaf<'a> {
+    #[inline]
     pub fn page(&self) -> PageId {
         self.page
     }
@@ -47,6 +74,7 @@ impl<'a> Leaf<'a> {
         KeyRange::new(self.low(), self.high().unwrap_or(KeyRange::END))
     }
 
+    #[inline]
     pub fn marks(&self) -> Marks {
         self.node.marks()
     }
@@ -61,8 +89,19 @@ impl<'a> Leaf<'a> {
     }
 
     /// The value of `key`, which the leaf must cover for its absence to mean anything.
+    #[inline]
     pub fn get(&self, key: &[u8]) -> Option<&'a [u8]> {
-        self.node.search(key).ok().map(|index| self.node.cell(index).value)
+        self.value_at(self.slot_of(key))
+    }
+
+    #[inline]
+    pub fn slot_of(&self, key: &[u8]) -> Slot {
+        Slot(self.node.search(key).map(|index| index as u16).map_err(|index| index as u16))
+    }
+
+    #[inline]
+    pub fn value_at(&self, slot: Slot) -> Option<&'a [u8]> {
+        slot.index().ok().map(|index| self.node.cell(index).value)
     }
 
     pub fn entries(&self) -> Entries<'a> {
@@ -87,6 +126,7 @@ pub struct Entries<'a> {
 impl<'a> Iterator for Entries<'a> {
     type Item = (Key<'a>, &'a [u8]);
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         self.indexes.next().map(|index| self.node.entry(index))
     }
@@ -97,6 +137,7 @@ impl<'a> Iterator for Entries<'a> {
 }
 
 impl DoubleEndedIterator for Entries<'_> {
+    #[inline]
     fn next_back(&mut self) -> Option<Self::Item> {
         self.indexes.next_back().map(|index| self.node.entry(index))
     }

@@ -6,7 +6,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `node`, `key`, `change`, `row` | the bytes of a page, and of its redo |
-//! | `find`, `inner_cache`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
+//! | `find`, `inner_cache`, `dense`, `announce`, `borrow`, `pursuit` | the way from a key to its leaf |
 //! | `latches`, `latched`, `leaf`, `split` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
@@ -45,6 +45,7 @@ mod builder;
 mod change;
 mod check;
 mod demand;
+mod dense;
 mod destroy;
 mod find;
 mod inner_cache;
@@ -77,11 +78,12 @@ use conclave_pages::{BODY_SIZE, Claim, PageId, Pages};
 use conclave_runtime::Runtime;
 pub use conclave_types::Direction;
 use conclave_types::Member;
+use conclave_types::codec::{append_number, try_take_number};
 pub use find::Want;
 use futures::TryFutureExt;
 pub use key::{Key, Side};
 pub use latched::{Latched, Logging, Needs, Supplies, Write};
-pub use leaf::{Entries, Leaf, LeafCopy};
+pub use leaf::{Entries, Leaf, LeafCopy, Slot, Source};
 pub use marks::{Generation, Marks, Step};
 pub use muster::Muster;
 pub use registry::TreeEntry;
@@ -89,6 +91,7 @@ pub use row::{Describe, Edited, Operation, Row};
 use serde::{Deserialize, Serialize};
 pub use space::FORMAT;
 pub use spares::Allowance;
+pub use split::Edit;
 
 /// The longest key, in bytes.
 pub const KEY_SIZE_MAX: usize = 960;
@@ -126,6 +129,18 @@ impl TreeId {
 
     /// The trees that are never made or destroyed, and never have runs.
     pub const FIXED: [Self; 3] = [Self::REGISTRY, Self::MANIFESTS, Self::ROOT];
+
+    /// Appends its usual encoding, more cheaply.
+    #[inline]
+    pub fn append_to(self, output: &mut Vec<u8>) {
+        append_number(output, self.root.0);
+        append_number(output, self.birth);
+    }
+
+    #[inline]
+    pub fn take_from(input: &mut &[u8]) -> Option<Self> {
+        Some(Self { root: PageId(try_take_number(input)?), birth: try_take_number(input)? })
+    }
 
     /// The tree and key of a row that exists from when this tree is made until it has been destroyed.
     pub fn registration(self) -> (Self, Vec<u8>) {
@@ -251,6 +266,7 @@ impl Forest {
         Ok(forest)
     }
 
+    #[inline]
     pub fn pages(&self) -> &Pages {
         &self.0.pages
     }

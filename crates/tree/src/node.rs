@@ -34,7 +34,7 @@ pub(crate) const SLOT_SIZE: usize = 4;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// Where more keys than this begin alike, a search touches too few of them.
-const PREFETCHED_CELLS_MAX: usize = 16;
+const PREFETCHED_CELLS_MAX: usize = 8;
 
 const LEVEL: usize = 1;
 const COUNT: usize = 2;
@@ -62,6 +62,7 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    #[inline]
     pub fn is(self, body: &[u8]) -> bool {
         body[0] == self as u8
     }
@@ -85,6 +86,7 @@ impl<'a> Shape<'a> {
     }
 
     /// The high fence as it is stored: empty if there is none.
+    #[inline]
     pub fn high(&self) -> &'a [u8] {
         self.next.map_or(&[], |(high, _)| high)
     }
@@ -93,17 +95,25 @@ impl<'a> Shape<'a> {
         common_prefix_length(self.low, self.high())
     }
 
-    /// What a node of this shape stores of its `index`th key.
-    pub fn stored<'k>(&self, index: usize, key: Key<'k>) -> Key<'k> {
-        key.skip(if self.level > 0 && index == 0 { key.len() } else { self.prefix_length() })
+    /// What a node of this shape stores of `entries`.
+    #[inline]
+    pub fn cells<'e, Entries: Iterator<Item = (Key<'e>, &'e [u8])>>(
+        &self,
+        entries: Entries,
+    ) -> impl Iterator<Item = (Key<'e>, &'e [u8])> + use<'e, Entries> {
+        let prefix_length = self.prefix_length();
+        let mut omitted = if self.level > 0 { usize::MAX } else { prefix_length };
+        entries.map(move |(key, value)| {
+            (key.skip(key.len().min(std::mem::replace(&mut omitted, prefix_length))), value)
+        })
     }
 
     /// The bytes that a node of this shape needs for `entries`.
+    #[inline]
     pub fn size<'e>(&self, entries: impl Iterator<Item = (Key<'e>, &'e [u8])>) -> usize {
-        let entry = |(index, (key, value)): (usize, (Key, &[u8]))| {
-            entry_size(self.stored(index, key).len(), value.len())
-        };
-        let entries: usize = entries.enumerate().map(entry).sum();
+        let cells = self.cells(entries);
+        let entries: usize =
+            cells.map(|(suffix, value)| entry_size(suffix.len(), value.len())).sum();
         HEADER_SIZE + self.low.len() + self.high().len() + entries
     }
 }
@@ -119,6 +129,7 @@ pub(crate) enum Bearing<'a> {
 }
 
 impl<'a> Bearing<'a> {
+    #[inline]
     pub fn of(body: &'a [u8], tree: TreeId, level: u8, place: Place) -> Self {
         let Some(node) = Node::of(body, tree).filter(|node| node.level() == level) else {
             return Self::Stray;
@@ -139,10 +150,12 @@ pub(crate) struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
+    #[inline]
     pub fn new(body: &'a [u8]) -> Self {
         Self::any(body).unwrap_or_else(|| panic!("a page of kind {} was taken for a node", body[0]))
     }
 
+    #[inline]
     pub fn any(body: &'a [u8]) -> Option<Self> {
         let body = Some(body).filter(|body| Kind::Node.is(body))?;
         let slots = body.get(slots_start(body)..)?.get(..get(body, COUNT) * SLOT_SIZE)?;
@@ -150,6 +163,7 @@ impl<'a> Node<'a> {
     }
 
     /// The node in `body`, if there is one and it belongs to `tree`.
+    #[inline]
     pub fn of(body: &'a [u8], tree: TreeId) -> Option<Self> {
         Self::any(body).filter(|node| node.tree() == tree)
     }
@@ -158,29 +172,35 @@ impl<'a> Node<'a> {
         self.body
     }
 
+    #[inline]
     pub fn tree(self) -> TreeId {
         let root = PageId(get_wide(self.body, TREE_ROOT));
         TreeId { root, birth: get_wide(self.body, TREE_BIRTH) }
     }
 
+    #[inline]
     pub fn level(self) -> u8 {
         self.body[LEVEL]
     }
 
+    #[inline]
     pub fn count(self) -> usize {
         self.slots.len()
     }
 
+    #[inline]
     pub fn low(self) -> &'a [u8] {
         &self.body[HEADER_SIZE..][..get(self.body, LOW_LENGTH)]
     }
 
     /// The high fence and the right sibling.
+    #[inline]
     pub fn next(self) -> Option<(&'a [u8], PageId)> {
         let high = &self.body[HEADER_SIZE + get(self.body, LOW_LENGTH)..slots_start(self.body)];
         (!high.is_empty()).then(|| (high, PageId(get_wide(self.body, RIGHT))))
     }
 
+    #[inline]
     pub fn high(self) -> Option<&'a [u8]> {
         self.next().map(|(high, _)| high)
     }
@@ -190,16 +210,19 @@ impl<'a> Node<'a> {
         Shape { tree: self.tree(), level: self.level(), low, next, marks }
     }
 
+    #[inline]
     pub fn marks(self) -> Marks {
         let both = get_wide(self.body, MARKS);
         Marks { copied: Generation(both as u32), trimmed: Generation((both >> 32) as u32) }
     }
 
+    #[inline]
     pub fn prefix(self) -> &'a [u8] {
         &self.body[HEADER_SIZE..][..get(self.body, PREFIX_LENGTH)]
     }
 
     /// The bytes in use, not counting gaps between cells.
+    #[inline]
     pub fn size(self) -> usize {
         slots_start(self.body) + self.count() * SLOT_SIZE + get(self.body, CELLS_LIVE)
     }
@@ -213,6 +236,7 @@ impl<'a> Node<'a> {
         place.reaches(self.low()) && !self.high().is_some_and(|high| place.reaches(high))
     }
 
+    #[inline]
     pub fn cell(self, index: usize) -> Cell<'a> {
         Cell::parse(&self.body[self.offset(index)..])
     }
@@ -226,10 +250,12 @@ impl<'a> Node<'a> {
         }
     }
 
+    #[inline]
     fn offset(self, index: usize) -> usize {
         get(&self.slots[index], 0)
     }
 
+    #[inline]
     pub fn entry(self, index: usize) -> (Key<'a>, &'a [u8]) {
         let (prefix, cell) = (self.prefix(), self.cell(index));
         let is_low = index == 0 && self.level() > 0;
@@ -249,12 +275,15 @@ impl<'a> Node<'a> {
             return Err(if key < prefix { 0 } else { self.count() });
         };
         let wanted = u16::from_be_bytes(head(suffix));
-        let (mut start, mut end) = (0, self.count());
+        let mut start = self.slots.partition_point(|slot| head_in(slot) < wanted);
+        let is_alike = |index| self.slots.get(index).is_some_and(|slot| head_in(slot) == wanted);
+        let mut end = match is_alike(start + 1) {
+            true => self.slots.partition_point(|slot| head_in(slot) <= wanted),
+            false => start + usize::from(is_alike(start)),
+        };
         while start < end {
             let middle = start.midpoint(end);
-            let [_, _, first, second] = self.slots[middle];
-            let by_head = u16::from_be_bytes([first, second]).cmp(&wanted);
-            match by_head.then_with(|| compare(self.suffix(middle), suffix)) {
+            match compare(self.suffix(middle), suffix) {
                 Ordering::Less => start = middle + 1,
                 Ordering::Greater => end = middle,
                 Ordering::Equal => return Ok(middle),
@@ -264,14 +293,17 @@ impl<'a> Node<'a> {
     }
 
     /// Has the processor load the cells that a search for `key` may read, and the room for a new one.
-    pub fn prefetch_cells(self, key: &[u8]) {
-        let wanted = u16::from_be_bytes(head(key.get(self.prefix().len()..).unwrap_or_default()));
-        let head_of = |slot: &[u8; SLOT_SIZE]| u16::from_be_bytes([slot[2], slot[3]]);
-        let first = self.slots.partition_point(|slot| head_of(slot) < wanted);
-        let alike = self.slots[first..].iter().take_while(|slot| head_of(slot) == wanted);
-        alike.take(PREFETCHED_CELLS_MAX).for_each(|slot| prefetch_index(self.body, get(slot, 0)));
-        // That of an inner node's child, or of the row that a key is appended to.
-        first.checked_sub(1).inspect(|&index| prefetch_index(self.body, self.offset(index)));
+    #[inline]
+    pub fn prefetch_cells(self, Place { key, side }: Place) {
+        let suffix = key.get(get(self.body, PREFIX_LENGTH)..).unwrap_or_default();
+        // The keys just below a short suffix have lower heads.
+        let is_lower = side == Side::Below && suffix.len() <= size_of::<u16>();
+        let wanted = u16::from_be_bytes(head(suffix)).wrapping_sub(is_lower.into());
+        let below = &self.slots[..self.slots.partition_point(|slot| head_in(slot) <= wanted)];
+        if let Some(last) = below.last().map(head_in) {
+            let alike = below.iter().rev().take_while(|slot| head_in(slot) == last);
+            alike.take(PREFETCHED_CELLS_MAX).for_each(|it| prefetch_index(self.body, get(it, 0)));
+        }
         prefetch_index(self.body, get(self.body, CELLS_START).saturating_sub(CACHE_LINE_BYTES / 2));
     }
 
@@ -344,20 +376,32 @@ pub(crate) struct Cell<'a> {
 
 impl<'a> Cell<'a> {
     /// The cell at the start of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Self {
         Self::try_parse(bytes).expect("a cell is cut short")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn try_parse(bytes: &'a [u8]) -> Option<Self> {
-        let mut rest = bytes;
-        let (suffix_length, value_length) = (take_length(&mut rest)?, take_length(&mut rest)?);
-        let (suffix, value) = rest.get(..suffix_length + value_length)?.split_at(suffix_length);
-        let length = bytes.len() - rest.len() + suffix_length + value_length;
-        Some(Self { bytes: &bytes[..length], suffix, value })
+        let (start, suffix_length, value_length) = match *bytes {
+            [suffix @ ..0x80, value @ ..0x80, ..] => (2, suffix.into(), value.into()),
+            _ => Self::long_lengths(bytes)?,
+        };
+        let [start, suffix_length, value_length] =
+            [start, suffix_length, value_length].map(usize::from);
+        let bytes = bytes.get(..start + suffix_length + value_length)?;
+        let (suffix, value) = bytes[start..].split_at(suffix_length);
+        Some(Self { bytes, suffix, value })
     }
 
+    /// Where the suffix begins, its length, and that of the value.
+    fn long_lengths(bytes: &[u8]) -> Option<(u16, u16, u16)> {
+        let mut rest = bytes;
+        let (suffix_length, value_length) = (take_length(&mut rest)?, take_length(&mut rest)?);
+        Some(((bytes.len() - rest.len()) as u16, suffix_length as u16, value_length as u16))
+    }
+
+    #[inline]
     pub fn encode(suffix: Key, value: &[u8], output: &mut Vec<u8>) {
         put_length(suffix.len(), output);
         put_length(value.len(), output);
@@ -367,11 +411,13 @@ impl<'a> Cell<'a> {
 }
 
 /// Has the processor begin to load `bytes`.
+#[inline]
 pub(crate) fn prefetch(bytes: &[u8]) {
     (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
 }
 
 /// The room that an entry takes in a node, with its slot.
+#[inline]
 pub(crate) const fn entry_size(suffix_length: usize, value_length: usize) -> usize {
     let lengths = 2 + (suffix_length >= 0x80) as usize + (value_length >= 0x80) as usize;
     SLOT_SIZE + lengths + suffix_length + value_length
@@ -415,19 +461,55 @@ pub(crate) fn build<'e>(
     shape: Shape,
     entries: impl Iterator<Item = (Key<'e>, &'e [u8])>,
 ) {
-    format(body, shape);
-    let mut suffix = Vec::new();
-    for (index, (key, value)) in entries.enumerate() {
-        suffix.clear();
-        shape.stored(index, key).append_to(&mut suffix);
-        insert(body, index, &suffix, value);
+    fill(body, shape, shape.cells(entries)).expect("a node overflowed");
+}
+
+/// Makes `body` a node with these suffixes and values, just as inserting each at the end would.
+/// `None` if they do not fit.
+#[inline]
+pub(crate) fn fill<'e>(
+    body: &mut [u8],
+    shape: Shape,
+    cells: impl Iterator<Item = (Key<'e>, &'e [u8])>,
+) -> Option<()> {
+    let slots_start = shape.size(std::iter::empty());
+    (slots_start <= body.len()).then(|| format(body, shape))?;
+    let (mut count, mut offset) = (0, body.len());
+    let mut room = &mut body[slots_start..];
+    for (suffix, value) in cells {
+        let length = entry_size(suffix.len(), value.len()) - SLOT_SIZE;
+        let (slot, rest) = room.split_first_chunk_mut()?;
+        let (rest, cell) = rest.split_at_mut(rest.len().checked_sub(length)?);
+        (room, count, offset) = (rest, count + 1, offset - length);
+        *slot = write_cell(cell, offset, suffix, value);
     }
+    set(body, COUNT, count);
+    set(body, CELLS_START, offset);
+    set(body, CELLS_LIVE, body.len() - offset);
+    set(body, AFTER_INSERTION, count);
+    Some(())
+}
+
+/// Fills `cell`, which lies at `offset`, and returns its slot.
+#[inline(always)]
+fn write_cell(cell: &mut [u8], offset: usize, suffix: Key, value: &[u8]) -> [u8; SLOT_SIZE] {
+    let rest = write_length(value.len(), write_length(suffix.len(), cell));
+    let (its_suffix, its_value) = rest.split_at_mut(suffix.len());
+    let (front, back) = its_suffix.split_at_mut(suffix.prefix.len());
+    if !front.is_empty() {
+        front.copy_from_slice(suffix.prefix);
+    }
+    back.copy_from_slice(suffix.suffix);
+    its_value.copy_from_slice(value);
+    let ([low, high], [first, second]) = ((offset as u16).to_le_bytes(), head(its_suffix));
+    [low, high, first, second]
 }
 
 /// Adds a cell, which must fit, before the entry at `index`.
+#[inline]
 pub(crate) fn insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8]) {
     let (count, length) = (get(body, COUNT), entry_size(suffix.len(), value.len()) - SLOT_SIZE);
-    assert!(index <= count, "slot {index} is beyond a node of {count} entries");
+    assert!(index <= count, "a slot is beyond the node's entries");
     let slot = slots_start(body) + index * SLOT_SIZE;
     let slots_end = slots_start(body) + count * SLOT_SIZE;
     if get(body, CELLS_START) < slots_end + SLOT_SIZE + length {
@@ -435,13 +517,9 @@ pub(crate) fn insert(body: &mut [u8], index: usize, suffix: &[u8], value: &[u8])
         assert!(get(body, CELLS_START) >= slots_end + SLOT_SIZE + length, "a node overflowed");
     }
     let offset = get(body, CELLS_START) - length;
-    let cell = write_length(suffix.len(), &mut body[offset..offset + length]);
-    let (its_suffix, its_value) = write_length(value.len(), cell).split_at_mut(suffix.len());
-    its_suffix.copy_from_slice(suffix);
-    its_value.copy_from_slice(value);
+    let new = write_cell(&mut body[offset..][..length], offset, Key { prefix: &[], suffix }, value);
     body.copy_within(slot..slots_end, slot + SLOT_SIZE);
-    set(body, slot, offset);
-    body[slot + 2..slot + SLOT_SIZE].copy_from_slice(&head(suffix));
+    body[slot..][..SLOT_SIZE].copy_from_slice(&new);
     set(body, COUNT, count + 1);
     set(body, CELLS_START, offset);
     set(body, CELLS_LIVE, get(body, CELLS_LIVE) + length);
@@ -461,6 +539,7 @@ pub(crate) fn remove(body: &mut [u8], index: usize) {
 }
 
 /// Replaces all of a value but its first `front` and last `back` bytes with `middle`.
+#[inline]
 pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, middle: &[u8]) {
     let node = Node::new(body);
     let old = node.cell(index);
@@ -469,8 +548,12 @@ pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, m
         body[end - middle.len()..end].copy_from_slice(middle);
         return;
     }
-    let new =
-        [old.suffix, &old.value[..front], middle, &old.value[old.value.len() - back..]].concat();
+    let mut new = SmallVec::<[u8; 128]>::from_slice(old.suffix);
+    for part in [&old.value[..front], middle, &old.value[old.value.len() - back..]] {
+        if !part.is_empty() {
+            new.extend_from_slice(part);
+        }
+    }
     let (suffix, value) = new.split_at(old.suffix.len());
     let after_insertion = get(body, AFTER_INSERTION);
     remove(body, index);
@@ -478,6 +561,7 @@ pub(crate) fn splice(body: &mut [u8], index: usize, front: usize, back: usize, m
     set(body, AFTER_INSERTION, after_insertion);
 }
 
+#[inline(never)]
 fn close_gaps(body: &mut [u8]) {
     let old = body.to_vec();
     let node = Node::new(&old);
@@ -492,6 +576,7 @@ fn close_gaps(body: &mut [u8]) {
 }
 
 /// Padding with zeros keeps the order: heads that differ sort as their suffixes do.
+#[inline]
 fn head(suffix: &[u8]) -> [u8; 2] {
     match *suffix {
         [] => [0, 0],
@@ -500,24 +585,34 @@ fn head(suffix: &[u8]) -> [u8; 2] {
     }
 }
 
+#[inline]
+fn head_in(slot: &[u8; SLOT_SIZE]) -> u16 {
+    u16::from_be_bytes([slot[2], slot[3]])
+}
+
+#[inline]
 fn slots_start(body: &[u8]) -> usize {
     HEADER_SIZE + get(body, LOW_LENGTH) + get(body, HIGH_LENGTH)
 }
 
+#[inline]
 fn get(body: &[u8], at: usize) -> usize {
-    usize::from(u16::from_le_bytes([body[at], body[at + 1]]))
+    usize::from(u16::from_le_bytes(body[at..at + 2].try_into().expect("two bytes")))
 }
 
+#[inline]
 fn get_wide(body: &[u8], at: usize) -> u64 {
     u64::from_le_bytes(*body[at..].first_chunk().expect("a body is longer than its header"))
 }
 
+#[inline]
 fn set(body: &mut [u8], at: usize, number: usize) {
     let number = u16::try_from(number).expect("a body is shorter than 64 KiB");
     body[at..at + 2].copy_from_slice(&number.to_le_bytes());
 }
 
 /// Appends a number below 2^15, in one byte if it is below 128.
+#[inline]
 pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
     if length < 0x80 {
         output.push(length as u8);
@@ -527,6 +622,7 @@ pub(crate) fn put_length(length: usize, output: &mut Vec<u8>) {
 }
 
 /// The same at the start of `room`. Returns what is left of that.
+#[inline]
 fn write_length(length: usize, room: &mut [u8]) -> &mut [u8] {
     if length < 0x80 {
         room[0] = length as u8;
@@ -541,6 +637,7 @@ fn long_length(length: usize) -> [u8; 2] {
     (length as u16 | 0x8000).to_be_bytes()
 }
 
+#[inline]
 pub(crate) fn take_length(input: &mut &[u8]) -> Option<usize> {
     let (length, rest) = match *input {
         [first @ ..0x80, rest @ ..] => (usize::from(*first), rest),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::latches::Changes;
 use crate::space::plant;
 use crate::{
-    Allowance, Direction, Error, Forest, Needs, Result, Side, Supplies, TreeId, Want, Write,
+    Allowance, Direction, Edit, Error, Forest, Needs, Result, Side, Supplies, TreeId, Want,
 };
 
 /// A tree that has been created, and not yet wholly destroyed.
@@ -99,12 +99,17 @@ impl Forest {
             self.acquire(&mut claim, &mut wants).await?;
             let outcome = self.latch(&wants).and_then(|mut latched| {
                 let (_, latch) = self.latch_root(&mut root).filter(|(now, _)| *now == own)?;
-                latched.latches.extend([latch]);
                 let mut changes = Changes::default();
                 plant(tree, own.root, &mut changes);
-                let writes = [Write { want: 0, key: &key, value: Some(&row) }];
+                let writes = [Edit { want: 0, key: &key, value: Some(&row), slot: None }];
                 let commit = latched.plain_commit();
-                Some(latched.apply_with(changes, &writes, Some(&commit), &mut supplies, drop))
+                Some(latched.apply_with(
+                    (changes, Some(latch)),
+                    &writes,
+                    Some(&commit),
+                    &mut supplies,
+                    drop,
+                ))
             });
             claim.release();
             match outcome {

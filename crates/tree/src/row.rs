@@ -10,9 +10,6 @@
 //!
 //! Rows that only move, in a split, a merge, a trim or a retrieval, do so by the steps of `change`.
 
-use conclave_pages::PageId;
-use conclave_types::codec::{append_number, try_take_number};
-
 use crate::change::{put_bytes, take_bytes};
 use crate::node::{put_length, take_length};
 use crate::{Generation, TreeId};
@@ -65,6 +62,7 @@ pub struct Edited<'a> {
 }
 
 impl<'a> Edited<'a> {
+    #[inline]
     pub fn as_row(self, operation: Operation) -> Row<'a> {
         let Self { tree, key, new, .. } = self;
         Row { operation, tree, key, value: new.unwrap_or_default(), old: None }
@@ -106,6 +104,7 @@ impl<'a> Row<'a> {
         self.encode(Effect::None, output);
     }
 
+    #[inline]
     pub(crate) fn encode(&self, effect: Effect, output: &mut Vec<u8>) {
         let (effect, slot) = match effect {
             Effect::None => (0, None),
@@ -115,8 +114,7 @@ impl<'a> Row<'a> {
         };
         let has_old_value = if self.old.is_some() { HAS_OLD_VALUE } else { 0 };
         output.push(ROW | has_old_value | (self.operation as u8) << 2 | effect);
-        append_number(output, self.tree.root.0);
-        append_number(output, self.tree.birth);
+        self.tree.append_to(output);
         slot.into_iter().for_each(|slot| put_length(slot, output));
         put_bytes(self.key, output);
         put_bytes(self.value, output);
@@ -128,7 +126,7 @@ impl<'a> Row<'a> {
     pub(crate) fn decode(tag: u8, input: &mut &'a [u8]) -> Option<(Self, Effect)> {
         use Operation::{Delete, Insert, Put, Update};
         let operation = [Insert, Update, Delete, Put][usize::from(tag >> 2 & 3)];
-        let tree = TreeId { root: PageId(try_take_number(input)?), birth: try_take_number(input)? };
+        let tree = TreeId::take_from(input)?;
         let effect = match tag & 3 {
             0 => Effect::None,
             1 => Effect::Insert(take_length(input)?),

@@ -1,11 +1,11 @@
 //! Works out what a set of edits does to one node, without touching it.
 
-use conclave_pages::{BODY_SIZE, Body, PageId};
+use conclave_pages::{BODY_SIZE, PageId};
 
-use crate::change;
 use crate::key::{Key, Place, common_prefix_length};
-use crate::node::{HEADER_SIZE, Node, Shape, entry_size};
+use crate::node::{self, HEADER_SIZE, Node, Shape, entry_size};
 use crate::row::{Describe, Edited, Effect, Row};
+use crate::{Slot, change};
 
 /// How full a run of ascending keys leaves its pages. The rest is for values that grow, and for
 /// keys that arrive a little out of order.
@@ -13,13 +13,23 @@ const DENSE_SIZE: usize = BODY_SIZE * 15 / 16;
 
 /// Sets a key to a value, or removes it. A node's edits come in key order, one for each key.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Edit<'a> {
+pub struct Edit<'a> {
+    /// The index of a want whose leaf covers the key and was latched exclusively.
+    pub want: usize,
     pub key: &'a [u8],
     pub value: Option<&'a [u8]>,
+    /// What a search for the key gave, if one was made in this very version of the leaf.
+    pub slot: Option<Slot>,
 }
 
 impl<'a> Edit<'a> {
+    #[inline]
+    fn search(&self, node: Node) -> Result<usize, usize> {
+        self.slot.map_or_else(|| node.search(self.key), Slot::index)
+    }
+
     /// The row that it changes in `node`, whose entry for its key is `old`.
+    #[inline]
     fn row(&self, node: Node, old: Option<&'a [u8]>, rows: &'a dyn Describe) -> Option<Row<'a>> {
         old.or(self.value)?;
         let (tree, trimmed) = (node.tree(), node.marks().trimmed);
@@ -38,7 +48,7 @@ pub(crate) fn edit_in_place(
     let start = output.len();
     let (mut size, mut inserted, mut removed) = (node.size(), 0, 0);
     for edit in edits {
-        let (suffix, found) = (&edit.key[node.prefix().len()..], node.search(edit.key));
+        let (suffix, found) = (&edit.key[node.prefix().len()..], edit.search(node));
         let (Ok(index) | Err(index)) = found;
         let (slot, old) = (index + inserted - removed, found.ok().map(|at| node.cell(at).value));
         match (edit.row(node, old, rows), old, edit.value) {
@@ -85,10 +95,12 @@ impl<'a> Split<'a> {
         first_cut: Option<usize>,
     ) -> Self {
         let (entries, run_end) = edited_entries(node, edits);
-        let mut sums = vec![0];
-        for (index, (suffix, value)) in entries.iter().enumerate() {
-            sums.push(sums[index] + entry_size(suffix.len(), value.len()));
-        }
+        let mut sum = 0;
+        let add = |(suffix, value): &(&[u8], &[u8])| {
+            sum += entry_size(suffix.len(), value.len());
+            sum
+        };
+        let sums = Vec::from_iter([0].into_iter().chain(entries.iter().map(add)));
         let mut split =
             Self { node, edits, rows, entries, sums, pieces: vec![(0, node.low().to_vec())] };
         let (mut start, mut first_cut) =
@@ -132,7 +144,7 @@ impl<'a> Split<'a> {
         let last = shape.next.map_or(self.edits.len(), |(high, _)| edits_below(high));
         let steps =
             Vec::from_iter(self.edits[edits_below(shape.low)..last].iter().filter_map(|edit| {
-                let old = node.search(edit.key).ok().map(|index| node.cell(index).value);
+                let old = edit.search(node).ok().map(|index| node.cell(index).value);
                 let row = edit.row(node, old, self.rows)?;
                 Some((
                     row,
@@ -158,18 +170,17 @@ impl<'a> Split<'a> {
         }
     }
 
-    fn truncate_and_edit(&self, pages: &[PageId], output: &mut Vec<u8>) -> Option<usize> {
+    fn truncate_and_edit(&self, pages: &[PageId], output: &mut Vec<u8>) -> Option<()> {
         let (_, high) = self.pieces.get(1)?;
         let (Ok(kept) | Err(kept)) = self.node.search(high);
-        if self.shape(0, pages).size(self.node.entries().take(kept)) > BODY_SIZE {
-            return None;
-        }
-        let start = output.len();
         change::truncate(kept, high, pages[1], output);
-        let mut truncated: Body = self.node.body().try_into().expect("only pages are split");
-        change::apply(&mut truncated, &output[start..]);
         let staying = self.edits.partition_point(|edit| edit.key < &high[..]);
-        edit_in_place(Node::new(&truncated), &self.edits[..staying], self.rows, output)
+        if staying > 0 {
+            let (mut truncated, shape) = ([0; BODY_SIZE], self.shape(0, pages));
+            node::fill(&mut truncated, shape, shape.cells(self.node.entries().take(kept)))?;
+            edit_in_place(Node::new(&truncated), &self.edits[..staying], self.rows, output)?;
+        }
+        Some(())
     }
 
     fn shape(&self, piece: usize, pages: &[PageId]) -> Shape<'_> {
@@ -243,7 +254,7 @@ fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Optio
     let mut entries = Vec::with_capacity(node.count() + edits.len());
     let (mut copied, mut run_end, mut ascending) = (0, None, true);
     for edit in edits {
-        let found = node.search(edit.key);
+        let found = edit.search(node);
         let (Ok(index) | Err(index)) = found;
         entries.extend((copied..index).map(old));
         copied = index + usize::from(found.is_ok());
@@ -263,13 +274,14 @@ fn edited_entries<'a>(node: Node<'a>, edits: &[Edit<'a>]) -> (Entries<'a>, Optio
 mod tests {
     use std::collections::BTreeMap;
 
+    use conclave_pages::Body;
     use proptest::collection::{btree_map, vec};
     use proptest::prelude::*;
 
     use super::*;
     use crate::key::Place;
     use crate::row::{NoRows, PlainRows};
-    use crate::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, TreeId, node};
+    use crate::{ENTRY_SIZE_MAX, KEY_SIZE_MAX, TreeId};
 
     type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
@@ -291,7 +303,12 @@ mod tests {
         let mut after = Vec::new();
         for old in leaves {
             let node = Node::new(&old);
-            let edits = batch.iter().map(|(key, value)| Edit { key, value: value.as_deref() });
+            let edits = batch.iter().map(|(key, value)| Edit {
+                want: 0,
+                key,
+                value: value.as_deref(),
+                slot: None,
+            });
             let edits: Vec<Edit> = edits.filter(|edit| node.covers(Place::at(edit.key))).collect();
             let mut changes = vec![Vec::new()];
             let size = edit_in_place(node, &edits, &PlainRows, &mut changes[0]);
@@ -367,7 +384,7 @@ mod tests {
         let mut change = Vec::new();
         edit_in_place(
             Node::new(&leaves[0]),
-            &[Edit { key: &[1], value: Some(&value) }],
+            &[Edit { want: 0, key: &[1], value: Some(&value), slot: None }],
             &NoRows,
             &mut change,
         );

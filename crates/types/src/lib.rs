@@ -14,7 +14,9 @@ mod level;
 mod lock_mode;
 
 pub use identity::{ClusterId, DiskId, Epoch, Incarnation, Member, NodeId};
-pub use key::{Direction, KeyBuffer, KeyRange, common_prefix_length, key_after};
+pub use key::{
+    Direction, KeyBuffer, KeyRange, common_prefix_length, compare_keys, key_after, key_head,
+};
 pub use level::Level;
 pub use lock_mode::LockMode;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};

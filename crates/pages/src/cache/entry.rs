@@ -93,6 +93,7 @@ pub struct Change<'a> {
     pub encoded: &'a [u8],
 }
 
+#[inline]
 pub(crate) fn append_change(record: &mut Vec<u8>, page: PageId, version: Version, bytes: &[u8]) {
     append_number(record, FIRST_PAGE + page.0);
     append_number(record, version.0);
@@ -155,6 +156,7 @@ fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<Entry<'a>> {
     Some(Entry::Change(Change { page, version, is_image, bytes, encoded }))
 }
 
+#[inline]
 pub(crate) fn append_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
     append_number(buffer, bytes.len() as u64);
     buffer.extend_from_slice(bytes);

@@ -74,10 +74,12 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
+    #[inline]
     pub fn body(&self) -> &Body {
         self.body.as_ref().expect("a frame that can be latched has a body")
     }
 
+    #[inline]
     pub fn body_mut(&mut self) -> &mut Body {
         self.body.get_or_insert_with(|| Box::new(BLANK))
     }
@@ -98,6 +100,7 @@ impl Frame {
         }
     }
 
+    #[inline]
     pub fn page(&self) -> Option<PageId> {
         Some(self.page.load(Acquire)).filter(|&page| page != NO_PAGE).map(PageId)
     }
@@ -110,6 +113,7 @@ impl Frame {
         self.access.store(access.map_or(0, |mode| mode as u8 + 1), Release);
     }
 
+    #[inline]
     pub fn touch(&self) {
         if !self.referenced.load(Relaxed) {
             self.referenced.store(true, Relaxed);
@@ -156,6 +160,7 @@ impl Frame {
         self.unwritten_since().is_some_and(|since| since < round)
     }
 
+    #[inline]
     pub fn mark_dirty(&self, round: Round) {
         if round.0 < self.dirty_since.load(Relaxed) {
             self.dirty_since.store(round.0, SeqCst);
@@ -163,6 +168,7 @@ impl Frame {
     }
 
     /// Returns how many changes a recovery would have to replay from this instance's log.
+    #[inline]
     pub fn count_change(&self, _latched: &mut Contents) -> u16 {
         let count = self.changes_unsaved.load(Relaxed).saturating_add(1);
         self.changes_unsaved.store(count, Relaxed);
@@ -195,34 +201,48 @@ impl Frame {
     }
 
     /// The shared latch, if the frame holds `page` and it may be read.
+    #[inline]
     pub fn read(&self, page: PageId) -> Option<RwLockReadGuard<'_, Contents>> {
-        let mut guard = spin(|| self.contents.try_read());
-        while guard.is_none() && self.page() == Some(page) {
-            guard = self.contents.try_read_for(LATCH_RECHECK);
-        }
-        guard.filter(|_| self.allows(page, Mode::Shared))
+        let try_read = || self.contents.try_read();
+        let wait = || self.wait(page, try_read, |limit| self.contents.try_read_for(limit));
+        try_read().or_else(wait).filter(|_| self.allows(page, Mode::Shared))
     }
 
     /// The exclusive latch, if the frame holds `page` and it may be changed.
+    #[inline]
     pub fn write(&self, page: PageId) -> Option<RwLockWriteGuard<'_, Contents>> {
         let try_write = || if self.contents.is_locked() { None } else { self.contents.try_write() };
         let at_once = self.contents.try_write();
-        let had_to_wait = at_once.is_none();
-        let mut guard = at_once.or_else(|| spin(try_write));
-        while guard.is_none() && self.page() == Some(page) {
-            guard = self.contents.try_write_for(LATCH_RECHECK);
-        }
-        let change = if had_to_wait { WRITES_PER_WAIT } else { -1 };
+        let change = if at_once.is_none() { WRITES_PER_WAIT } else { -1 };
+        let wait = || self.wait(page, try_write, |limit| self.contents.try_write_for(limit));
+        let guard = at_once.or_else(wait);
         self.contention.store(self.contention.load(Relaxed).saturating_add_signed(change), Relaxed);
         guard.filter(|_| self.allows(page, Mode::Exclusive))
     }
 
+    /// Waits for a latch, for as long as the frame holds `page`.
+    #[cold]
+    fn wait<Guard>(
+        &self,
+        page: PageId,
+        try_latch: impl Fn() -> Option<Guard>,
+        try_latch_for: impl Fn(Duration) -> Option<Guard>,
+    ) -> Option<Guard> {
+        let mut guard = spin(try_latch);
+        while guard.is_none() && self.page() == Some(page) {
+            guard = try_latch_for(LATCH_RECHECK);
+        }
+        guard
+    }
+
     /// Whether a writer has lately had to wait.
+    #[inline]
     pub fn is_contended(&self) -> bool {
         self.contention.load(Relaxed) > 0
     }
 
     /// Whether writers have often had to wait, since this last said so.
+    #[inline]
     pub fn take_contention(&self) -> bool {
         self.contention.load(Relaxed) == u8::MAX && self.contention.swap(0, Relaxed) > 0
     }
@@ -232,8 +252,9 @@ impl Frame {
     }
 
     /// Exact under the latch, and a good guess without it.
+    #[inline]
     pub fn allows(&self, page: PageId, mode: Mode) -> bool {
-        self.access() >= Some(mode) && self.page() == Some(page)
+        self.access.load(Acquire) > mode as u8 && self.page.load(Acquire) == page.0
     }
 }
 
@@ -310,16 +331,26 @@ impl Frames {
         &self.frames
     }
 
+    #[inline]
     pub fn get(&self, id: FrameId) -> &Frame {
         &self.frames[id.0 as usize]
     }
 
     /// The frame that held `page` a moment ago.
+    #[inline]
     pub fn find(&self, page: PageId) -> Option<&Frame> {
         let likely = self.get(FrameId(self.shortcut_of(page).load(Relaxed)));
-        if likely.page() == Some(page) {
-            return Some(likely);
-        }
+        if likely.page() == Some(page) { Some(likely) } else { self.find_in_table(page) }
+    }
+
+    /// Has the processor load the frame that [`Self::find`] will look at.
+    #[inline]
+    pub fn prefetch(&self, page: PageId) {
+        prefetch_index::prefetch_index(&self.frames, self.shortcut_of(page).load(Relaxed) as usize);
+    }
+
+    #[cold]
+    fn find_in_table(&self, page: PageId) -> Option<&Frame> {
         let id = *self.table_of(page).lock().get(&page)?;
         self.shortcut_of(page).store(id.0, Relaxed);
         Some(self.get(id))
@@ -357,6 +388,7 @@ impl Frames {
         self.free.lock().with_body.push(id);
     }
 
+    #[inline]
     fn shortcut_of(&self, page: PageId) -> &AtomicU32 {
         &self.shortcuts[page.0 as usize & (self.shortcuts.len() - 1)]
     }

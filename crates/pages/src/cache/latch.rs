@@ -2,13 +2,30 @@
 
 use conclave_redo::Lsn;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
-use smallvec::SmallVec;
 
 use crate::cache::{BufferCache, Contents, Frame};
 use crate::page::{Body, Mode, PageId, Version};
 
-/// Looks at the page with this index in a list.
-pub type Peek<'a> = &'a dyn Fn(usize, &Body);
+/// Where a page was last found. It keeps nothing here, and never waits.
+#[derive(Clone, Copy)]
+pub struct Peek<'a> {
+    page: PageId,
+    frame: &'a Frame,
+}
+
+impl Peek<'_> {
+    /// Shows `look` the page, if that disturbs nobody. One that writers wait for is in some processor's
+    /// cache anyway, and its latch had better be left alone.
+    #[inline]
+    pub fn look(self, look: impl FnOnce(&Body)) {
+        if !self.frame.is_contended()
+            && let Some(contents) = self.frame.contents.try_read()
+            && self.frame.allows(self.page, Mode::Shared)
+        {
+            look(contents.body());
+        }
+    }
+}
 
 /// Keeps a page here and unchanged.
 pub struct ReadLatch<'a> {
@@ -28,20 +45,24 @@ pub struct WriteLatch<'a> {
 macro_rules! latch_accessors {
     ($latch:ident) => {
         impl $latch<'_> {
+            #[inline]
             pub fn page(&self) -> PageId {
                 self.page
             }
 
+            #[inline]
             pub fn body(&self) -> &Body {
                 self.contents.body()
             }
 
+            #[inline]
             pub fn version(&self) -> Version {
                 self.contents.version
             }
 
             /// This instance's log must be durable up to here before anything seen on the page
             /// leaves the instance.
+            #[inline]
             pub fn logged_at(&self) -> Lsn {
                 self.contents.logged_at
             }
@@ -54,12 +75,14 @@ latch_accessors!(WriteLatch);
 
 impl WriteLatch<'_> {
     /// Whether the page's writers have often had to wait for each other, since this last said so.
+    #[inline]
     pub fn take_contention(&self) -> bool {
         self.frame.take_contention()
     }
 }
 
 impl Drop for WriteLatch<'_> {
+    #[inline]
     fn drop(&mut self) {
         let sound = !self.unlogged || std::thread::panicking();
         assert!(sound, "page {} was let go with a change that is not in the log", self.page);
@@ -67,24 +90,18 @@ impl Drop for WriteLatch<'_> {
 }
 
 impl BufferCache {
-    /// Each step is taken for all the pages before the next, so that their cache misses overlap.
-    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[Peek]) -> bool {
-        let find =
-            |&(page, mode): &(PageId, Mode)| self.find(page).filter(|it| it.allows(page, mode));
-        let Some(frames) = pages.iter().map(find).collect::<Option<SmallVec<[_; 8]>>>() else {
-            return false;
-        };
-        // A page that writers wait for is warm enough, and its latch had better be left alone.
-        let quiet = || frames.iter().zip(pages).enumerate().filter(|(_, it)| !it.0.is_contended());
-        for step in steps {
-            for (index, (frame, &(page, mode))) in quiet() {
-                let contents = frame.contents.try_read().filter(|_| frame.allows(page, mode));
-                contents.inspect(|contents| step(index, contents.body()));
-            }
-        }
-        true
+    #[inline]
+    pub fn prefetch(&self, page: PageId) {
+        self.frames().prefetch(page);
     }
 
+    #[inline]
+    pub fn peek(&self, page: PageId, mode: Mode) -> Option<Peek<'_>> {
+        let frame = self.find(page).filter(|it| it.allows(page, mode))?;
+        Some(Peek { page, frame })
+    }
+
+    #[inline]
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
         let frame = self.find(page)?;
         let contents = frame.read(page)?;
@@ -92,6 +109,7 @@ impl BufferCache {
         Some(ReadLatch { page, contents })
     }
 
+    #[inline]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         let frame = self.find(page)?;
         let contents = frame.write(page)?;

@@ -76,11 +76,13 @@ impl BufferCache {
         })
     }
 
+    #[inline]
     pub fn frames(&self) -> &Frames {
         &self.frames
     }
 
     /// The frame that held `page` a moment ago.
+    #[inline]
     pub fn find(&self, page: PageId) -> Option<&Frame> {
         self.frames.find(page)
     }
@@ -142,6 +144,7 @@ impl BufferCache {
         self.arrivals.0.fetch_add(1, Ordering::Relaxed);
     }
 
+    #[inline]
     pub fn round(&self) -> Round {
         Round(self.round.load(Ordering::SeqCst))
     }

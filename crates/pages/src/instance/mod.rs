@@ -181,6 +181,7 @@ impl Pages {
         Ok(self.0.context.membership.confirm().await?)
     }
 
+    #[inline]
     pub fn clock(&self) -> &Clock {
         &self.0.post.clock
     }
@@ -207,6 +208,7 @@ impl Pages {
         &self.0.context.membership
     }
 
+    #[inline]
     pub fn runtime(&self) -> &Runtime {
         &self.0.context.runtime
     }
@@ -245,18 +247,26 @@ impl Pages {
 /// Latches are taken in rising order of page, each page once. While a thread holds any, it must not
 /// await, nor use or drop a [`Claim`].
 impl Pages {
-    /// Whether all `pages` seem to be cached here in their modes. If so, each of `steps` in turn is
-    /// shown those that need no wait, with their indexes, to have the processor load what it will need.
-    pub fn warm(&self, pages: &[(PageId, Mode)], steps: &[Peek]) -> bool {
-        self.0.cache.warm(pages, steps)
+    /// Has the processor load what finding `page` will read.
+    #[inline]
+    pub fn prefetch(&self, page: PageId) {
+        self.0.cache.prefetch(page);
+    }
+
+    /// Where `page` is, if it seems to be cached here in this mode.
+    #[inline]
+    pub fn peek(&self, page: PageId, mode: Mode) -> Option<Peek<'_>> {
+        self.0.cache.peek(page, mode)
     }
 
     /// Latches `page` for reading, if it is cached here under a global lock.
+    #[inline]
     pub fn read(&self, page: PageId) -> Option<ReadLatch<'_>> {
         self.0.cache.read(page)
     }
 
     /// Latches `page` for writing, if it is cached here under the exclusive global lock.
+    #[inline]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         self.0.cache.write(page)
     }

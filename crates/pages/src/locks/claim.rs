@@ -170,6 +170,13 @@ impl Claim {
         self.kept.clear();
     }
 
+    /// Becomes a new claim of this age.
+    pub fn renew(&mut self, age: Age) {
+        self.release();
+        (self.age, self.claimant, self.is_first_call) = (age, None, true);
+        self.last_delay = Delay::default();
+    }
+
     async fn fetch(&mut self, wanted: &[(PageId, Mode)], hold: Duration) -> Result<(), Error> {
         let claimant = self.claimant.clone().unwrap_or_else(|| self.new_claimant(Source::Disk));
         self.claimant = Some(claimant.clone());

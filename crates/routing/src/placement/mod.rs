@@ -237,7 +237,7 @@ impl Placement {
                 .filter(|it| it.mode == Mode::Exclusive && !trees.is_hot(it.tree))
                 .collect()
         };
-        written.retain(|want| !self.forest.warm(std::slice::from_mut(want)));
+        written.retain(|want| !self.forest.has_leaf(*want));
         let mut trees = SmallVec::from_iter(written.iter().map(|want| want.tree));
         trees.sort_unstable();
         trees.dedup();

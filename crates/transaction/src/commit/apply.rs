@@ -2,7 +2,7 @@
 
 use conclave_pages::{CommitHeader, Lsn};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Logging, Supplies, TreeId, Write};
+use conclave_tree::{Edit, Generation, Latched, Leaf, Logging, Supplies, TreeId};
 use smallvec::SmallVec;
 
 use super::rows::RowsOf;
@@ -17,7 +17,7 @@ impl Committer<'_> {
     pub(super) fn apply(
         self,
         proposal: &Proposal,
-        latched: Latched,
+        latched: &mut Latched,
         timestamp: Timestamp,
         supplies: &mut Supplies,
     ) -> Result<Lsn, Obstacle> {
@@ -32,17 +32,17 @@ impl Committer<'_> {
             return Err(Obstacle::Turn(blocker));
         }
         // If it then lacks supplies, these rows are still what they were at the cut.
-        self.keep_before_images(proposal, &latched, timestamp)?;
-        let growth = self.measure_growth(proposal, &latched, timestamp);
-        let writes: SmallVec<[Write; 8]> = proposal
-            .placed_writes()
-            .map(|(want, write)| {
-                let tombstone = || {
-                    self.needs_tombstone(proposal, &write, &latched.leaf(want)).then_some(TOMBSTONE)
-                };
-                Write { want, key: write.key, value: write.value.or_else(tombstone) }
-            })
-            .collect();
+        self.keep_before_images(proposal, latched, timestamp)?;
+        let growth = self.measure_growth(proposal, latched, timestamp);
+        let (mut edits, is_hasty) =
+            (SmallVec::<[Edit; 8]>::new(), shared.runtime.planted(Bug::SlotOutlivesVersion));
+        proposal.placed_writes().for_each(|(want, write)| {
+            let tombstone =
+                || self.needs_tombstone(proposal, &write, &latched.leaf(want)).then_some(TOMBSTONE);
+            let spot = write.spot.filter(|spot| spot.source == latched.source(want) || is_hasty);
+            let (value, slot) = (write.value.or_else(tombstone), spot.map(|spot| spot.slot));
+            edits.push(Edit { want, key: write.key, value, slot });
+        });
         // A bulk transaction's deletes come with the end of its table lock, in a fixed tree.
         let mut of_tables = proposal.writes.iter().filter(|it| !TreeId::FIXED.contains(&it.tree));
         if of_tables.all(|write| write.value.is_none()) {
@@ -56,7 +56,7 @@ impl Committer<'_> {
             attachments: &proposal.attachments,
             note: &request.note,
         };
-        let end = latched.apply_as(&commit, &writes, supplies, logged);
+        let end = latched.apply_as(&commit, &edits, supplies, logged);
         end.inspect(|_| shared.meters.growth.add(&growth)).map_err(Obstacle::Supplies)
     }
 

@@ -104,8 +104,9 @@ impl<'a> Committer<'a> {
         supplies: &mut Supplies,
     ) -> Result<Validated, Obstacle> {
         let (shared, reads) = (self.shared(), &proposal.reads);
-        let latched = shared.forest.latch(&proposal.wants()).ok_or(Obstacle::MissingLeaves)?;
-        match reads.check(self.0, &latched) {
+        let mut latched = shared.forest.latch_seen(|| proposal.seen_wants());
+        let latched = latched.as_mut().ok_or(Obstacle::MissingLeaves)?;
+        match reads.check(self.0, latched) {
             Verdict::Stand => {}
             Verdict::Changed(tree) => return Err(Obstacle::Changed(tree)),
             Verdict::Split(cuts) => return Err(Obstacle::Split(cuts)),
@@ -117,7 +118,7 @@ impl<'a> Committer<'a> {
         }
         self.check_locks(proposal)?;
         let logged_at = match proposal.goal {
-            Goal::Check => proposal.reads.logged_at(&latched, &shared.committing.last_writes),
+            Goal::Check => proposal.reads.logged_at(latched, &shared.committing.last_writes),
             // This record follows all that the transaction saw, in the same log.
             Goal::Apply => self.apply(proposal, latched, timestamp, supplies)?,
         };

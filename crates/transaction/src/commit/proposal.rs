@@ -2,7 +2,7 @@
 
 use conclave_pages::{Age, Mode, PageId};
 use conclave_runtime::Instant;
-use conclave_tree::{Side, Supplies, TreeId, Want};
+use conclave_tree::{Side, Source, Supplies, TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
@@ -14,6 +14,9 @@ use crate::{FreshTree, Notes, Patch};
 
 /// Reads and writes that take about a millisecond under latches.
 const LARGE_ENTRIES: usize = 2048;
+
+/// Buffers of up to this size serve the next transaction too.
+const KEPT_BYTES_MAX: usize = 8 << 10;
 
 /// All that the committer needs of a transaction: what must still be so, and what is to change.
 #[derive(Default)]
@@ -66,23 +69,64 @@ pub(crate) enum Goal {
 }
 
 impl Proposal {
-    /// The leaves of the reads, and after them those of the writes.
-    pub fn wants(&self) -> SmallVec<[Want<'_>; 16]> {
-        let mut wants: SmallVec<[Want; 16]> = self.reads.wants().collect();
-        if self.goal == Goal::Apply {
-            wants.extend(self.writes.iter().map(|write| {
-                Want::new(write.tree, write.key, Side::At, Mode::Exclusive).near(write.near)
-            }));
+    /// Becomes the default, but keeps small buffers.
+    pub fn clear(&mut self) {
+        if self.reads.capacity_bytes() + self.writes.capacity_bytes() > KEPT_BYTES_MAX {
+            (self.reads, self.writes, self.locks) = Default::default();
         }
-        wants.iter_mut().zip(&self.located).for_each(|(want, &page)| want.near = page);
-        wants
+        let Self {
+            reads,
+            assumptions,
+            locks,
+            writes,
+            patched,
+            attachments,
+            retrieves,
+            attached,
+            dropped_a_tree,
+            when_durable,
+            request,
+            goal,
+            makes_way_until,
+            located,
+            supplies,
+            outcome,
+        } = self;
+        reads.clear();
+        writes.clear();
+        locks.clear();
+        (*assumptions, *patched, *attachments, *attached, *located) = Default::default();
+        (*retrieves, *dropped_a_tree, *when_durable, *request) = Default::default();
+        (*goal, *makes_way_until, *supplies, *outcome) = Default::default();
+    }
+
+    /// The leaves of the reads, and after them those of the writes.
+    pub fn wants(&self) -> Vec<Want<'_>> {
+        self.seen_wants().map(|(want, _)| want).collect()
+    }
+
+    /// The same, each with the state in which its leaf was seen to be the right one.
+    #[inline]
+    pub fn seen_wants<'a>(&'a self) -> impl Iterator<Item = (Want<'a>, Option<Source>)> {
+        let written = self.writes.iter().filter(|_| self.goal == Goal::Apply).map(|write| {
+            let source = write.spot.map(|spot| spot.source);
+            let want = Want::new(write.tree, write.key, Side::At, Mode::Exclusive);
+            (want.near(source.map(|it| it.page)), source)
+        });
+        let mut located = self.located.iter().copied();
+        let relocate = move |(want, source): (Want<'a>, _)| {
+            (want.near(located.next().unwrap_or(want.near)), source)
+        };
+        self.reads.seen_wants().chain(written).map(relocate)
     }
 
     /// Each write, after the index of its leaf among [`Self::wants`].
+    #[inline]
     pub fn placed_writes(&self) -> impl Iterator<Item = (usize, Pending<'_>)> {
-        (self.reads.len()..).zip(self.writes.iter())
+        self.writes.iter().enumerate().map(|(at, write)| (self.reads.len() + at, write))
     }
 
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.reads.memory_bytes() + self.writes.memory_bytes() + size_of_val(&self.assumptions[..])
     }

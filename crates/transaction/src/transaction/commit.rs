@@ -7,7 +7,6 @@ use conclave_runtime::Bug;
 use conclave_tree::TreeId;
 use smallvec::SmallVec;
 
-use super::Attempt;
 use crate::commit::{Goal, LARGE_COMMIT_BYTES, MembershipProof, Obstacle, Proposal};
 use crate::{Commit, Error, RESERVED, Result, Transaction, Validated};
 
@@ -126,7 +125,7 @@ impl Transaction {
         }
         let mut commit = Commit::of(&mut self.attempt.proposal, validated);
         commit.is_of_system = self.memory.is_of_system();
-        self.attempt = Attempt::default();
+        self.attempt.clear();
         Ok(Some(commit))
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use conclave_pages::{Age, Claim, Mode, PageId};
 use conclave_profile::{Stopwatch, Wait};
 use conclave_runtime::{Bug, Instant};
-use conclave_tree::{Generation, Leaf, Side, TreeId, Want};
+use conclave_tree::{Generation, Leaf, Side, Source, TreeId, Want};
 use conclave_types::{HashMap, Member};
 use futures::FutureExt;
 
@@ -29,7 +29,7 @@ use crate::findings::Findings;
 use crate::manifest::{Manifest, ManifestRows};
 use crate::memory::Share;
 use crate::overflow::{self, Header};
-use crate::reads::Source;
+use crate::reads::Spot;
 use crate::retention::{Horizons, RowAge, if_kept, with_age};
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
@@ -95,6 +95,36 @@ pub(crate) struct Attempt {
     value: Vec<u8>,
 }
 
+impl Attempt {
+    /// Becomes the default, but keeps small buffers.
+    fn clear(&mut self) {
+        let Self {
+            proposal,
+            snapshot,
+            read_ahead,
+            premise,
+            draft,
+            unconfirmed,
+            prefetched,
+            waited_for_a_turn,
+            awaits_room_until,
+            changed_tree,
+            spared,
+            landmarks,
+            leaves_scanned,
+            is_outgrown,
+            piece_counts,
+            value,
+        } = self;
+        proposal.clear();
+        landmarks.clear();
+        (*snapshot, *read_ahead, *premise, *draft) = Default::default();
+        (*unconfirmed, *prefetched, *waited_for_a_turn, *is_outgrown) = Default::default();
+        (*awaits_room_until, *changed_tree, *leaves_scanned) = Default::default();
+        (*spared, *piece_counts, *value) = Default::default();
+    }
+}
+
 /// Where `look_up` left the stored value.
 #[derive(Clone, Copy)]
 enum Found {
@@ -109,7 +139,7 @@ enum Lead {
     /// The key has been added to the reads.
     Read,
     /// Runs of this generation, or a later one, have to be read from the disks.
-    InRuns(Generation, Source),
+    InRuns(Generation, Spot),
 }
 
 impl Transaction {
@@ -136,6 +166,41 @@ impl Transaction {
             reads_lost: 0,
             conflicting_since: None,
         }
+    }
+
+    /// Rolls back, and becomes what [`Database::begin_for`] or [`Database::begin_aged`] would give. That
+    /// allocates nothing, and touches no count that threads share.
+    pub fn renew(&mut self, new_origin: Option<Member>, new_age: Age) {
+        let Self {
+            database,
+            age,
+            origin,
+            claim,
+            attempt,
+            memory,
+            turn,
+            locking,
+            standing,
+            will_write,
+            has_assumed_wrongly,
+            coverage,
+            shortfall,
+            anchor,
+            horizons,
+            stopwatch,
+            findings,
+            conflicts,
+            reads_lost,
+            conflicting_since,
+        } = self;
+        database.0.memory.give_back(memory);
+        claim.renew(new_age);
+        attempt.clear();
+        findings.0.clear();
+        (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
+        (*memory, *turn, *locking, *standing, *shortfall, *anchor) = Default::default();
+        (*will_write, *has_assumed_wrongly, *horizons, *stopwatch) = Default::default();
+        (*conflicts, *reads_lost, *conflicting_since) = Default::default();
     }
 
     /// Tells `stopwatch` what the transaction waits for, from now on.
@@ -186,20 +251,21 @@ impl Transaction {
 
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
         self.attempt.unconfirmed = true;
-        let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
-        let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
         let (forest, reads) = (&self.database.0.forest, &mut self.attempt.proposal.reads);
-        let last = reads.page_of_run(tree);
-        let mut look = |leaf: &Leaf| match Entry::of(leaf, key) {
-            Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
-            Entry::Decided(value) => {
-                reads.add_point((tree, key), (Generation::NONE, value), Source::of(leaf));
-                Lead::Read
+        let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
+        let near = near.or_else(|| reads.page_of_run(tree));
+        let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
+        let lead = forest.look_up(&want, |leaf, slot| {
+            let spot = Spot { source: Source::of(leaf), slot };
+            match Entry::at(leaf, slot) {
+                Entry::InRuns(trimmed) => Lead::InRuns(trimmed, spot),
+                Entry::Decided(value) => {
+                    reads.add_point((tree, key), (Generation::NONE, value), spot);
+                    Lead::Read
+                }
             }
-        };
-        let lead = last.and_then(|page| forest.read_at(page, want, &mut look));
-        let lead = lead.or_else(|| forest.read(want, look))?;
-        let Lead::InRuns(trimmed, source) = lead else { return Some(lead) };
+        })?;
+        let Lead::InRuns(trimmed, spot) = lead else { return Some(lead) };
         let excluded = |manifest: &Manifest| {
             let is_absent = manifest.generation() >= trimmed && manifest.levels.excludes(key);
             is_absent.then_some((manifest.generation(), None))
@@ -207,7 +273,7 @@ impl Transaction {
         let found = self.findings.value(&self.database, (tree, key), trimmed);
         let found = found.or_else(|| self.database.0.manifests.with_known(tree, excluded)?);
         let Some(value) = found else { return Some(lead) };
-        reads.add_point((tree, key), value, source);
+        reads.add_point((tree, key), value, spot);
         Some(Lead::Read)
     }
 
@@ -272,7 +338,7 @@ impl Transaction {
         let near = self.attempt.proposal.reads.page_of_run(tree);
         let mut wants = [Want::new(tree, key, Side::At, Intent::Write.mode()).near(near)];
         let look = |leaf: &Leaf| match Entry::of(leaf, key) {
-            Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Source::of(leaf)),
+            Entry::InRuns(trimmed) => Lead::InRuns(trimmed, Spot::of(leaf, key)),
             Entry::Decided(_) => Lead::Read,
         };
         let mut patience = self.database.patience();
@@ -282,11 +348,11 @@ impl Transaction {
                 Some(Lead::InRuns(trimmed, _)) if trimmed > generation => {
                     return Err(Error::Conflict);
                 }
-                Some(Lead::InRuns(_, source)) => {
+                Some(Lead::InRuns(_, spot)) => {
                     self.attempt.proposal.reads.add_point(
                         (tree, key),
                         (generation, Some(stored)),
-                        source,
+                        spot,
                     );
                     return self.write(tree, key, Some(stored));
                 }
@@ -315,7 +381,7 @@ impl Transaction {
             // The inner-node cache may not lead there: nodes are dropped when splits outrun their parent.
             lead = self.look_up_here(tree, key, wants[0].near);
         }
-        if let Some(Lead::InRuns(trimmed, source)) = lead {
+        if let Some(Lead::InRuns(trimmed, spot)) = lead {
             let _waiting = self.stopwatch.wait(Wait::DiskRead);
             let mut read = std::pin::pin!(self.database.cold_value(tree, key, trimmed));
             let (generation, value) = match read.as_mut().now_or_never() {
@@ -329,12 +395,13 @@ impl Transaction {
             self.attempt.proposal.reads.add_point(
                 (tree, key),
                 (generation, value.as_deref()),
-                source,
+                spot,
             );
         }
         Ok(Found::Read)
     }
 
+    #[inline]
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         let aged = match found {
             Found::Written(as_of) => self.attempt.proposal.writes.get(tree, key, as_of).flatten(),
@@ -398,6 +465,7 @@ impl Transaction {
     }
 
     /// How many pieces the row has been seen to have.
+    #[inline]
     pub fn pieces_of(&mut self, tree: TreeId, key: &[u8]) -> u32 {
         self.with_piece_counts(|counts| match counts.is_empty() {
             true => 0,
@@ -405,6 +473,7 @@ impl Transaction {
         })
     }
 
+    #[inline]
     fn drop_pieces(&mut self, tree: TreeId, key: &[u8], keep: u32) -> Result<()> {
         (keep..self.pieces_of(tree, key))
             .try_for_each(|number| self.write(tree, &overflow::piece_key(key, number), None))
@@ -416,8 +485,8 @@ impl Transaction {
             // A snapshot's reads cannot be checked at commit.
             return Err(Error::Conflict);
         }
-        let near = self.attempt.proposal.reads.recent_page(tree, key);
-        self.attempt.proposal.writes.set(tree, key, value, near);
+        let spot = self.attempt.proposal.reads.recent_spot(tree, key);
+        self.attempt.proposal.writes.set(tree, key, value, spot);
         self.account_for_memory()
     }
 
@@ -427,10 +496,12 @@ impl Transaction {
     }
 
     /// What its reads and writes take.
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.attempt.proposal.memory_bytes()
     }
 
+    #[inline]
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {
         let used = self.memory_bytes();
         self.database.0.memory.cover(&mut self.memory, used).map_err(|error| self.outgrow(error))
@@ -538,6 +609,7 @@ impl Drop for Transaction {
     }
 }
 
+#[inline]
 pub(crate) fn check_key(key: &[u8]) -> Result<()> {
     assert!(key.first() != Some(&RESERVED), "keys that begin with {RESERVED:#x} are reserved");
     if key.len() > KEY_LENGTH_MAX { Err(Error::KeyTooLong(key.len())) } else { Ok(()) }

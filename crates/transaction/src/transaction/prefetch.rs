@@ -1,42 +1,27 @@
 //! Before a transaction runs: reading the runs, and fetching the leaves, that it is expected to touch.
 
 use conclave_profile::{Wait, Waiting};
-use conclave_tree::Want;
 use futures::future::join_all;
-use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::access_set::{Extent, Landmarks, Touch};
-use crate::findings::{Lack, TOUCHES_MAX};
+use crate::access_set::Touch;
+use crate::findings::TOUCHES_MAX;
 use crate::{AccessSet, Manifest, Result};
 
 impl Transaction {
     /// Reads, in one wave, what the runs have for the rows that the transaction is expected to touch.
     pub async fn look_ahead(&mut self, access_set: &AccessSet) {
         self.findings.0.clear();
-        let (database, mut unsettled) = (&self.database, Vec::new());
-        if database.0.manifests.is_empty() || self.is_on_snapshot() {
+        if self.is_on_snapshot() {
             return;
         }
-        let has_proxies = database.0.proxies.are_wanted();
-        for touch in access_set.touches().take(TOUCHES_MAX) {
-            if matches!(touch.extent, Extent::Row) && database.0.meters.lookups.is_warm(touch.tree)
-            {
-                continue;
-            }
-            let lack = self.findings.settle(database, touch);
-            let is_open = lack == Lack::Read || (lack == Lack::Ends && has_proxies);
-            // A row that is both checked as a parent and updated is read once.
-            let is_twin = |other: &&Touch| touch.is_same_row_as(other);
-            if is_open && !unsettled.iter().any(is_twin) && !touch.is_decided_here(database) {
-                unsettled.push(touch);
-            }
+        let touches = access_set.touches().as_slice();
+        let unsettled = self.findings.settle_all(&self.database, touches);
+        if !unsettled.is_empty() {
+            let _waiting = self.stopwatch.wait(Wait::DiskRead);
+            let unsettled = unsettled.into_iter().map(|at| &touches[at]).collect();
+            self.findings.fetch(&self.database, unsettled).await;
         }
-        if unsettled.is_empty() {
-            return;
-        }
-        let _waiting = self.stopwatch.wait(Wait::DiskRead);
-        self.findings.fetch(database, unsettled).await;
     }
 
     /// The same for many rows that will be read right here. It only brings their blocks into the cache.
@@ -68,11 +53,16 @@ impl Transaction {
         if self.is_on_snapshot() || std::mem::replace(&mut self.attempt.prefetched, true) {
             return Ok(());
         }
-        let mut wants: SmallVec<[Want; 8]> = access_set.wants().collect();
+        // One that has lost its leaves before must keep them, which only a claim does.
+        let needs_claim = self.conflicts > 1;
+        if access_set.is_located() && !needs_claim {
+            self.attempt.landmarks.note(access_set.wants());
+            return Ok(());
+        }
+        let mut wants = Vec::from_iter(access_set.wants());
         let forest = &self.database.0.forest;
         let mut acquired = Ok(());
-        // One that has lost its leaves before must keep them, which only a claim does.
-        if self.conflicts > 1 || !forest.warm(&mut wants) {
+        if needs_claim || !forest.warm(&mut wants) {
             let waiting = self.stopwatch.wait(Wait::PageTransfer);
             acquired = Box::pin(forest.acquire(&mut self.claim, &mut wants)).await;
             self.blame_delay(waiting);
@@ -83,7 +73,7 @@ impl Transaction {
             // A reader will do without, on a snapshot.
             Err(conclave_tree::Error::Pages(conclave_pages::Error::TooLarge)) => Ok(()),
             outcome => {
-                self.attempt.landmarks = Landmarks::of(&wants);
+                self.attempt.landmarks.note(wants.iter().copied());
                 Ok(outcome?)
             }
         }

@@ -71,7 +71,7 @@ impl Transaction {
 
     /// Forgets all reads and writes, when there has been no conflict.
     pub fn rewind(&mut self) {
-        self.attempt = Attempt::default();
+        self.attempt.clear();
         self.database.0.memory.give_back(&mut self.memory);
         self.let_go();
     }
@@ -87,8 +87,7 @@ impl Transaction {
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
     /// again. The transaction keeps its age.
     pub async fn restart(&mut self) -> Result<()> {
-        let failed = std::mem::take(&mut self.attempt);
-        let shared = &self.database.0;
+        let (failed, shared) = (&self.attempt, &self.database.0);
         shared.memory.give_back(&mut self.memory);
         shared.counters.conflicts.increment();
         self.conflicts += 1;
@@ -96,11 +95,13 @@ impl Transaction {
         if !failed.waited_for_a_turn {
             self.reads_lost += failed.proposal.reads.len().max(LEAST_READS_LOST);
         }
-        let long = failed.snapshot.is_some() || self.is_long(&failed);
+        let long = failed.snapshot.is_some() || self.is_long(failed);
         let wide = failed.proposal.reads.len() > WIDE_READS;
         if self.conflicts == 1 && !long {
+            self.attempt.clear();
             return Ok(());
         }
+        let failed = std::mem::take(&mut self.attempt);
         Box::pin(self.escalate(failed, long, wide)).await
     }
 
@@ -123,7 +124,8 @@ impl Transaction {
             };
             let leaves = || failed.proposal.reads.leaves_outside(left_alone);
             let read = leaves().map(|(_, page)| (page, Mode::Shared));
-            let written = failed.proposal.writes.iter().filter_map(|write| write.near);
+            let written =
+                failed.proposal.writes.iter().filter_map(|write| Some(write.spot?.source.page));
             let wanted: Vec<_> = read.chain(written.map(|page| (page, Mode::Exclusive))).collect();
             // The claim keeps other instances' writers off the leaves, and the turn this one's.
             let hold = FIRST_HOLD * (1 << self.conflicts.min(16));
