@@ -72,6 +72,7 @@ pub fn shown(boot: u64, stamp: Stamp) -> Shown {
 /// A node that is well, and finds the disks as the judge does.
 pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence) -> NodeEvidence {
     let report = Report {
+        intact_disks: Default::default(),
         seat: seat.clone(),
         sequence: 0,
         published: Epoch(0),

@@ -24,7 +24,8 @@
 //! 6. A disk that is blank, or older than the last settled epoch or raised stamp, is never online.
 //!    A stamp outranks all that any disk had begun to write when it was asked for.
 //! 7. The control node changes only when the last one is no longer a member.
-//! 8. A mirror stays online through a restart only in a cold start. It may have lost what was written
+//! 8. A mirror stays online through a restart only in a cold start, or if it is the last of its set and every member finds
+//!    its receipt on it (`knowledge::receipts`). Otherwise it may have lost what was written
 //!    since the last stamp, which only a replay of every log puts right. A seat stays online through
 //!    a restart whenever it cannot be spared, since nothing is believed on the word of one.
 //! 9. No cold start goes on without the seats of 4. It waits for the disks that are missing, unless the

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use conclave_disk::{Endpoint, Stamp};
 use conclave_mesh::Mesh;
-use conclave_runtime::{Bug, Runtime};
+use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transport::Credentials;
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 
@@ -176,6 +176,18 @@ impl Membership {
     /// It takes four rounds to the disks, two of them durable, and no new epoch.
     pub async fn raise_stamp(&self) -> Result<Stamp, Evicted> {
         self.agent().raise_stamp().await
+    }
+
+    /// For a `disk` that is [irreplaceable](View::irreplaceable_since) in `view`. Once this has returned true, the disk
+    /// is not taken back without a write that it had answered by `written_at`, except by a cold start. The caller
+    /// promises to let no later write to it end without a receipt. It returns false only if `view` has been replaced.
+    pub async fn take_receipt(
+        &self,
+        disk: DiskId,
+        view: &View,
+        written_at: Instant,
+    ) -> Result<bool, Evicted> {
+        self.agent().take_receipt(disk, view, written_at).await
     }
 
     /// Shows operators that this member waits for `disks`, until what is returned is dropped.

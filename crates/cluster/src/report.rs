@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use conclave_disk::BootId;
 use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ use crate::{Settings, Slowness, Timing};
 pub(crate) const NODES_MAX: usize = 64;
 pub(crate) const DISKS_MAX: usize = 256;
 pub(crate) const TIMINGS_MAX: usize = 8;
+pub(crate) const INTACT_DISKS_MAX: usize = 32;
 
 /// Longer than any timeout, and short to encode.
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(3600);
@@ -59,6 +61,8 @@ pub(crate) struct Report {
     pub vigour: Vigour,
     /// The nodes that it has found slow for long enough to evict them. For operators.
     pub slow_nodes: BTreeMap<NodeId, Slowness>,
+    /// The disks without a mirror that have restarted, and have lost none of the sender's writes.
+    pub intact_disks: BTreeMap<DiskId, BootId>,
     pub peers: BTreeMap<Token, Contact>,
     pub disks: BTreeMap<DiskId, Contact>,
     /// Those that the record does not hold yet.
@@ -242,6 +246,9 @@ mod tests {
                 is_stuck: true,
             },
             slow_nodes: (0..NODES_MAX).map(|it| (node(it), Slowness::Late)).collect(),
+            intact_disks: (0..INTACT_DISKS_MAX)
+                .map(|it| (DiskId(u16::MAX - it as u16), BootId(most)))
+                .collect(),
             peers: (0..2 * NODES_MAX).map(|it| (Token(most - it as u64), contact)).collect(),
             disks: (0..DISKS_MAX).map(|it| (DiskId(u16::MAX - it as u16), contact)).collect(),
             timings: (0..TIMINGS_MAX).map(|it| (Epoch(most - it as u64), timing)).collect(),

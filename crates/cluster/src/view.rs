@@ -117,6 +117,15 @@ impl View {
         self.mirror_sets.iter().any(|set| set.contains(&disk))
     }
 
+    /// If `disk` is the last online one of some mirror sets: the epoch since which it is so for them all.
+    pub fn irreplaceable_since(&self, disk: DiskId) -> Option<Epoch> {
+        let lone_since = |set: &Vec<DiskId>| {
+            let mut others = set.iter().filter(|other| **other != disk);
+            others.try_fold(Epoch(0), |since, it| Some(since.max(self.disks[it].behind?.since)))
+        };
+        self.mirror_sets.iter().filter(|set| set.contains(&disk)).filter_map(lone_since).max()
+    }
+
     /// The disks that are not online.
     pub fn disks_away(&self) -> impl Iterator<Item = DiskId> + '_ {
         self.disks.keys().copied().filter(|&disk| !self.is_online(disk))

@@ -99,6 +99,7 @@ pub(crate) enum DurableRequest {
     Prepare { ballot: Ballot, base: Bytes },
     Accept { ballot: Ballot, value: Bytes },
     RaiseStamps { stamp: Stamp, recorded: Stamp },
+    AdvanceStamp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -54,7 +54,7 @@ pub struct Status {
     pub instances: Vec<InstanceStatus>,
     /// Those of the epoch, and any that are configured and have yet to be added.
     pub disks: Vec<DiskStatus>,
-    /// Whether disks have been added or removed, or votes moved, since `cluster.toml` was written.
+    /// Whether disks have been added or removed since `cluster.toml` was written. Votes move by themselves, and do not count.
     pub disks_have_changed: bool,
     /// Known only while the control node answers.
     pub rebalancing: Option<Rebalancing>,
@@ -262,10 +262,7 @@ impl Status {
             tolerance: Tolerance::of(&Vec::from_iter(disks.iter().filter(is_added).cloned())),
             instances,
             disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
-            disks_have_changed: seen
-                .view
-                .as_ref()
-                .is_some_and(|it| !config.edits_for(it).is_empty()),
+            disks_have_changed: seen.view.as_ref().is_some_and(|it| !config.has_the_disks_of(it)),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             scrub: reports.values().flatten().find_map(|report| report.scrub.clone()),
             certificates_expire_unix_ms: deployment.credentials.expiry().map(unix_ms),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::Membership;
+use conclave_cluster::{Membership, Need};
 use conclave_runtime::Runtime;
 use conclave_types::Member;
 
@@ -54,12 +54,17 @@ impl Context {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error> {
+        // The block may be on a vote disk that is away, which keeps its vote for as long as this lives.
+        let mut _waiting = None;
         loop {
             match attempt().await.map_err(Error::from) {
                 Err(Error::Evicted) => return Err(Error::Evicted),
                 Err(error) => tracing::error!(%error, "recovery cannot use a log, and will retry"),
                 Ok(value) => return Ok(value),
             }
+            let view = self.membership.view();
+            let away = Vec::from_iter(view.disks_away().filter(|disk| view.disks[disk].vote));
+            _waiting = (!away.is_empty()).then(|| self.membership.note_wait(Need::SoundLog, away));
             self.runtime.sleep(RETRY_PAUSE).await;
         }
     }

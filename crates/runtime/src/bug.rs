@@ -69,6 +69,10 @@ bugs! {
     StaleMetadataDenies,
     /// New extents go to a pair that lacks a disk, although others are whole.
     AllocateOnHalfAPair,
+    /// An absent disk loses its vote or its copies on a timer, although it may have the last sound ones.
+    TimerGivesUpLastCopy,
+    /// A disk without a mirror is taken back after a restart, although it lacks a write that has ended.
+    IgnoreReceipts,
 
     // Runs.
     /// A run counts as written while its last blocks are still on their way.
@@ -127,6 +131,10 @@ bugs! {
     OverlookMovingPages,
     /// A standby rebuilds a page from its standby copy although later changes may have been cut.
     TrustOldStandbyCopies,
+    /// A member keeps nothing of a page that it passes on unwritten, and its log is not read either.
+    ForgetPastImages,
+    /// A chunk at the end of a log is read ahead, and kept, before it is complete.
+    KeepUnfinishedChunk,
 
     // Trees.
     /// A flush trims a leaf that a later flush has copied.

@@ -1,5 +1,6 @@
 //! The disk group as a whole: making it, opening it, and changing its list of files.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -153,6 +154,15 @@ impl DiskGroup {
     /// waits for `hook` on every member, which returns once its logs are whole on every seat that is online.
     pub fn before_a_seat_moves(&self, hook: impl Fn() -> BoxFuture<'static, ()> + Send + 'static) {
         *self.node.before_a_seat_moves.lock() = Some(Box::new(hook));
+    }
+
+    /// A lost write leaves a block that looks sound, or unwritten. So the copies of a file with a [`BlockFormat`](crate::BlockFormat)
+    /// leave an absent disk by themselves only if `hook` says that those online have every write to these bytes of one extent.
+    pub fn before_a_copy_is_given_up(
+        &self,
+        hook: impl Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send + 'static,
+    ) {
+        *self.node.voucher.lock() = Some(Box::new(hook));
     }
 
     /// Drawn when the disks were formatted, so it tells this group from an earlier one on them.

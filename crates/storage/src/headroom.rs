@@ -77,7 +77,7 @@ pub(crate) fn headroom_bytes(catalog: &Catalog, geometry: &Geometry) -> u64 {
     (capacity / 8).min((4 << 30) + capacity / 64).min(8 * run_bytes)
 }
 
-fn slack_bytes(geometry: &Geometry) -> u64 {
+pub(crate) fn slack_bytes(geometry: &Geometry) -> u64 {
     (geometry.capacity_bytes() / 8).min(1 << 30)
 }
 

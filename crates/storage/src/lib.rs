@@ -40,7 +40,7 @@
 //!    (`mirror::copy`). A bad sector reads as a damaged block, and costs no other (`mirror::sectors`).
 //!    Only a sound block replaces a damaged one, which may be read aright another time. Beside it, zeros that
 //!    may have missed a write become [`MISSED`].
-//!    A move waits for a leaving disk that has failed, unless it was offline at the operator's order and ever since.
+//!    A disk that has failed loses its copies only by 13, unless it was offline at the operator's order and ever since.
 //! 9. **There is no lone copy of what vouches for the rest.** The metadata and the registers, such as the checksums of
 //!    plain files, have a copy on each vote disk. A write of them ends only once all that are not offline have it, and
 //!    those are a majority in at least two failure groups (`mirror::seats`).
@@ -54,9 +54,12 @@
 //!     It also lists what a resync overwrites, which may undo a write that races with it.
 //! 12. **Only its owner writes a ring.** No resync, move or check copies a block of one. A vote that moves arrives with
 //!     blank rings, one vote at a time, and only once every member finds its logs whole (`control::seats`).
+//! 13. **No timer gives up the last copy of anything.** A disk that stays away loses its vote, and later its copies, but only
+//!     those that the online disks are seen to have whole and current (`control::mend`). It stays in the cluster.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
-//! has kept running. It passes for restarted, and the cluster starts cold. So the owner of a database
+//! has kept running. It passes for restarted, but lacks a member's receipt (`mirror::receipts`), and the cluster starts cold.
+//! So the owner of a database
 //! file must be able to redo a write until [`DiskGroup::raise_stamp`] has followed it. Pages and redo
 //! replay onto every copy; a run is stamped before it is listed, and a growth before anybody sees it.
 //!

@@ -1,6 +1,7 @@
 //! What every member has, and how it talks to the others.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use crate::{Error, FileMap, Settings};
 const SEAT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
 
 type SeatHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
+type VouchHook = Box<dyn Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send>;
 
 /// One member's storage manager.
 pub(crate) struct Node {
@@ -38,6 +40,7 @@ pub(crate) struct Node {
     pub maps: MapCache,
     pub plain_writes: Semaphore,
     pub before_a_seat_moves: Mutex<Option<SeatHook>>,
+    pub voucher: Mutex<Option<VouchHook>>,
     requests: Mutex<Requests>,
 }
 
@@ -71,6 +74,7 @@ impl Running {
             _ = node.follow_views(view) => {}
             _ = node.stamps.run(&node.membership, &node.disks, node.settings.stamp_interval) => {}
             _ = node.disks.watch_for_silence() => {}
+            _ = node.disks.renew_receipts() => {}
         }
     }
 }
@@ -79,8 +83,9 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.disks.close();
         self.0.stamps.close();
-        // It may hold this node.
+        // They may hold this node.
         self.0.before_a_seat_moves.lock().take();
+        self.0.voucher.lock().take();
     }
 }
 
@@ -107,6 +112,7 @@ impl Node {
             maps: MapCache::default(),
             plain_writes: Semaphore::new(settings.plain_writes_max),
             before_a_seat_moves: Mutex::default(),
+            voucher: Mutex::default(),
             requests: Mutex::default(),
             settings,
             root,

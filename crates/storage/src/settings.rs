@@ -18,6 +18,10 @@ pub struct Settings {
     pub resync_bytes_per_second: u64,
     /// How fast data moves between disks, unless the operator says otherwise.
     pub rebalance_bytes_per_second: u64,
+    /// How long a vote disk is away before its vote moves by itself, if it ever does.
+    pub vote_patience: Option<Duration>,
+    /// The same for any disk's copies of data.
+    pub copy_patience: Option<Duration>,
     /// How many extents a resync or a check works on at once.
     pub batch_extents: usize,
     /// The longest that a write gives way to the resync of blocks that are written all the time.
@@ -42,6 +46,8 @@ impl Default for Settings {
             stamp_interval: Duration::from_secs(2),
             resync_bytes_per_second: 128 * MIB,
             rebalance_bytes_per_second: 64 * MIB,
+            vote_patience: Some(Duration::from_secs(10)),
+            copy_patience: Some(Duration::from_mins(10)),
             batch_extents: 4,
             resync_hold: Duration::from_millis(100),
             disk_silence_limit: Duration::from_secs(8),

@@ -114,6 +114,8 @@ impl Round {
             stage.remarks.push(format!("The faults were drawn from seed {}.", self.seed));
             for (position, fault) in self.faults.iter().enumerate() {
                 draws::begin(self.seed, position);
+                // The last fault may have moved a vote, and the next aims by the configuration.
+                stage.cluster.run(["disks", "sync"], &[]);
                 stage.await_placement(self.placement);
                 stage.episode(&fault.name(), |stage| fault.inflict(stage));
                 if self.syncs_hosts && Fault::RESHAPING.contains(fault) {
@@ -200,6 +202,7 @@ impl Round {
                 snapshot_memory: Some(ByteSize(2 * MIB)),
                 always_spread: Some(self.placement == Placement::Spread),
                 delta: Some(ByteSize(MIB / 4)),
+                move_copies_after_seconds: has(Fault::LoseDisksInTurn).then_some(12),
                 checkpoint_interval_seconds: self
                     .has_any(Fault::OF_A_LONE_COPY)
                     .then_some(CHECKPOINT_SECONDS),

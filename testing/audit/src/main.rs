@@ -188,6 +188,7 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         Fault::OF_A_MACHINE,
         &[OldVoteMajority; 3],
         &[HundredsOfEpochs],
+        &[LoseDisksInTurn],
         &[UpgradeBackAndFinalize],
         &[HoldRows, Loiter],
     ];

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_disk::{Error, Header, Pending, Stamp};
 use conclave_types::DiskId;
@@ -70,19 +71,23 @@ impl Agent {
         request: impl Fn(Target) -> Pending<Header>,
         is_enough: impl Fn(&BTreeSet<DiskId>) -> bool,
     ) {
-        let mut attempts: FuturesUnordered<_> =
-            targets.iter().map(|&target| self.until_carried_out(target, &request)).collect();
+        let mut attempts: FuturesUnordered<_> = targets
+            .iter()
+            .map(|&target| self.until_carried_out(target, &request, self.settings().suspicion / 2))
+            .collect();
         let mut done = BTreeSet::new();
         while !is_enough(&done) {
-            done.insert(attempts.next().await.expect("all the targets are enough"));
+            done.insert(attempts.next().await.expect("all the targets are enough").disk);
         }
     }
 
-    async fn until_carried_out(
+    /// After `patience`, it has the data lanes tried.
+    pub(super) async fn until_carried_out(
         &self,
         target: Target,
         request: &impl Fn(Target) -> Pending<Header>,
-    ) -> DiskId {
+        patience: Duration,
+    ) -> Header {
         loop {
             // One that has set out behind late heartbeats is overtaken as soon as there is a way, and so
             // is one whose detour has stopped.
@@ -92,12 +97,12 @@ impl Agent {
                 biased;
                 answer = request(target) => answer,
                 _ = self.detours.wait_until(has_changed) => continue,
-                never = self.keep_doubting_data_lanes() => match never {},
+                never = self.keep_doubting_data_lanes(patience) => match never {},
             };
             match answer {
                 Ok(header) if header.boot == target.boot => {
                     self.know(|knowledge| knowledge.saw(&header));
-                    return target.disk;
+                    return header;
                 }
                 Err(error @ (Error::Conflict { .. } | Error::Resurrection(_))) => {
                     tracing::error!(disk = %target.disk, %error, "a disk has another history");
@@ -109,10 +114,11 @@ impl Agent {
     }
 
     /// Others wait for a stamp as they do for blocks, and a member that has lost its detours may have none of those.
-    async fn keep_doubting_data_lanes(&self) -> Infallible {
+    async fn keep_doubting_data_lanes(&self, patience: Duration) -> Infallible {
+        self.runtime.sleep(patience).await;
         loop {
-            self.runtime.sleep(self.settings().suspicion / 2).await;
             self.know(|knowledge| knowledge.doubt_data_lanes());
+            self.runtime.sleep(self.settings().suspicion / 2).await;
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use conclave_disk::Stamp;
+use conclave_runtime::{Bug, Instant};
 use conclave_types::DiskId;
 
 use super::Agent;
@@ -22,6 +23,37 @@ impl Agent {
                 next = self.view_where(|view| view.epoch > epoch) => view = next?,
                 Some(stamp) = self.raise_stamp_in(view.clone()) => return Ok(stamp),
             }
+        }
+    }
+
+    /// See [`crate::Membership::take_receipt`].
+    pub async fn take_receipt(
+        self: &Arc<Self>,
+        disk: DiskId,
+        view: &View,
+        written_at: Instant,
+    ) -> Result<bool, Evicted> {
+        let target = Target { disk, boot: view.disks[&disk].boot, open: true };
+        let advance = |it: Target| self.disk_client(disk, Some(view)).advance_stamp(it.boot);
+        let take = async {
+            let mut stamp = match self.know(|it| it.stamp_raised_after(target, written_at)) {
+                Some(stamp) => stamp,
+                // The write before it has just shown that the data lane works.
+                None => {
+                    self.until_carried_out(target, &advance, self.settings().disk_timeout)
+                        .await
+                        .stamp
+                }
+            };
+            if self.runtime.planted(Bug::IgnoreReceipts) {
+                stamp = Stamp::default();
+            }
+            self.know(|knowledge| knowledge.note_receipt(target, stamp, view.epoch))
+        };
+        tokio::select! {
+            biased;
+            next = self.view_where(|next| next.epoch > view.epoch) => next.map(|_| false),
+            true = take => Ok(true),
         }
     }
 

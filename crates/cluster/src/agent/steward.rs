@@ -92,12 +92,14 @@ impl Agent {
     /// to try again.
     async fn put_to_vote(self: &Arc<Self>, base: &Record, draft: &Record, evidence: &DiskEvidence) {
         draft.assert_follows(base);
+        let is_unvouched = |disk| {
+            draft.view.is_online(disk)
+                && base.view.is_mirrored(disk)
+                && base.view.irreplaceable_since(disk).is_none()
+        };
         assert!(
-            draft.view.founded == draft.epoch()
-                || !draft
-                    .reopened_since(base)
-                    .any(|disk| draft.view.is_online(disk) && base.view.is_mirrored(disk)),
-            "invariant 8: a mirror stays online through a restart only in a cold start"
+            draft.view.founded == draft.epoch() || !draft.reopened_since(base).any(is_unvouched),
+            "invariant 8: a mirror without receipts stays online through a restart only in a cold start"
         );
         let attempt = async {
             let began = self.runtime.now();

@@ -6,6 +6,7 @@ mod lateness;
 mod link;
 mod pace;
 mod probation;
+mod receipts;
 mod relapses;
 mod summary;
 mod tempo;
@@ -91,6 +92,7 @@ pub(crate) struct Knowledge {
     reports_made: u64,
     disks: BTreeMap<DiskId, DiskWatch>,
     lives: BTreeMap<Token, Life>,
+    receipts: BTreeMap<DiskId, receipts::Receipt>,
 }
 
 struct DiskWatch {
@@ -98,6 +100,8 @@ struct DiskWatch {
     lateness: Lateness,
     trial: Option<Trial>,
     shown: Option<Shown>,
+    /// The last for each of the last two stamps.
+    polls: [receipts::Poll; 2],
     met_at: Instant,
     /// When a server that the record named last answered.
     trusted_at: Instant,
@@ -161,6 +165,7 @@ impl Knowledge {
             reports_made: 0,
             disks: BTreeMap::new(),
             lives: BTreeMap::new(),
+            receipts: BTreeMap::new(),
         }
     }
 
@@ -248,6 +253,7 @@ impl Knowledge {
         let watch = self.disks.entry(header.disk).or_insert_with(|| DiskWatch::new(exchange.asked));
         watch.link.answered(exchange, self.held_up_at, settings);
         watch.is_reconnecting = false;
+        watch.note_poll(header, exchange.asked);
         let named = self.record.as_ref().and_then(|record| record.view.disks.get(&header.disk));
         if named.is_some_and(|disk| disk.boot == header.boot) {
             watch.trusted_at = self.now;
@@ -270,6 +276,7 @@ impl Knowledge {
     pub fn saw(&mut self, header: &Header) {
         self.stamp = self.stamp.max(header.stamp);
         self.recorded = self.recorded.max(header.recorded);
+        self.compare_with_receipt(header);
         let Some(shown) = &mut self.disk(header.disk).shown else { return };
         if shown.boot == header.boot {
             shown.epoch = shown.epoch.max(header.epoch.unwrap_or_default());
@@ -451,6 +458,7 @@ impl DiskWatch {
             lateness: Lateness::default(),
             trial: None,
             shown: None,
+            polls: Default::default(),
             met_at: now,
             trusted_at: now,
             changed_at: now,

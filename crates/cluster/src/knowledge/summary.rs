@@ -57,6 +57,7 @@ impl Knowledge {
             vote_latency: self.by_vote_majority(latency),
             vigour,
             slow_nodes: self.slow_nodes.clone(),
+            intact_disks: self.intact_disks(record),
             peers: peers
                 .into_iter()
                 .map(|(&token, life)| (token, self.peer_contact(record, token, life)))

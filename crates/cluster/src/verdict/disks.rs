@@ -101,16 +101,33 @@ fn knows_stamps_before(base: &Record, evidence: &DiskEvidence, restarted: DiskId
         || former.iter().filter(asked_since).count() >= majority(former.len())
 }
 
-/// Whether a disk with mirrored data stays online through a restart.
+/// Whether a disk with mirrored data stays online through a restart, and `node` does not say that it has all its writes.
 ///
-/// It may have lost the writes since the last stamp, and no mirror has kept running to mend it from.
-/// Those writes are in the logs, but only a cold start replays every log onto every copy.
-pub(super) fn reopens_a_mirror(view: &View, moves: &[Move]) -> bool {
-    moves.iter().any(|it| it.event == DiskEvent::Reopened && view.is_mirrored(it.disk))
+/// It may have lost those since the last stamp, and no mirror has kept running to mend it from.
+/// They are in the logs, but only a cold start replays every log onto every copy.
+pub(super) fn reopens_a_mirror_unvouched(view: &View, moves: &[Move], node: &NodeEvidence) -> bool {
+    let is_vouched_for = |it: &Move| {
+        let intact = node.report.as_ref().and_then(|report| report.intact_disks.get(&it.disk));
+        intact.is_some_and(|boot| it.shown.is_some_and(|shown| shown.boot == *boot))
+    };
+    reopened_mirrors(view, moves).any(|it| !is_vouched_for(it))
 }
 
-/// Whether `disk` has restarted with no mirror of it seen to have kept running. Only a cold start can
-/// take it back, so every member must go, including one that cannot see why.
+/// For how long the judge has known of the last such restart, vouched for or not.
+pub(super) fn reopened_for(
+    view: &View,
+    moves: &[Move],
+    evidence: &DiskEvidence,
+) -> Option<Duration> {
+    reopened_mirrors(view, moves).map(|it| evidence.sighting(it.disk).met_for).min()
+}
+
+fn reopened_mirrors<'a>(view: &View, moves: &'a [Move]) -> impl Iterator<Item = &'a Move> {
+    moves.iter().filter(|it| it.event == DiskEvent::Reopened && view.is_mirrored(it.disk))
+}
+
+/// Whether `disk` has restarted with no mirror of it seen to have kept running. A member that cannot see it
+/// cannot vouch for it either, so it must go, and the others with it.
 pub(super) fn awaits_cold_start(view: &View, evidence: &DiskEvidence, disk: DiskId) -> bool {
     let condition = |id| evidence.condition(id, &view.disks[&id]);
     condition(disk) == Some(Condition::Restarted)

@@ -27,7 +27,7 @@ pub(crate) struct Verdict {
     pub record: Record,
     /// How many of the nodes that should come to the same verdict go before this one.
     pub rank: usize,
-    /// The judge must resign instead, and so must every member. See [`disks::reopens_a_mirror`].
+    /// The judge must resign instead, and so must every member. See [`disks::reopens_a_mirror_unvouched`].
     pub needs_cold_start: bool,
 }
 
@@ -54,7 +54,8 @@ pub(crate) fn judge(
         return None;
     }
 
-    let needs_cold_start = !staying.is_empty() && disks::reopens_a_mirror(&base.view, &moves);
+    let needs_cold_start =
+        !staying.is_empty() && needs_cold_start(base, evidence, &moves, settings)?;
     let mut record = base.successor(&hindsight());
     if staying.is_empty() {
         (record.view.founded, record.view.founding_id) = (record.epoch(), evidence.me.0);
@@ -80,6 +81,28 @@ pub(crate) fn judge(
     moves.into_iter().for_each(|disk_move| disk_move.apply(&mut record));
     let has_judge = record.member_with(evidence.me).is_some();
     (has_judge && !record.events().is_empty()).then_some(Verdict { record, rank, needs_cold_start })
+}
+
+/// Nothing, while the other members may yet vouch for a disk that the judge finds intact.
+fn needs_cold_start(
+    base: &Record,
+    evidence: &Evidence,
+    moves: &[disks::Move],
+    settings: &Settings,
+) -> Option<bool> {
+    let Some(waited) = disks::reopened_for(&base.view, moves, &evidence.disks) else {
+        return Some(false);
+    };
+    let doubts = |token| {
+        let node = evidence.nodes.iter().find(|node| node.seat.token == token);
+        node.is_none_or(|node| disks::reopens_a_mirror_unvouched(&base.view, moves, node))
+    };
+    // The fence that shut earlier members out was a stamp after their writes, if it is recorded.
+    if doubts(evidence.me) || evidence.disks.recorded.epoch < base.view.members_since {
+        return Some(true);
+    }
+    let is_doubted = base.seated().any(|seat| doubts(seat.token));
+    (!is_doubted || waited >= settings.suspicion).then_some(is_doubted)
 }
 
 /// A node that returns to the seat that it had adds nothing to the record.

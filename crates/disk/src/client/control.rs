@@ -123,6 +123,11 @@ impl ControlClient {
         self.ask_durably(boot, DurableRequest::RaiseStamps { stamp, recorded })
     }
 
+    /// Raises the header's stamp by one, and so above what any earlier copy of the disk shows.
+    pub fn advance_stamp(&self, boot: BootId) -> Pending<Header> {
+        self.ask_durably(boot, DurableRequest::AdvanceStamp)
+    }
+
     fn ask_memory<T: DeserializeOwned>(&self, request: MemoryRequest) -> Pending<T> {
         self.0.pipeline.submit(ControlRequest::Memory(request), Bytes::new(), decode)
     }

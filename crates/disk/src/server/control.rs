@@ -205,6 +205,13 @@ impl ControlLane {
             DurableRequest::Accept { ballot, value } => {
                 self.vote(boot, Register::accept, ballot, value).await.map(|vote| encode(&vote))
             }
+            DurableRequest::AdvanceStamp => {
+                let advance = |state: &mut State| {
+                    state.stamp.count += 1;
+                    Ok(())
+                };
+                self.change(boot, advance).await.map(|()| encode(&self.header()))
+            }
             DurableRequest::RaiseStamps { stamp, recorded } => {
                 let raise = |state: &mut State| {
                     state.stamp = stamp.max(state.stamp);

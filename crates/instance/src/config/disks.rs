@@ -36,6 +36,11 @@ impl Config {
         disks
     }
 
+    pub(crate) fn has_the_disks_of(&self, view: &View) -> bool {
+        let is_listed = |id: &DiskId| self.disk(*id).is_some();
+        view.disks.keys().all(is_listed) && !view.removed_disks.iter().any(is_listed)
+    }
+
     /// What it takes to bring the list of disks up to date with `view`.
     pub fn edits_for(&self, view: &View) -> Vec<ConfigEdit> {
         let removed = view.removed_disks.iter().copied().filter(|id| self.disk(*id).is_some());

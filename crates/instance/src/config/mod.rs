@@ -74,6 +74,10 @@ pub struct Tuning {
     pub slow_instance_ms: Option<u32>,
     /// A busy hub that nobody has heard for this long is evicted. With zero it gets 2 s, like any other.
     pub silent_hub_ms: Option<u32>,
+    /// The vote of a disk that has been away for this long moves to another. With zero, only an operator moves it.
+    pub move_votes_after_seconds: Option<u32>,
+    /// The same for its copies of data.
+    pub move_copies_after_seconds: Option<u32>,
     /// Each instance's memory for the before-images that long reports need. From half of it on they spill.
     pub snapshot_memory: Option<ByteSize>,
     /// What the sorts, groups and joins of each instance may have on the disks at a time.

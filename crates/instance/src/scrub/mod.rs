@@ -7,6 +7,7 @@
 
 mod bookmark;
 mod step;
+mod vouch;
 mod worker;
 
 use std::sync::Arc;
@@ -153,6 +154,7 @@ impl Scrubber {
         let (runtime, membership) = (pages.runtime().clone(), pages.membership().clone());
         let (group, database, compactor) =
             (pages.group().clone(), database.clone(), compactor.clone());
+        vouch::serve(&database);
         let scrubber = Self { runtime: runtime.clone(), state: state.clone() };
         let worker =
             Worker { runtime, membership, group, pages, database, compactor, settings, state };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use conclave_runs::{Run, RunId};
 use conclave_storage::{Extent, FileMap};
-use conclave_transaction::Manifest;
+use conclave_transaction::{Database, Manifest};
 use conclave_types::BLOCK_SIZE;
 
 use super::Worker;
@@ -82,11 +82,9 @@ impl Worker {
 
     /// A run that is not listed is still being written, or will never be read again.
     async fn scrub_run(&self, id: RunId, blocks: Range<u64>) -> Result<Findings> {
-        let listed = match run_among(self.database.known_manifests().values(), id) {
-            None => run_among(self.database.read_manifests().await?.values(), id),
-            known => known,
+        let Some(run) = listed_run(&self.database, id).await? else {
+            return Ok(Findings::default());
         };
-        let Some(run) = listed else { return Ok(Findings::default()) };
         let mut findings = Findings::default();
         let scrub = async {
             let flaws = run.check_copies(blocks.clone(), true).await?;
@@ -145,6 +143,13 @@ impl Worker {
         findings.bytes_read = bytes.end - bytes.start;
         Ok(findings)
     }
+}
+
+pub(super) async fn listed_run(database: &Database, id: RunId) -> Result<Option<Arc<Run>>> {
+    Ok(match run_among(database.known_manifests().values(), id) {
+        None => run_among(database.read_manifests().await?.values(), id),
+        known => known,
+    })
 }
 
 fn run_among<'a>(

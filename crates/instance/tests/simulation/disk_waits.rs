@@ -212,11 +212,10 @@ fn service_goes_on_if_a_disk_restarts_as_its_mirror_is_lost_while_a_third_is_beh
     });
 }
 
-/// P18. The disk may have gone back by less than a stamp, which only a replay of every log puts right.
+/// P18.
 #[test]
-#[should_panic(expected = "a healthy instance was evicted")]
-fn known_issue_a_disk_that_restarts_while_its_mirror_is_down_evicts_nobody() {
-    simulate(0..1, |world| async move {
+fn a_disk_that_restarts_while_its_mirror_is_down_evicts_nobody() {
+    simulate(0..4, |world| async move {
         let cluster = start(&world, 6, 1).await;
         let membership = cluster.stack(1).unwrap().membership;
         let pair = membership.view().mirror_sets[0].clone();

@@ -34,6 +34,7 @@ mod lanes;
 mod lasting;
 mod ledger;
 mod levels;
+mod mending;
 mod migrations;
 mod office;
 mod one_bad_disk;

@@ -162,6 +162,21 @@ impl Pages {
         Ok((report, blank))
     }
 
+    /// Whether the disks that are online have the last write of each of `pages`, by its mark.
+    pub async fn are_current_on_disk(&self, pages: Range<u64>) -> Result<bool, Error> {
+        for (first, count) in runs_of(pages) {
+            let mut suspects = self.survey(first, count, false).await?.suspects;
+            if !suspects.is_empty() {
+                self.0.context.runtime.sleep(WRITE_PATIENCE).await;
+                suspects = self.unchanged(suspects).await?;
+            }
+            if !suspects.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Checks some `bytes` of the file that holds `node`'s redo. With `repair`, nothing that is
     /// needed stays damaged: what cannot be mended is made needless by a checkpoint.
     pub async fn check_ring(

@@ -4,11 +4,11 @@ use std::mem::replace;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_disk::RESERVED_BYTES;
+
 use conclave_pages::testing::{Setup, Shape};
 use conclave_pages::{CheckReport, Error, Flaw, PageId};
 use conclave_simulator::{DeviceFailure, Drive, Probe, World, simulate};
-use conclave_types::{BLOCK_SIZE, DiskId};
+use conclave_types::BLOCK_SIZE;
 
 use crate::common::Workload;
 use crate::rig::{Rig, SECOND};
@@ -273,20 +273,22 @@ fn a_disk_that_goes_back_a_moment_while_its_mirror_is_dead_is_mended_from_the_lo
         rig.run_clients();
         cluster.disk((number + 2) % 6 + 1).kill();
         world.sleep(SECOND + world.random_duration(SECOND / 100..SECOND)).await;
-        let stamp = async || {
+        let recorded = async || {
             let seen = conclave_cluster::observe(&world.runtime(), &cluster.shape.config()).await;
-            seen.unwrap().disks[&DiskId(number)].as_ref().unwrap().stamp
+            seen.unwrap().disks.values().flatten().map(|header| header.recorded).max()
         };
-        // A last copy that went back past a stamp would be refused for good.
+        // A last copy that went back past a recorded stamp would be refused for good.
         let old = loop {
-            let (before, old) = (stamp().await, cluster.drive(number).snapshot());
+            let (before, old) = (recorded().await, cluster.drive(number).snapshot());
             world.sleep(SECOND / 3).await;
-            // A stamp may also come just after the disk has answered.
-            let header = || cluster.drive(number).peek(0, RESERVED_BYTES as usize);
-            let asked_at = header();
-            if stamp().await == before && header() == asked_at {
+            // A stamp that the disk has taken is recorded a moment later.
+            cluster.disk(number).pause();
+            world.sleep(SECOND / 5).await;
+            if recorded().await == before {
                 break old;
             }
+            cluster.disk(number).resume();
+            world.sleep(world.random_duration(SECOND / 10..SECOND)).await;
         };
         cluster.disk(number).kill();
         cluster.drive(number).restore(old);

@@ -8,6 +8,7 @@ mod allocate;
 mod changes;
 mod intents;
 mod log;
+mod mend;
 mod moves;
 mod rebalance;
 mod resync;
@@ -54,6 +55,8 @@ pub(crate) struct Control {
     reshaping: Mutex<()>,
     /// What kept the rebalancing from its last step.
     obstacle: parking_lot::Mutex<Option<Obstacle>>,
+    /// Extents whose last sound copy may be on an absent disk, by file and index, and when that was found.
+    unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
     /// When the rebalancing last ended a rest.
     rested_at: parking_lot::Mutex<Option<conclave_runtime::Instant>>,
     /// The dead writer's turn in which this node is making copies equal.
@@ -91,6 +94,7 @@ impl Control {
             tidying: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
+            unvouched: parking_lot::Mutex::default(),
             rested_at: parking_lot::Mutex::default(),
             dead_turn: Watched::new(None),
             dead_turn_lacks_a_copy: Watched::new(false),

@@ -26,6 +26,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::sync::MutexGuard;
 
 use super::Control;
+use super::mend::is_rescue;
 use super::watch::RACES_BEFORE_HOLD;
 use crate::metadata::catalog::{Catalog, Intent, Record, RequestId};
 use crate::metadata::map::{FileId, FileMap, Kind, Location, Mirrors, Move};
@@ -59,12 +60,13 @@ struct Piece {
 
 impl Control {
     /// Begins `planned`, which `changing` has kept possible, and sees it to one of its ends. Returns whether
-    /// the data has moved. The new copies must be on disks that are online in `view`.
+    /// the data has moved. The new copies must be on disks that are online in `view`. The copy of a disk that is
+    /// `absent` is given up only if the others are vouched for.
     pub(super) async fn make_move(
         &self,
         view: &View,
         file: &FileMap,
-        planned: Move,
+        (planned, absent): (Move, Option<DiskId>),
         changing: MutexGuard<'_, ()>,
     ) -> Result<bool, Error> {
         self.commit(Record::BeginMove { file: file.id, planned: planned.clone() }).await?;
@@ -73,8 +75,10 @@ impl Control {
         let attempt = async {
             self.tell_of_map(file.id).await?;
             let file = File::from_id(&self.node, file.id).await?;
-            let mover = Mover { control: self, view, file, planned: &planned };
-            Ok(mover.copy_beside_writers().await? && mover.switch().await?)
+            let mover = Mover { control: self, view, file, planned: &planned, absent };
+            Ok(mover.may_give_up_the_absent().await?
+                && mover.copy_beside_writers().await?
+                && mover.switch().await?)
         };
         let moved = attempt.await;
         self.finish_move().await?;
@@ -129,9 +133,35 @@ struct Mover<'a> {
     view: &'a View,
     file: File,
     planned: &'a Move,
+    absent: Option<DiskId>,
 }
 
 impl Mover<'_> {
+    async fn may_give_up_the_absent(&self) -> Result<bool, Error> {
+        let (Self { control, .. }, rows) = (self, self.planned.rows);
+        let Some(disk) = self.absent else { return Ok(true) };
+        for index in (0..rows.count).map(|row| rows.first + u64::from(row) * rows.step) {
+            let began = control.node.runtime.now();
+            if !control.vouches_for(&self.file, index).await? {
+                control.unvouched.lock().insert((self.file.id(), index), (disk, began));
+                return Ok(false);
+            }
+            if !self.may_go_on().await? {
+                return Ok(false);
+            }
+            control.node.runtime.sleep(control.node.runtime.now() - began).await;
+        }
+        Ok(true)
+    }
+
+    /// A move can take minutes, so it gives way to the vote of a dead disk.
+    async fn may_go_on(&self) -> Result<bool, Error> {
+        let view = self.control.node.disks.view()?;
+        let is_vote_due = view.seats().iter().any(|seat| !seat.online)
+            && self.control.votes_to_mend(&view).is_some_and(|votes| is_rescue(&view, &votes));
+        Ok(!is_vote_due && self.is_undisturbed().await?)
+    }
+
     /// Returns whether every new copy was made equal to an old one.
     async fn copy_beside_writers(&self) -> Result<bool, Error> {
         let Control { node, .. } = self.control;
@@ -147,7 +177,7 @@ impl Mover<'_> {
                 let copy = |priority| self.trickle(target, &window, rate, priority);
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
-                if !copied? || !self.is_undisturbed().await? {
+                if !copied? || !self.may_go_on().await? {
                     return Ok(false);
                 }
                 node.runtime.probe("storage: step move copied some");
@@ -269,10 +299,12 @@ impl Mover<'_> {
             return Ok(false);
         };
         let index = self.planned.rows.first + u64::from(row) * self.planned.rows.step;
+        // The checksums of a plain file can be ahead of its blocks for a moment, so those are judged only once.
+        let needs_intact = self.absent.is_some() && self.file.kind() == Kind::Database;
         let copies = disks.grain.pieces(chunks).into_iter().map(async |bytes| {
             let verifier = self.file.verifier(&access, (index, &bytes), priority).await?;
             let span = Span { mirrors: self.sources(target, row), shadows: Mirrors::new(), bytes };
-            disks.fill(target.plus(row), (&span, &verifier), priority).await
+            disks.fill(target.plus(row), (&span, &verifier), needs_intact, priority).await
         });
         Ok(!join_all(copies).await.into_iter().collect::<Result<Vec<_>, _>>()?.contains(&false))
     }

@@ -5,13 +5,17 @@
 //! cluster service protects them before any data depends on one. Votes leave the disks that are to go.
 //! Data moves. Pairs that hold nothing any more are dissolved, and the empty disks removed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
 use conclave_types::DiskId;
+use tokio::sync::MutexGuard;
 
 use super::Control;
+use super::mend::{PAUSES_BEFORE_RETRY, is_rescue};
+use crate::headroom::{headroom_bytes, slack_bytes};
 use crate::metadata::catalog::Record;
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileMap, Location, Mirrors, Move, Rows};
@@ -46,15 +50,34 @@ impl From<Obstacle> for Halt {
 impl Control {
     /// Sets the goal that `request` leads to, and returns about how many bytes are left to move.
     pub async fn reshape(&self, request: Reshape) -> Result<u64, Error> {
+        self.reshape_without(request, &BTreeSet::new()).await
+    }
+
+    /// The same, and the data is to leave the disks that are `overdue`.
+    pub(super) async fn reshape_without(
+        &self,
+        request: Reshape,
+        overdue: &BTreeSet<DiskId>,
+    ) -> Result<u64, Error> {
         let (node, extent_size) = (&self.node, self.node.root.extent_size);
         let _reshaping = self.reshaping.lock().await;
         let view = node.disks.catch_up().await?;
         let before = self.goal();
         let copies = self.list().iter().map(|file| file.options.copies).fold(2, u8::max);
+        let named = [request.keep, request.add.as_ref().map(|new| new.id)];
+        let mut absent = &self.unpaired_disks(&view) | overdue;
+        absent.retain(|&disk| is_offline(&view, disk) && !named.contains(&Some(disk)));
         let (leaving, geometry) =
-            request.outcome(&view, extent_size, before.as_ref(), copies.into())?;
+            request.outcome(&view, extent_size, before.as_ref(), copies.into(), &absent)?;
         let pairs = geometry.pairs.clone();
-        let to_move = self.rehearse(geometry, request.remove.is_some()).await?;
+        // A second copy that nobody has asked for must not take the room that clients are about to need.
+        let spare_bytes = match overdue.is_empty() {
+            true => request.remove.map(|_| 0),
+            false => {
+                Some(self.catalog.read(|it| headroom_bytes(it, &geometry)) + slack_bytes(&geometry))
+            }
+        };
+        let to_move = self.rehearse(geometry, spare_bytes).await?;
         if request.dry_run {
             return Ok(to_move * extent_size);
         }
@@ -113,22 +136,29 @@ impl Control {
         self.commit(Record::Aim(Some(goal))).await
     }
 
-    /// Makes every shift on paper, and returns how many copies of extents that took.
-    async fn rehearse(&self, geometry: Geometry, must_fit: bool) -> Result<u64, Mistake> {
+    /// Makes every shift on paper, and returns how many copies of extents that took. With `spare_bytes`
+    /// all data must fit, and leave so much free.
+    async fn rehearse(&self, geometry: Geometry, spare_bytes: Option<u64>) -> Result<u64, Mistake> {
         let (mut distribution, mut copies) = (self.distribution(geometry), 0);
         while let Some(shift) = distribution.next(|_| true) {
             copies += u64::from(shift.extents) * shift.gainers().count() as u64;
             distribution.apply(&shift);
             self.node.runtime.yield_now().await;
         }
-        match distribution.strays() * self.node.root.extent_size {
-            bytes if bytes > 0 && must_fit => Err(Mistake::NoRoom { bytes }),
+        let [strays, free] =
+            [distribution.strays(), distribution.free()].map(|it| it * self.node.root.extent_size);
+        match spare_bytes.map(|spare| strays + spare.saturating_sub(free)) {
+            Some(bytes @ 1..) => Err(Mistake::NoRoom { bytes }),
             _ => Ok(copies),
         }
     }
 
     pub(super) fn goal(&self) -> Option<Goal> {
         self.catalog.read(|catalog| catalog.contents().goal.clone())
+    }
+
+    pub(super) fn leaving(&self) -> BTreeSet<DiskId> {
+        self.goal().map(|goal| goal.leaving).unwrap_or_default()
     }
 
     pub(super) fn move_rate(&self) -> Option<u64> {
@@ -158,9 +188,24 @@ impl Control {
     pub(super) async fn rebalance(self: Arc<Self>) -> Result<(), Error> {
         let node = &self.node;
         self.finish_move().await?;
+        let (pause, mut mend_at) = (node.settings.retry_pause, node.runtime.now());
         loop {
-            self.catalog.wait_for(|catalog| catalog.contents().goal.as_ref().map(drop)).await;
-            let epoch = node.disks.view()?.epoch;
+            let view = node.disks.view()?;
+            if node.runtime.now() >= mend_at
+                && let Err(error) = self.mend_pairs(&view).await
+            {
+                tracing::warn!(%error, "the data of an absent disk cannot be copied to the others");
+                mend_at = node.runtime.now() + pause * PAUSES_BEFORE_RETRY;
+            }
+            if self.goal().is_none()
+                && self.are_seats_tidy(&view)
+                && self.votes_to_mend(&view).is_none()
+            {
+                let ordered =
+                    self.catalog.wait_for(|catalog| catalog.contents().goal.as_ref().map(drop));
+                node.runtime.timeout(pause, ordered).await.ok();
+                continue;
+            }
             let obstacle = match self.take_step().await {
                 Ok(()) => None,
                 Err(Halt::Obstacle(obstacle)) => Some(obstacle),
@@ -171,16 +216,23 @@ impl Control {
             if before.as_ref() != Some(&obstacle) {
                 tracing::warn!(%obstacle, "the rebalancing has to wait");
             }
-            let changed = node.disks.view_when(|later| later.epoch > epoch);
-            node.runtime.timeout(node.settings.retry_pause, changed).await.ok();
+            let changed = node.disks.view_when(|later| later.epoch > view.epoch);
+            node.runtime.timeout(pause, changed).await.ok();
         }
     }
 
     async fn take_step(&self) -> Result<(), Halt> {
         // The goal stays as it is while the epoch record is changed to suit it.
         let reshaping = self.reshaping.lock().await;
-        let (view, goal) =
-            (self.node.disks.catch_up().await?, self.goal().expect("only this ends it"));
+        let view = self.node.disks.catch_up().await?;
+        let (goal, mended) = (self.goal(), self.votes_to_mend(&view));
+        // An order that cannot go on must not keep a vote on a dead disk.
+        let Some(goal) =
+            goal.filter(|_| mended.as_ref().is_none_or(|votes| !is_rescue(&view, votes)))
+        else {
+            let votes = mended.unwrap_or_else(|| view.vote_disks().collect());
+            return self.move_seats(&view, votes).await.map(drop);
+        };
         let geometry = goal.geometry(&view, self.node.root.extent_size);
         if let Some(change) = preparation(&view, &geometry)? {
             return Ok(self.propose(change).await?);
@@ -193,11 +245,30 @@ impl Control {
         {
             return Ok(());
         }
+        self.move_data(view, goal, geometry, reshaping).await
+    }
+
+    /// The steps that follow once the pairs and the votes are as the goal has them.
+    async fn move_data(
+        &self,
+        view: Arc<View>,
+        goal: Goal,
+        geometry: Geometry,
+        reshaping: MutexGuard<'_, ()>,
+    ) -> Result<(), Halt> {
+        let (now, settings) = (self.node.runtime.now(), &self.node.settings);
+        self.unvouched.lock().retain(|_, (disk, found_at)| {
+            is_offline(&view, *disk)
+                && !goal.given_up.contains(disk)
+                && now - *found_at < settings.retry_pause * PAUSES_BEFORE_RETRY
+        });
+        let needed_back = self.unvouched.lock().values().next().map(|(disk, _)| *disk);
         let changing = self.changing.lock().await;
         // Moving part of a lane makes its map longer.
         let may_split = self.make_room(0).await.is_ok();
         let distribution = self.distribution(geometry.clone());
         if distribution.strays() == 0
+            && needed_back.is_none()
             && let Some(change) = conclusion(&view, &goal, &geometry)
         {
             // No more strays can arise, but members may still be doing I/O to truncated ones.
@@ -217,17 +288,29 @@ impl Control {
         if let Some((file, planned)) =
             next.and_then(|shift| self.plan_move(&geometry, &shift, may_split))
         {
-            if let Some(disk) = may_hold_a_last_copy(&view, &goal, &planned) {
+            let absent = Vec::from_iter(may_hold_a_last_copy(&view, &goal, &planned));
+            if let Some(&disk) =
+                absent.iter().find(|it| !self.is_overdue(&view, **it, settings.copy_patience))
+            {
                 return Err(Obstacle::Away(disk).into());
             }
             drop(reshaping);
             *self.obstacle.lock() = None;
-            if !self.make_move(&view, &file, planned, changing).await? {
+            if !self.make_move(&view, &file, (planned, absent.first().copied()), changing).await? {
                 self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
             }
             return Ok(());
         }
-        let unseated = view.disks.iter().filter(|(_, disk)| !disk.holds_data && !disk.vote);
+        if let Some(disk) = needed_back {
+            return Err(Obstacle::LastCopy(disk).into());
+        }
+        let has_died = |id, disk: &Disk| {
+            disk.capacity > 0 && self.is_overdue(&view, id, settings.vote_patience)
+        };
+        let unseated = view
+            .disks
+            .iter()
+            .filter(|(id, disk)| !disk.holds_data && !disk.vote && !has_died(**id, disk));
         let mut needed = geometry.disks.keys().chain(unseated.map(|(id, _)| id));
         if let Some(&disk) = needed.find(|disk| !view.is_online(**disk)) {
             return Err(Obstacle::Away(disk).into());
@@ -251,7 +334,20 @@ impl Control {
     /// Visits every lane that may be moved. The files of the vote disks move only with a vote.
     fn for_each_lane(&self, mut visit: impl FnMut(&Arc<FileMap>, Rows, &Mirrors)) {
         for file in self.list().iter().filter(|it| it.options.placement == Placement::Pairs) {
-            file.extents.lanes().for_each(|(rows, lane)| visit(file, rows, lane));
+            let unvouched = self.unvouched.lock();
+            let held = Vec::from_iter(
+                unvouched.range((file.id, 0)..=(file.id, u64::MAX)).map(|((_, index), _)| *index),
+            );
+            drop(unvouched);
+            for (mut rows, lane) in file.extents.lanes() {
+                let distances = held.iter().filter_map(|index| index.checked_sub(rows.first));
+                let first_held = distances.filter(|it| it.is_multiple_of(rows.step)).min();
+                rows.count = first_held
+                    .map_or(rows.count, |it| (it / rows.step).min(rows.count.into()) as u32);
+                if rows.count > 0 {
+                    visit(file, rows, lane);
+                }
+            }
         }
     }
 
@@ -300,11 +396,14 @@ fn is_offline(view: &View, disk: DiskId) -> bool {
     !view.disks.get(&disk).is_some_and(Disk::in_group)
 }
 
-/// A disk whose copy `planned` would free unread. It is waited for, unless it was dead already when
-/// the operator asked for its removal: its mirror may have damage that storage cannot see.
-fn may_hold_a_last_copy(view: &View, goal: &Goal, planned: &Move) -> Option<DiskId> {
+/// The disks whose copies `planned` would free unread, unless they were dead already when the operator asked for
+/// their removal. Their mirrors may have damage.
+fn may_hold_a_last_copy(view: &View, goal: &Goal, planned: &Move) -> impl Iterator<Item = DiskId> {
     let is_given_up = |disk: &DiskId| goal.given_up.contains(disk) && !view.disks[disk].in_group();
-    planned.lost().map(|copy| copy.disk).find(|disk| !view.is_online(*disk) && !is_given_up(disk))
+    planned
+        .lost()
+        .map(|copy| copy.disk)
+        .filter(move |disk| !view.is_online(*disk) && !is_given_up(disk))
 }
 
 /// What must change in the epoch record before data can move, if anything.

@@ -66,6 +66,15 @@ impl Control {
                 return Err(Obstacle::Away(disk).into());
             }
         }
+        let leaving = self.leaving();
+        let unasked = seated
+            .difference(&votes)
+            .find(|it| !view.has_online_seat(**it) && !leaving.contains(it));
+        if let Some(&disk) = unasked
+            && !self.vouches_for_seats().await?
+        {
+            return Err(Obstacle::LastCopy(disk).into());
+        }
         // A disk that is rolled back to before the copying must not pass for one that has it.
         node.stamps.raise().await?;
         node.runtime.probe("storage: step seat filled");

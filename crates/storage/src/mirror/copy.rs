@@ -57,6 +57,15 @@ impl Verifier<'_> {
         judged.rev().max_by_key(|(block, quality)| (*quality, votes(block))).expect("there is one")
     }
 
+    /// Whether no other copy could be better than these, unless a write was lost. Only the owner can tell that.
+    pub fn are_intact(&self, copies: &Copies) -> bool {
+        (0..copies.current[0].len() / BLOCK_SIZE).all(|index| {
+            let qualities = copies.of_block(index).map(|block| self.quality(index, block));
+            qualities.clone().any(Quality::is_sound)
+                || qualities.clone().all(|it| it == Quality::Zeros)
+        })
+    }
+
     /// What a returning disk should hold in place of `found`. Unless `is_suspect`, nobody has written
     /// the block without the disk.
     fn remedy<'a>(
@@ -240,14 +249,18 @@ impl Disks {
     }
 
     /// Gives `copy`, which is new, the best of the online mirrors of `span`, unless a write races with
-    /// that. Returns whether it could, as [`Disks::copy_to`] does.
+    /// that. Returns whether it could, as [`Disks::copy_to`] does. It cannot if it `needs_intact` sources, and has none.
     pub async fn fill(
         &self,
         copy: Location,
         (span, verifier): (&Span, &Verifier<'_>),
+        needs_intact: bool,
         priority: Priority,
     ) -> Result<bool, Error> {
         let sources = self.sources(span, priority).await?;
+        if needs_intact && !verifier.are_intact(&sources) {
+            return Ok(false);
+        }
         let data = match sources.current.iter().all(|copy| *copy == sources.current[0])
             && sources.current[0].chunks(BLOCK_SIZE).all(|block| block != UNREADABLE)
         {

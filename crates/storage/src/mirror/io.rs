@@ -290,7 +290,9 @@ impl Disks {
         }
         let writes =
             join_all(puts.iter().map(|put| put.send(client, Durability::Volatile, priority)));
-        Ok(writes.await.iter().all(Result::is_ok) && client.flush(priority).await.is_ok())
+        Ok(writes.await.iter().all(Result::is_ok)
+            && client.flush(priority).await.is_ok()
+            && self.acknowledge(client).await?)
     }
 
     /// Like [`Disks::write`], but no step starts until the one before is durable.
@@ -346,12 +348,20 @@ impl Disks {
                     None => unwritten.push(put),
                 }
             }
-            let mut last_error = None;
+            let (mut last_error, mut written) = (None, Few::new());
             for (put, client, write) in sent {
                 if let Err(error) = write.await {
                     self.report_failed_write(&routes, client, &error);
                     unwritten.push(put);
                     last_error = Some(error);
+                } else {
+                    written.push((put, client));
+                }
+            }
+            written.sort_by_key(|(put, _)| put.disk);
+            for of_one_disk in written.chunk_by(|one, other| one.0.disk == other.0.disk) {
+                if !self.acknowledge(of_one_disk[0].1).await? {
+                    unwritten.extend(of_one_disk.iter().map(|(put, _)| *put));
                 }
             }
             if unwritten.is_empty() {

@@ -7,6 +7,7 @@ mod copy;
 mod hedge;
 mod io;
 mod omissions;
+mod receipts;
 mod routes;
 mod seats;
 mod sectors;

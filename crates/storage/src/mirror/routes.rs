@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
 use conclave_disk::{DataClient, Endpoint};
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
 use tokio::sync::Semaphore;
 
 use super::ChunkMask;
 use super::hedge::ReadTimes;
 use super::omissions::Omissions;
+use super::receipts::Receipts;
 use super::tracker::Tracker;
 use super::{Bequest, Bequests, Changes, Estate, Grain};
 use crate::Mirrors;
@@ -60,9 +61,12 @@ pub(super) struct Routes {
 pub(super) struct Link {
     pub state: DiskState,
     pub since: Epoch,
+    /// When this member first saw it online, or else first saw it away.
+    turned_at: Instant,
     /// `None` while the disk is offline.
     pub client: Option<DataClient>,
     pub tracker: Tracker,
+    pub receipts: Arc<Receipts>,
     /// Lets one complaint about the disk through at a time.
     complaints: Arc<Semaphore>,
 }
@@ -193,11 +197,15 @@ impl Disks {
                 &settings.disk,
             )
         };
+        let is_online = |state| state == DiskState::Online;
+        let unturned = old.filter(|old| is_online(old.state) == is_online(disk.state));
         Link {
             state: disk.state,
+            turned_at: unturned.map_or_else(|| self.runtime.now(), |old| old.turned_at),
             since: disk.since,
             client: in_group.then(|| client.unwrap_or_else(connect)),
             tracker: old.map_or_else(|| Tracker::new(self.grain), |old| old.tracker.clone()),
+            receipts: old.map(|old| old.receipts.clone()).unwrap_or_default(),
             complaints: Arc::new(Semaphore::new(1)),
         }
     }
@@ -294,6 +302,12 @@ impl Disks {
     /// Waits until no member reads by a view before `epoch`.
     pub async fn await_adoption(&self, epoch: Epoch) -> Result<(), Error> {
         self.routes_when(|routes| routes.adopted_by_all >= epoch).await.map(drop)
+    }
+
+    /// For how long this member has seen `disk` online without a break, or else not online.
+    pub fn steady_for(&self, disk: DiskId) -> Duration {
+        let turned_at = self.routes().ok().and_then(|it| Some(it.links.get(&disk)?.turned_at));
+        turned_at.map(|at| self.runtime.now() - at).unwrap_or_default()
     }
 
     /// For a disk that every member has heard of.

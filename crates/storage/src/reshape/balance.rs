@@ -67,6 +67,15 @@ impl Distribution {
         self.lanes.iter().filter(|(lane, _)| !self.geometry.allows(lane)).map(|(_, it)| it).sum()
     }
 
+    /// How many extents are free on all disks together.
+    pub fn free(&self) -> u64 {
+        let free = self
+            .used
+            .iter()
+            .map(|(disk, used)| self.geometry.disks[disk].extents.saturating_sub(*used));
+        free.map(u64::from).sum()
+    }
+
     /// The next shift, if any is needed or worthwhile, onto pairs and disks that are `online`.
     pub fn next(&self, online: impl Fn(DiskId) -> bool) -> Option<Shift> {
         let (mut strays, settled): (Vec<&Lane>, Vec<&Lane>) =

@@ -12,7 +12,7 @@ use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::balance::{Distribution, Shift};
-pub(crate) use self::votes::votes_after;
+pub(crate) use self::votes::{Candidate, mended_votes, votes_after};
 use crate::metadata::layout::{DiskShape, Geometry};
 use crate::register::span_of;
 
@@ -112,6 +112,10 @@ pub enum Obstacle {
         "a vote cannot move until every log has been sealed, or is whole on the other vote disks"
     )]
     Sealing,
+    #[error(
+        "disk {0} may have the last sound copy of some data; bring it back, or give it up with `conclave disks remove {0}`"
+    )]
+    LastCopy(DiskId),
     #[error("{0}")]
     Other(String),
 }
@@ -140,12 +144,14 @@ impl Goal {
 impl Reshape {
     /// The disks that are to leave and the shape of the rest, given the `goal` so far
     /// and the most `copies` that any file has. Whether the data fits is for a [`Distribution`] to say.
+    /// The `unpaired` disks stay, but get no data.
     pub(crate) fn outcome(
         &self,
         view: &View,
         extent_size: u64,
         goal: Option<&Goal>,
         copies: usize,
+        unpaired: &BTreeSet<DiskId>,
     ) -> Result<(BTreeSet<DiskId>, Geometry), Mistake> {
         let mut leaving = goal.map(|goal| goal.leaving.clone()).unwrap_or_default();
         leaving.retain(|disk| view.disks.contains_key(disk) && Some(*disk) != self.keep);
@@ -174,6 +180,7 @@ impl Reshape {
         }
         // Nothing can be planned for a disk that has never said how large it is.
         disks.retain(|disk, shape| !leaving.contains(disk) && shape.extents > 0);
+        disks.iter_mut().for_each(|(disk, shape)| shape.holds_data &= !unpaired.contains(disk));
         check_spread(view, &disks, copies)?;
         let staying = Geometry { extent_size, disks, pairs: Vec::new() };
         let mut after = staying.clone();

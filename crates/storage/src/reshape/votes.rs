@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use conclave_cluster::View;
-use conclave_types::DiskId;
+use conclave_cluster::{View, VoteSeat};
+use conclave_types::{DiskId, Epoch};
 
 use crate::metadata::layout::Geometry;
 
@@ -83,6 +83,47 @@ fn with_idle_disk_seated(
     }
     let groups = five.iter().map(|disk| staying.disks[disk].failure_group).collect();
     if five.len() == 5 && is_spread(groups) { five } else { votes }
+}
+
+/// An online disk that has room for a vote.
+pub(crate) struct Candidate {
+    pub disk: DiskId,
+    /// In extents, with the files of a vote disk on it.
+    pub room_left: u64,
+    /// It has some of those files already.
+    pub has_begun: bool,
+    /// It has been online for a while.
+    pub has_settled: bool,
+}
+
+/// The vote disks after one vote has moved within its zone: off a disk that `is_overdue`, or else back to a better
+/// place that has returned since it last moved. No move gives a failure group a majority that it lacked.
+pub(crate) fn mended_votes<'a>(
+    view: &View,
+    is_overdue: impl Fn(DiskId) -> bool,
+    candidates: impl Iterator<Item = &'a Candidate>,
+) -> Option<BTreeSet<DiskId>> {
+    let (seats, group) = (view.seats(), |disk: DiskId| view.disks[&disk].failure_group);
+    let zone = |disk| view.zones.get(&group(disk));
+    let moves = candidates.flat_map(|new| seats.iter().map(move |seat| (seat, new)));
+    let rank = |(seat, new): (&VoteSeat, &Candidate)| {
+        let others = || seats.iter().filter(|other| other.disk != seat.disk);
+        let crowd = |disk| others().filter(|other| group(other.disk) == group(disk)).count();
+        let demerit = |disk| (crowd(disk), view.disks[&disk].holds_data);
+        let goes_back = seat.online
+            && new.has_settled
+            && (Epoch(1)..view.disks[&new.disk].since).contains(&seat.moved)
+            && view.disks[&seat.disk].holds_data
+            && demerit(new.disk) < demerit(seat.disk);
+        let stays_spread = group(new.disk) == group(seat.disk) || crowd(new.disk) < seats.len() / 2;
+        let is_allowed = stays_spread && zone(new.disk) == zone(seat.disk);
+        // The last disk of a pair cannot go offline, so commits would wait whenever it is slow.
+        let merit = (new.has_begun, view.irreplaceable_since(new.disk).is_none(), new.room_left);
+        (is_allowed && (is_overdue(seat.disk) || goes_back))
+            .then(|| (seat.online, demerit(new.disk), Reverse(merit), seat.disk, new.disk))
+    };
+    let (.., old, new) = moves.filter_map(rank).min()?;
+    Some(view.vote_disks().filter(|disk| *disk != old).chain([new]).collect())
 }
 
 /// Whether no failure group holds a majority of the votes, given the group of each.

@@ -5,6 +5,7 @@ mod budget;
 mod files;
 mod lanes;
 mod mayhem;
+mod mending;
 mod metadata;
 mod mirrors;
 mod moves;

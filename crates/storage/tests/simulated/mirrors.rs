@@ -398,10 +398,6 @@ fn data_waits_for_the_last_current_disk_of_a_pair() {
         let read = world.runtime().timeout(Duration::from_secs(10), read_block(&file, block)).await;
         assert!(read.is_err(), "the stale copy was read");
         world.heal();
-        // The last current disk has restarted, which ends every member's life.
-        let read = world.within(PATIENCE, file.read(block * BLOCK, BLOCK_SIZE, Priority::Read));
-        assert_eq!(read.await, Err(Error::Evicted));
-        let file = world.within(PATIENCE, cluster.file(1, "file")).await;
         assert_eq!(world.within(PATIENCE, read_block(&file, block)).await, 2);
         assert_sound(&cluster).await;
     });

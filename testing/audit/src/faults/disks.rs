@@ -87,6 +87,37 @@ pub fn kill(stage: &mut Stage, disk: u16, returns: Return) {
     stage.repair();
 }
 
+pub fn restart_without_mirror(stage: &mut Stage, disk: u16) {
+    let mirror = mirror_of(stage, disk);
+    stage.strike(&[], Some(3));
+    stage.cluster.kill(Process::Disk(mirror));
+    outlast(stage, mirror);
+    stage.strike(&[], Some(3));
+    stage.cluster.restart(Process::Disk(disk));
+    sleep(LINGER);
+    outlast(stage, mirror);
+    stage.cluster.launch(Process::Disk(mirror));
+}
+
+pub fn lose_in_turn(stage: &mut Stage, first: u16) {
+    let (cluster, pair) = (stage.cluster, [first, mirror_of(stage, first)]);
+    let holds_a_copy = |disk: u16| {
+        let files = list_files(cluster);
+        files.iter().flat_map(|file| file.extents()).flatten().any(|copy| copy.disk.0 == disk)
+    };
+    for disk in pair {
+        stage.strike(&[], Some(3));
+        cluster.kill(Process::Disk(disk));
+        swap(stage, disk, Return::Blank);
+        cluster.await_status("the disk is done without", |it| {
+            it.rebalancing.is_none() && !holds_a_copy(disk)
+        });
+    }
+    outlast(stage, first);
+    pair.iter().for_each(|&disk| cluster.launch(Process::Disk(disk)));
+    cluster.await_status("both have a share again", |_| pair.into_iter().all(holds_a_copy));
+}
+
 pub fn swap_while_down(stage: &mut Stage, disk: u16, returns: Return) {
     photograph(stage, disk, returns);
     let everything = [stage.cluster.disks(), stage.cluster.instances()].concat();

@@ -201,6 +201,8 @@ pub enum Fault {
     OldDiskWithoutTwo,
     /// The same for only the disk and its mirror, while the instances live on
     OldDiskRestartsAlone,
+    /// A disk restarts, with all that it had, while its mirror is down
+    DiskRestartsAlone,
     /// Of three vote disks, one returns old and one has missed the same epochs. The third is late
     OldVoteMajority,
     /// Runs rot on a disk while its mirror is away, which is then compared with it in full
@@ -221,6 +223,8 @@ pub enum Fault {
     RemoveVoteDisk,
     ReplaceVoteDisk,
     ReplaceDeadVoteDisk,
+    /// A vote disk dies, and once the cluster has mended itself, its mirror. Both return blank
+    LoseDisksInTurn,
     /// A disk is being added, and the control node dies
     AddDiskKillingControl,
     /// A disk is being removed, and the control node pauses until it is evicted
@@ -440,6 +444,8 @@ impl Fault {
             Self::SwapUnderServer => disks::swap_under_server(stage, any(&[plain_disk, vote_disk])),
             Self::SlowDisk => logs::slow_disk(stage),
             Self::KillAheadOfVoteDisk => logs::kill_ahead_of_a_vote_disk(stage),
+            Self::LoseDisksInTurn => disks::lose_in_turn(stage, vote_disk),
+            Self::DiskRestartsAlone => disks::restart_without_mirror(stage, plain_disk),
             Self::AddDisk => reshaping::add(stage, Mishap::None),
             Self::RemoveVoteDisk => reshaping::remove(stage, vote_disk, Mishap::None),
             Self::ReplaceVoteDisk => reshaping::replace(stage, vote_disk, Mishap::None),

@@ -1,0 +1,184 @@
+//! What moves without an operator: the vote of a disk that stays away, later its copies, and both back again.
+//!
+//! This only decides when, and whether that is safe (invariant 13). The steps are those of an order. The disk stays
+//! in the cluster, and its data has left it exactly if it is in no pair, so nothing more has to be stored.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use conclave_cluster::View;
+use conclave_disk::Priority;
+use conclave_runtime::Bug;
+use conclave_types::{BLOCK_SIZE, DiskId};
+use futures::future::OptionFuture;
+
+use super::Control;
+use crate::headroom::leave_headroom;
+use crate::metadata::catalog::Catalog;
+use crate::metadata::layout::Geometry;
+use crate::reshape::{Candidate, mended_votes};
+use crate::{BlockFormat, Error, File, Placement, Purpose, Reshape};
+
+/// After so many pauses, what could not be mended is tried again.
+pub(super) const PAUSES_BEFORE_RETRY: u32 = 20;
+
+/// Whether `votes` leaves out a vote disk that is offline.
+pub(super) fn is_rescue(view: &View, votes: &BTreeSet<DiskId>) -> bool {
+    view.vote_disks().any(|disk| !votes.contains(&disk) && !view.disks[&disk].in_group())
+}
+
+impl Control {
+    /// Whether `disk` is offline, and has not been online for as long as `patience`.
+    pub(super) fn is_overdue(&self, view: &View, disk: DiskId, patience: Option<Duration>) -> bool {
+        !view.disks[&disk].in_group()
+            && patience.is_some_and(|patience| self.node.disks.steady_for(disk) >= patience)
+    }
+
+    /// A disk that comes and goes is given nothing back.
+    fn has_settled(&self, view: &View, disk: DiskId) -> bool {
+        let patience = self.node.settings.vote_patience.unwrap_or_default();
+        view.is_online(disk) && self.node.disks.steady_for(disk) >= patience
+    }
+
+    /// The vote disks after the next move that nobody has ordered, if one is due.
+    pub(super) fn votes_to_mend(&self, view: &View) -> Option<BTreeSet<DiskId>> {
+        let patience = Some(self.node.settings.vote_patience?);
+        let geometry = Geometry::of(view, self.node.root.extent_size);
+        let (to_fill, leaving) = (self.geometry_to_fill().ok()?, self.leaving());
+        let candidates = self.catalog.read(|catalog| {
+            let files = catalog.contents().files.values();
+            let files = files.filter(|file| file.options.placement == Placement::VoteDisks);
+            let maps = Vec::from_iter(files.map(|file| &file.extents).chain([catalog.metadata()]));
+            let candidate = |&disk: &DiskId| {
+                let shape = &geometry.disks[&disk];
+                let lacking = maps.iter().filter(|map| !map.disks().contains(&disk));
+                let needed: u64 = lacking.map(|map| map.len()).sum();
+                let free = u64::from(shape.extents.saturating_sub(catalog.space().taken_on(disk)));
+                Some((
+                    needed,
+                    Candidate {
+                        disk,
+                        room_left: free.checked_sub(needed)?,
+                        has_begun: catalog.metadata().disks().contains(&disk),
+                        has_settled: self.has_settled(view, disk),
+                    },
+                ))
+            };
+            let free = view.disks.keys().filter(|it| view.is_online(**it) && !leaving.contains(it));
+            Vec::from_iter(free.filter(|disk| !view.disks[disk].vote).filter_map(candidate))
+        });
+        let is_overdue = |disk| self.is_overdue(view, disk, patience);
+        mended_votes(view, is_overdue, candidates.iter().map(|(_, it)| it))?;
+        let keeps_headroom = |(needed, it): &&(u64, Candidate)| {
+            let take = |all: &Catalog| leave_headroom(all, &to_fill, (*needed, 1), Purpose::Growth);
+            !view.disks[&it.disk].holds_data || self.catalog.read(take).is_ok()
+        };
+        mended_votes(view, is_overdue, candidates.iter().filter(keeps_headroom).map(|(_, it)| it))
+    }
+
+    /// Whether the files of the vote disks are on just those, as they are not while a vote moves.
+    pub(super) fn are_seats_tidy(&self, view: &View) -> bool {
+        let seated = view.vote_disks().collect();
+        self.catalog.read(|catalog| {
+            let mut files = catalog.contents().files.values();
+            catalog.metadata().is_all_on(&seated)
+                && files.all(|it| {
+                    it.options.placement == Placement::Pairs || it.extents.is_all_on(&seated)
+                })
+        })
+    }
+
+    /// The disks for data that are in no pair, or are to be in none, although they stay in the cluster.
+    pub(super) fn unpaired_disks(&self, view: &View) -> BTreeSet<DiskId> {
+        let paired =
+            self.goal().map_or_else(|| view.mirror_sets.concat(), |goal| goal.pairs.concat());
+        let (leaving, for_data) =
+            (self.leaving(), view.disks.iter().filter(|(_, it)| it.holds_data));
+        for_data
+            .map(|(id, _)| *id)
+            .filter(|it| !paired.contains(it) && !leaving.contains(it))
+            .collect()
+    }
+
+    /// Sets a goal without the disks that are overdue, and with those that have returned, unless that is the goal.
+    pub(super) async fn mend_pairs(&self, view: &View) -> Result<(), Error> {
+        let (unpaired, leaving) = (self.unpaired_disks(view), self.leaving());
+        if let Some(&disk) = unpaired.iter().find(|disk| self.has_settled(view, **disk)) {
+            self.node.runtime.probe("storage: a disk that had lost its copies was taken back");
+            return self
+                .reshape(Reshape { keep: Some(disk), ..Reshape::default() })
+                .await
+                .map(drop);
+        }
+        let is_due = |disk: &DiskId| {
+            view.disks[disk].holds_data
+                && self.is_overdue(view, *disk, self.node.settings.copy_patience)
+                && !unpaired.contains(disk)
+                && !leaving.contains(disk)
+        };
+        let overdue = BTreeSet::from_iter(view.disks.keys().copied().filter(is_due));
+        if !overdue.is_empty() {
+            self.reshape_without(Reshape::default(), &overdue).await?;
+            self.node.runtime.probe("storage: copies began to leave an absent disk");
+            tracing::warn!(?overdue, "the data of absent disks is being copied to the others");
+        }
+        Ok(())
+    }
+
+    /// Whether the seats that are online lack nothing that an absent one may have, but for the rings.
+    pub(super) async fn vouches_for_seats(&self) -> Result<bool, Error> {
+        let mut maps = self.list();
+        maps.retain(|map| map.options.placement == Placement::VoteDisks && !map.is_ring());
+        for map in maps {
+            let file = File::from_id(&self.node, map.id).await?;
+            for index in 0..map.extents.len() {
+                if !self.vouches_for(&file, index).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the online copies of extent `index` lack nothing that an absent one may have.
+    pub(super) async fn vouches_for(&self, file: &File, index: u64) -> Result<bool, Error> {
+        let is_vouched_for = match self.examine(file, index).await {
+            // What the file has lost meanwhile needs no copy.
+            Err(Error::NotFound(_) | Error::PastEnd { .. }) => true,
+            Err(Error::Evicted) => return Err(Error::Evicted),
+            outcome => outcome.unwrap_or(false),
+        };
+        if !is_vouched_for {
+            self.node.runtime.probe("storage: an absent disk may have the last sound copy");
+        }
+        Ok(is_vouched_for || self.node.runtime.planted(Bug::TimerGivesUpLastCopy))
+    }
+
+    async fn examine(&self, file: &File, index: u64) -> Result<bool, Error> {
+        let (node, priority, block) = (&self.node, Priority::Background, BLOCK_SIZE as u64);
+        let Some(access) = file.access().await else { return Ok(true) };
+        let (map, start) = (access.map.clone(), index * node.root.extent_size);
+        let bytes = start..map.size.next_multiple_of(block).min(start + node.root.extent_size);
+        if bytes.is_empty() {
+            return Ok(true);
+        }
+        if map.is_register() {
+            drop(access);
+            let heard =
+                file.read_editions(bytes.start / block..bytes.end / block, priority).await?;
+            return Ok(heard.iter().all(|it| it.is_certain));
+        }
+        if map.options.placement == Placement::Pairs && map.options.format != BlockFormat::Opaque {
+            drop(access);
+            let answer = node.voucher.lock().as_ref().map(|hook| hook(map, bytes));
+            return Ok(OptionFuture::from(answer).await.unwrap_or(false));
+        }
+        for span in access.spans(bytes) {
+            let verifier = file.verifier(&access, (index, &span.bytes), priority).await?;
+            if !verifier.are_intact(&node.disks.read_copies(&[span], priority).await?[0]) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

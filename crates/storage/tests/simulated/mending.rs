@@ -1,0 +1,196 @@
+//! Disks stay away, or restart without their mirrors, and no operator acts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use conclave_cluster::View;
+use conclave_runtime::Bug;
+use conclave_simulator::{Probe, catch_bug, simulate};
+use conclave_storage::{Obstacle, Options};
+use conclave_types::DiskId;
+
+use crate::mayhem::{NODES, start_workers, verify};
+use crate::reshape::CAPACITY;
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const COPY_PATIENCE: Duration = Duration::from_secs(15);
+
+async fn start(world: &World, disks: u16, vote_disks: u16, failure_groups: u16) -> Cluster {
+    world.configure(|settings| settings.time_limit = 3600 * SECOND);
+    let shape = Shape {
+        disk_capacity: CAPACITY,
+        vote_disks,
+        failure_groups,
+        ..Shape::new(NODES as u16, disks)
+    };
+    let settings = Settings { copy_patience: Some(COPY_PATIENCE), ..testing::settings() };
+    Cluster::start(world, shape, settings).await
+}
+
+async fn view_where(
+    cluster: &Cluster,
+    limit: Duration,
+    holds: impl Fn(&View) -> bool,
+) -> Arc<View> {
+    let view = || cluster.life(1).map(|life| life.membership.view()).filter(|view| holds(view));
+    cluster.world.until(limit, || view().is_some()).await;
+    view().unwrap()
+}
+
+fn is_paired(view: &View, disk: DiskId) -> bool {
+    view.mirror_sets.concat().contains(&disk)
+}
+
+fn mirror_of(view: &View, disk: DiskId) -> DiskId {
+    let pair = view.mirror_sets.iter().find(|pair| pair.contains(&disk)).unwrap();
+    *pair.iter().find(|other| **other != disk).unwrap()
+}
+
+fn voting_groups(view: &View) -> usize {
+    BTreeSet::from_iter(view.vote_disks().map(|disk| view.disks[&disk].failure_group)).len()
+}
+
+#[test]
+fn a_dead_disk_loses_its_vote_and_its_copies_whenever_the_control_node_dies_and_gets_a_share_back()
+{
+    const STEPS: [&str; 6] = [
+        "storage: step file reseated",
+        "storage: step seat filled",
+        "storage: step seat moved",
+        "storage: copies began to leave an absent disk",
+        "storage: step move copied",
+        "storage: step move switched",
+    ];
+    simulate(0..STEPS.len() as u64, |world| async move {
+        let cluster = start(&world, 6, 3, u16::MAX).await;
+        cluster.group(1).await.create("wide", CAPACITY / 8, Options::plain()).await.unwrap();
+        let (workers, histories) = start_workers(&cluster).await;
+        let step = STEPS[world.seed() as usize % STEPS.len()];
+        let mut is_armed = true;
+        world.observe(move |origin, Probe(name)| {
+            if *name == step && std::mem::take(&mut is_armed) {
+                origin.process.restart();
+            }
+        });
+        let (dead, mirror) = (DiskId(1), mirror_of(&*cluster.whole().await, DiskId(1)));
+        for disk in [dead, mirror] {
+            cluster.disk(disk.0).kill();
+            view_where(&cluster, 5 * PATIENCE, |it| !it.disks[&disk].vote && !is_paired(it, disk))
+                .await;
+        }
+        assert!(world.probe_count(step) > 0);
+        cluster.drive(dead.0).wipe();
+        [dead, mirror].iter().for_each(|disk| cluster.disk(disk.0).revive());
+        view_where(&cluster, 5 * PATIENCE, |it| is_paired(it, dead) && is_paired(it, mirror)).await;
+        drop(workers);
+        cluster.stop_everything();
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        verify(&cluster, &histories).await;
+    });
+}
+
+#[test]
+fn votes_return_to_a_failure_group_that_was_away() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 10, 5, 5).await;
+        [1, 6].iter().for_each(|disk| cluster.disk(*disk).kill());
+        view_where(&cluster, 20 * SECOND, |view| voting_groups(view) == 4).await;
+        [1, 6].iter().for_each(|disk| cluster.disk(*disk).revive());
+        view_where(&cluster, PATIENCE, |view| voting_groups(view) == 5).await;
+    });
+}
+
+#[test]
+fn no_failure_group_is_given_a_majority_and_no_disk_is_filled() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world, 6, 3, 3).await;
+        cluster.group(1).await.create("large", CAPACITY * 7 / 4, Options::plain()).await.unwrap();
+        let before = cluster.whole().await;
+        [1, 4].iter().for_each(|disk| cluster.disk(*disk).kill());
+        world.sleep(3 * COPY_PATIENCE).await;
+        let after = view_where(&cluster, PATIENCE, |view| view.disks_away().count() == 2).await;
+        assert!(after.vote_disks().eq(before.vote_disks()));
+        assert_eq!(after.mirror_sets, before.mirror_sets);
+    });
+}
+
+/// A block rots, of a file or of its checksums, so that it can be read only with the help of a disk that is away.
+async fn rot_beside_an_absent_disk(world: World, is_of_checksums: bool) {
+    let cluster = start(&world, 6, 3, u16::MAX).await;
+    let group = cluster.group(1).await;
+    write_block(&group.create("file", BLOCK, Options::plain()).await.unwrap(), 0, 7).await;
+    group.raise_stamp().await.unwrap();
+    let maps = group.list_all().await.unwrap();
+    let map = maps.iter().find(|map| (map.name != "file") == is_of_checksums).unwrap();
+    let copies = map.extents().next().unwrap();
+    let (rotten, absent) = (copies[0], copies[1].disk);
+    cluster.disk(absent.0).kill();
+    cluster.drive(rotten.disk.0).poke(device_offset(&group, rotten), &[0xa5; BLOCK_SIZE]);
+    world.sleep(2 * COPY_PATIENCE).await;
+    assert!(world.probe_count("storage: an absent disk may have the last sound copy") > 0);
+    let rebalancing = cluster.group(1).await.status().await.unwrap().rebalancing;
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    let block = cluster.file(1, "file").await.read(0, BLOCK_SIZE, Priority::Read).await;
+    assert!(block == Ok(block_of(7)), "the last copy was given up");
+    assert_eq!(rebalancing.unwrap().obstacle, Some(Obstacle::LastCopy(absent)));
+}
+
+#[test]
+fn no_timer_gives_up_the_last_sound_copy() {
+    for is_of_checksums in [false, true] {
+        let scenario = move |world| rot_beside_an_absent_disk(world, is_of_checksums);
+        simulate(0..4, scenario);
+        let failure = catch_bug(Bug::TimerGivesUpLastCopy, 0..4, scenario);
+        assert!(failure.contains("the last copy was given up"), "{failure}");
+    }
+}
+
+#[test]
+fn a_disk_without_a_mirror_loses_power_under_writers_and_nobody_is_evicted() {
+    let coverage = simulate(0..12, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        // With five disks, some have a second mirror that keeps running.
+        let cluster = start(&world, 5 + world.seed() as u16 % 2, 3, u16::MAX).await;
+        let (workers, histories) = start_workers(&cluster).await;
+        let before = cluster.whole().await;
+        let disk = DiskId(world.random_in(1..6) as u16);
+        cluster.disk(mirror_of(&before, disk).0).kill();
+        for _ in 0..3 {
+            world.sleep(2 * SECOND + world.random_duration(Duration::ZERO..SECOND)).await;
+            cluster.disk(disk.0).cut_power();
+            cluster.disk(disk.0).revive();
+            let boot = cluster.next_life(1).await.membership.view().disks[&disk].boot;
+            view_where(&cluster, PATIENCE, |view| view.disks[&disk].boot != boot).await;
+        }
+        drop(workers);
+        assert_eq!(world.heal_and_demand(PATIENCE, cluster.whole()).await.members, before.members);
+        verify(&cluster, &histories).await;
+    });
+    coverage.assert_reached(&["storage: a disk without a mirror gave a receipt"]);
+}
+
+async fn go_back_without_a_mirror(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let settings = Settings { stamp_interval: 3600 * SECOND, ..testing::settings() };
+    let cluster = Cluster::start(&world, five_votes(), settings).await;
+    cluster.group(1).await.create("file", BLOCK, Options::database()).await.unwrap();
+    cluster.disk(7).kill();
+    world.sleep(3 * SECOND).await;
+    let (before, image) =
+        (cluster.next_life(1).await.membership.view(), cluster.drive(6).snapshot());
+    write_block(&cluster.file(1 + world.seed() as u16 % 2, "file").await, 0, 7).await;
+    cluster.disk(6).kill();
+    cluster.drive(6).restore(image);
+    cluster.disk(6).revive();
+    let boot = |view: &View| view.disks[&DiskId(6)].boot;
+    let after = view_where(&cluster, PATIENCE, |view| boot(view) != boot(&before)).await;
+    assert!(after.founded > before.founded, "no log is replayed onto the disk");
+}
+
+#[test]
+fn a_disk_without_a_mirror_that_lacks_one_members_write_is_taken_back_only_by_a_cold_start() {
+    simulate(0..4, go_back_without_a_mirror);
+    let failure = catch_bug(Bug::IgnoreReceipts, 0..4, go_back_without_a_mirror);
+    assert!(failure.contains("no log is replayed"), "{failure}");
+}
