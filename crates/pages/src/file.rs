@@ -1,7 +1,7 @@
 //! The data file, in which page `n` is block `n`: reading it, writing it and growing it.
 
 use bytes::Bytes;
-use conclave_storage::{BlockFormat, DiskGroup, File, Options, Priority, Purpose};
+use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
 
 use crate::context::Context;
@@ -76,7 +76,17 @@ impl DataFile {
         Ok(self.file.refresh().await? / BLOCK_SIZE as u64)
     }
 
-    /// The only way to read pages, so that none comes without its mark.
+    /// They can be judged only beside their marks, by [`StoredPage`](crate::stored::StoredPage).
+    pub async fn read_copies(
+        &self,
+        first: PageId,
+        count: u64,
+        priority: Priority,
+    ) -> Result<Copies, conclave_storage::Error> {
+        self.file.read_copies(offset_of(first), count as usize * BLOCK_SIZE, priority).await
+    }
+
+    /// Reads pages together with their marks.
     pub async fn read(
         &self,
         first: PageId,
@@ -85,7 +95,7 @@ impl DataFile {
     ) -> Result<Stored, conclave_storage::Error> {
         let (copies, testimony) = tokio::join!(
             biased;
-            self.file.read_copies(offset_of(first), count as usize * BLOCK_SIZE, priority),
+            self.read_copies(first, count, priority),
             self.witness.read(first.0..first.0 + count, priority),
         );
         Ok(Stored { first, copies: copies?, testimony: testimony? })

@@ -58,6 +58,8 @@
 //!     would make that doubt last, so while a vote disk is away that may settle it, the writes of those pages wait.
 //! 11. **Of two commits that latch one page, at least one to change it, the later has the greater [`Position`],**
 //!     whichever logs they are in, and whoever has died between them. (`clock`)
+//! 12. **A recovery finds every change of a lost page that no finished write holds.** It is in a dead log, or a living
+//!     member has passed it on, and has a past image or has its log read (`locks::past`). Any other is at or below the mark.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of standby copies; anything else.

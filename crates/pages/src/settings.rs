@@ -47,6 +47,10 @@ pub struct Settings {
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.
     pub recovery_bytes: u64,
+    /// Memory for this member's share of the logs that no standby follows, which it reads ahead of a recovery.
+    pub read_ahead_bytes: u64,
+    /// The most pages that were passed on unwritten, and are remembered so that this member's log need not be read.
+    pub past_images: usize,
     /// A page that has had this many changes since it was written is logged whole.
     pub image_after_changes: u16,
     /// How much of a log recovery reads at once.
@@ -81,6 +85,8 @@ impl Default for Settings {
             write_batch_pages: 256,
             write_batches: 4,
             recovery_bytes: 384 * MIB,
+            read_ahead_bytes: 192 * MIB,
+            past_images: 8192,
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,

@@ -72,6 +72,8 @@ counters! {
     rebuilt_pages,
     /// Bytes of logs read for recovery.
     scanned_bytes,
+    /// Bytes of logs read ahead of one.
+    read_ahead_bytes,
     /// Checkpoint rounds completed.
     checkpoints,
 }

@@ -19,15 +19,7 @@ pub(crate) struct Stored {
 
 impl Stored {
     pub fn page(&self, page: PageId) -> StoredPage<'_> {
-        let (is_complete, mark) = (self.copies.complete, self.testimony.mark(page));
-        // Whether a disk has missed a write, the mark tells.
-        let plain = |copy| if copy == MISSED { &ZEROS[..] } else { copy };
-        let index = (page.0 - self.first.0) as usize;
-        let mut copies: SmallVec<[_; 3]> = self.copies.of_block(index).map(plain).collect();
-        // Equal copies need only one checksum.
-        copies.dedup();
-        let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
-        StoredPage { page, copies, blocks, is_complete, mark }
+        StoredPage::among((self.first, &self.copies), page, self.testimony.mark(page))
     }
 }
 
@@ -43,6 +35,18 @@ pub(crate) struct StoredPage<'a> {
 }
 
 impl<'a> StoredPage<'a> {
+    /// Of `copies` that begin with page `first`.
+    pub fn among((first, copies): (PageId, &'a Copies), page: PageId, mark: Mark) -> Self {
+        // Whether a disk has missed a write, the mark tells.
+        let plain = |copy| if copy == MISSED { &ZEROS[..] } else { copy };
+        let (index, is_complete) = ((page.0 - first.0) as usize, copies.complete);
+        let mut copies: SmallVec<[_; 3]> = copies.of_block(index).map(plain).collect();
+        // Equal copies need only one checksum.
+        copies.dedup();
+        let blocks = copies.iter().map(|copy| Block::parse(page, copy)).collect();
+        Self { page, copies, blocks, is_complete, mark }
+    }
+
     /// No older version may be served.
     pub fn floor(&self) -> Version {
         self.mark.version

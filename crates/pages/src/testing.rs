@@ -60,6 +60,8 @@ impl Setup {
             image_after_changes: *world.choose(&[3, 20, 2048]),
             requests_max: *world.choose(&[4, 16_384, 16_384]),
             sweep_pages: *world.choose(&[1, 1024]),
+            read_ahead_bytes: *world.choose(&[32, 16_384]) * KIB,
+            past_images: *world.choose(&[4, 8192, 8192]),
             ..small.pages
         };
         Self { pages, ..small }

@@ -25,7 +25,7 @@ impl Chunk {
         self.span.member
     }
 
-    pub(crate) fn start(&self) -> Lsn {
+    pub fn start(&self) -> Lsn {
         self.from
     }
 
@@ -43,12 +43,23 @@ impl LogSpan {
 
     /// Divides it, in order, into chunks of about `bytes`. Each record is in exactly one.
     pub fn chunks(&self, bytes: usize) -> impl Iterator<Item = Chunk> + use<> {
-        let (span, bytes) = (*self, bytes.max(BLOCK_SIZE));
-        (span.start.0..span.end.0).step_by(bytes).map(move |from| Chunk {
+        self.chunks_from(self.start.0, bytes.max(BLOCK_SIZE))
+    }
+
+    /// The same at multiples of `bytes`, so that all but the first and the last are those of any longer span.
+    pub fn aligned_chunks(&self, bytes: usize) -> impl Iterator<Item = Chunk> + use<> {
+        let bytes = bytes.max(BLOCK_SIZE);
+        self.chunks_from(self.start.0 - self.start.0 % bytes as u64, bytes)
+    }
+
+    fn chunks_from(&self, origin: u64, bytes: usize) -> impl Iterator<Item = Chunk> + use<> {
+        let span = *self;
+        let chunk = move |from| Chunk {
             span,
-            from: Lsn(from),
+            from: span.start.max(Lsn(from)),
             to: span.end.min(Lsn(from.saturating_add(bytes as u64))),
-        })
+        };
+        (origin..span.end.0).step_by(bytes).map(chunk).filter(|chunk| chunk.from < chunk.to)
     }
 }
 

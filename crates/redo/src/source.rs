@@ -1,10 +1,10 @@
 //! Reading the durable blocks of a log from whichever vote disk has them.
 //!
-//! Any whole copy is right (invariant 2). One seat is asked first. If it is slow or lacks the block, all are, and
-//! the first to have it is asked first from then on.
+//! Any whole copy is right (invariant 2). The seat that has least to do for this reader is asked first. If it is slow
+//! or lacks the block, all are. It then counts as busy, until it is the first to have a block that another lacks.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 
 use crate::Error;
 use crate::block::{Label, Testimony};
+use crate::quorum::SEATS_MAX;
 use crate::ring::{Places, Ring, block_at};
 
 /// The most blocks that are read at once.
@@ -23,6 +24,9 @@ const READ_BLOCKS: u64 = 512;
 /// The others are asked too once the first seat has taken this long.
 const PATIENCE: Duration = Duration::from_millis(30);
 
+/// And this long for each block that the reader is waiting for, which is 200 MB a second. Otherwise a recovery that
+/// fills its link would ask for everything five times.
+const PATIENCE_PER_BLOCK: Duration = Duration::from_micros(20);
 /// How often a seat that is online and gives no answer is asked, if no other will do.
 const ATTEMPTS: u32 = 4;
 
@@ -30,12 +34,19 @@ pub(crate) struct Source {
     pub(crate) ring: Ring,
     pub(crate) member: Member,
     first_seat: AtomicUsize,
+    seats: [SeatLoad; SEATS_MAX as usize],
+}
+
+#[derive(Default)]
+struct SeatLoad {
+    awaited_blocks: AtomicU64,
+    has_let_down: AtomicBool,
 }
 
 impl Source {
     pub(crate) fn new(ring: Ring, member: Member) -> Self {
         let first_seat = AtomicUsize::new(ring.runtime.random() as usize);
-        Self { ring, member, first_seat }
+        Self { ring, member, first_seat, seats: Default::default() }
     }
 
     /// Block `first`, and up to `count` in all of those that follow it on the same copy.
@@ -68,6 +79,25 @@ impl Source {
         })
     }
 
+    fn idlest_of(&self, seats: usize) -> usize {
+        let preferred = self.first_seat.load(Ordering::Relaxed) % seats;
+        let load = |&index: &usize| {
+            let SeatLoad { awaited_blocks, has_let_down } = &self.seats[index];
+            (has_let_down.load(Ordering::Relaxed), awaited_blocks.load(Ordering::Relaxed))
+        };
+        (preferred..seats).chain(0..preferred).min_by_key(load).expect("some disk votes")
+    }
+
+    fn prefer(&self, index: usize) {
+        self.first_seat.store(index, Ordering::Relaxed);
+        self.seats[index].has_let_down.store(false, Ordering::Relaxed);
+    }
+
+    fn patience(&self) -> Duration {
+        let awaited = self.seats.iter().map(|seat| seat.awaited_blocks.load(Ordering::Relaxed));
+        PATIENCE + PATIENCE_PER_BLOCK * awaited.sum::<u64>() as u32
+    }
+
     /// Shows copies of the places of these `numbers` to `look`, until it finds something in one.
     pub(crate) async fn find<T>(
         &self,
@@ -81,19 +111,23 @@ impl Source {
                 let (disk, places) = (quorum.seats[index].disk, Places::Log(numbers.clone()));
                 async move { (index, ring.read(disk, places, Priority::Read).await) }
             };
-            let first = self.first_seat.load(Ordering::Relaxed) % quorum.seats.len();
+            let (first, count) = (self.idlest_of(quorum.seats.len()), numbers.end - numbers.start);
+            let load = &self.seats[first];
+            load.awaited_blocks.fetch_add(count, Ordering::Relaxed);
+            scopeguard::defer!(load.awaited_blocks.fetch_sub(count, Ordering::Relaxed););
             let mut reads = FuturesUnordered::from_iter([read(first)]);
             let mut answers = vec![None; quorum.seats.len()];
             let mut hear = |(index, copy): (usize, Result<Option<Bytes>, Error>)| {
                 let found = copy?.inspect(|_| answers[index] = Some(())).and_then(|it| look(&it));
-                Ok(found.inspect(|_| self.first_seat.store(index, Ordering::Relaxed)))
+                Ok(found.inspect(|_| self.prefer(index)))
             };
-            if let Ok(Some(answer)) = ring.runtime.timeout(PATIENCE, reads.next()).await
+            if let Ok(Some(answer)) = ring.runtime.timeout(self.patience(), reads.next()).await
                 && let found @ (Ok(Some(_)) | Err(_)) = hear(answer)
             {
                 return found;
             }
             ring.runtime.probe("redo: a reader turns to the other copies");
+            load.has_let_down.store(true, Ordering::Relaxed);
             reads.extend((0..quorum.seats.len()).filter(|&index| index != first).map(read));
             while let Some(answer) = reads.next().await {
                 if let found @ (Ok(Some(_)) | Err(_)) = hear(answer) {

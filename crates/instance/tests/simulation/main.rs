@@ -23,6 +23,7 @@ mod disk_waits;
 mod disks;
 mod drains;
 mod early_answers;
+mod failovers;
 mod faults;
 mod files;
 mod full_disks;

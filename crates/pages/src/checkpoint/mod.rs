@@ -40,7 +40,6 @@ use crate::page::PageId;
 use crate::peers::message::{Message, Post, ToCheckpointer};
 use crate::peers::report::{Progress, Stage, Usage};
 use crate::peers::roster::Roster;
-use crate::standby::Standby;
 
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
@@ -65,7 +64,6 @@ pub(crate) struct Checkpointer {
     post: Arc<Post>,
     locks: Arc<Locks>,
     writer: Arc<PageWriter>,
-    standby: Arc<Standby>,
     inbox: Watched<Inbox>,
     open_round: Mutex<Option<OpenRound>>,
     /// Shared by the cuts under way, which a new generation must wait for.
@@ -87,7 +85,6 @@ impl Checkpointer {
         post: &Arc<Post>,
         locks: &Arc<Locks>,
         writer: &Arc<PageWriter>,
-        standby: &Arc<Standby>,
     ) -> Arc<Self> {
         let (inbox, unfinished, finished, awaited) = Default::default();
         Arc::new(Self {
@@ -97,7 +94,6 @@ impl Checkpointer {
             post: post.clone(),
             locks: locks.clone(),
             writer: writer.clone(),
-            standby: standby.clone(),
             inbox,
             open_round: Mutex::default(),
             unfinished,
@@ -211,7 +207,6 @@ impl Checkpointer {
             if !self.context.runtime.planted(Bug::CutLogEarly) {
                 self.write_round(roster, round, horizon).await;
             }
-            self.standby.note_round_ending();
             self.tell_all(roster, ToCheckpointer::Reached(round, Stage::Written));
             self.await_inbox(|inbox| inbox.cut == round).await;
             *self.open_round.lock() = None;
@@ -255,7 +250,6 @@ impl Checkpointer {
         batches: &Arc<Semaphore>,
     ) {
         self.meet(roster, round, Stage::Begun).await;
-        self.standby.note_round_begun().await;
         if self.context.runtime.buggify("pages: leave all writes to the close of a round") {
             return self.meet(roster, round, Stage::Paced).await;
         }

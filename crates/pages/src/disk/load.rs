@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::Need;
+use conclave_runtime::Bug;
 use conclave_storage::Priority;
+use futures::future::join_all;
 
 use crate::context::Context;
 use crate::error::Error;
 use crate::file::DataFile;
 use crate::locks::{Job, Loaded, Locks};
 use crate::page::{self, Apply, BLANK, Block, Body, FORMAT, PageCopy, PageId, Version};
-use crate::replay::LostRedo;
+use crate::replay::{Lost, LostRedo};
 use crate::stored::StoredPage;
 use crate::stranded::{Stranded, StrandedRedo};
 use crate::witness::Mark;
@@ -22,6 +24,27 @@ const READ_PAGES_MAX: u64 = 32;
 const GAP_PAGES_MAX: u64 = 3;
 /// The pause before a page is read again, when the disks may yet come up with a sound copy.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Divides `jobs`, which are in order, into those whose pages are read together.
+fn runs_of<T>(jobs: Vec<(PageId, T)>) -> impl Iterator<Item = Vec<(PageId, T)>> {
+    let mut jobs = jobs.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut run = vec![jobs.next()?];
+        let (first, mut last) = (run[0].0.0, run[0].0.0);
+        while let Some(job) = jobs.next_if(|(PageId(page), _)| {
+            page - last <= GAP_PAGES_MAX + 1 && page - first < READ_PAGES_MAX
+        }) {
+            last = job.0.0;
+            run.push(job);
+        }
+        Some(run)
+    })
+}
+
+/// The first page of such a run, and how many its read takes.
+fn extent_of<T>(run: &[(PageId, T)]) -> (PageId, u64) {
+    (run[0].0, run[run.len() - 1].0.0 + 1 - run[0].0.0)
+}
 
 pub(crate) struct Loader {
     context: Context,
@@ -51,67 +74,91 @@ impl Loader {
         );
     }
 
-    /// Starts the reads that have been asked for, joining those of neighbouring pages.
+    /// Starts all that has been asked for meanwhile, as one wave.
     async fn start_reads(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let mut jobs = self.locks.disk_work().next_loads().await;
-            self.rebuild_from_standby_copies(&mut jobs);
             jobs.sort_by_key(|&(page, _)| page);
-            let mut jobs = jobs.into_iter().peekable();
-            while let Some(job) = jobs.next() {
-                let (first, mut last) = (job.0.0, job.0.0);
-                let mut run = vec![job];
-                while let Some(job) = jobs.next_if(|(PageId(page), _)| {
-                    page - last <= GAP_PAGES_MAX + 1 && page - first < READ_PAGES_MAX
-                }) {
-                    last = job.0.0;
-                    run.push(job);
+            let (mut copied, mut lost, mut others) = (Vec::new(), Vec::new(), Vec::new());
+            for (page, job) in jobs {
+                match job {
+                    Job::Rebuild(redo) if redo.standby_copy().is_some() => {
+                        copied.push((page, redo))
+                    }
+                    Job::Rebuild(redo) => lost.push((page, redo)),
+                    job => others.push((page, job)),
                 }
-                self.context.spawn(self.clone().read_run(run));
             }
+            while !copied.is_empty() {
+                let some = copied.split_off(copied.len().saturating_sub(READ_PAGES_MAX as usize));
+                self.context.spawn(self.clone().rebuild_from_standby_copies(some));
+            }
+            runs_of(lost).for_each(|run| self.context.spawn(self.clone().rebuild_run(run)));
+            runs_of(others).for_each(|run| self.context.spawn(self.clone().read_run(run)));
         }
     }
 
-    /// Takes the jobs that need no disk, and starts them.
-    fn rebuild_from_standby_copies(self: &Arc<Self>, jobs: &mut Vec<(PageId, Job)>) {
-        let standby_copy_of = |job: &Job| match job {
-            Job::Rebuild(redo) => redo.trusted_standby_copy().cloned(),
-            _ => None,
-        };
-        let mut copied = jobs.extract_if(.., |(_, job)| standby_copy_of(job).is_some()).peekable();
-        while copied.peek().is_some() {
-            let some = Vec::from_iter(copied.by_ref().take(READ_PAGES_MAX as usize));
-            self.context.runtime.probe("pages: a lost page was rebuilt from its standby copy");
-            let loader = self.clone();
-            self.context.spawn(async move {
-                for (page, job) in some {
-                    let standby_copy =
-                        standby_copy_of(&job).expect("it was chosen for its standby copy");
-                    let PageCopy { version, body, .. } =
-                        standby_copy.copy.as_ref().expect("it is seeded");
-                    let loaded = Loaded { version: *version, body, is_dirty: true };
-                    loader.finish(page, job, loaded, Version(0));
-                }
-                Ok(())
-            });
-        }
+    async fn marks_of(&self, lost: &Lost) -> Vec<Option<Mark>> {
+        let marks = lost.iter().map(|(page, redo)| redo.marks.mark(self.file.witness(), *page));
+        join_all(marks).await.into_iter().map(Result::ok).collect()
     }
 
-    async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
-        let (first, last) = (run[0].0, run[run.len() - 1].0);
-        let stored = self.file.read(first, last.0 + 1 - first.0, Priority::Read).await;
-        self.context.counters.pages_read.add(run.len());
-        for (page, job) in run {
-            let agreed =
-                stored.as_ref().ok().map(|it| it.page(page)).filter(|it| it.is_unanimous());
-            match agreed.map(|it| (it.blocks[0], it.floor())) {
-                Some((Block::Sound(version, body), floor)) if version >= floor => {
-                    self.finish(page, job, Loaded { version, body, is_dirty: false }, floor);
-                }
-                _ => self.context.spawn(self.clone().read_all_copies(page, job)),
+    /// A change that the recovery has not found was written, and so marked. So what reaches the mark is current.
+    async fn rebuild_from_standby_copies(self: Arc<Self>, lost: Lost) -> Result<(), Error> {
+        let (marks, runtime) = (self.marks_of(&lost).await, &self.context.runtime);
+        for ((page, redo), mark) in lost.into_iter().zip(marks) {
+            let mut copy = redo.standby_copy().expect("it was chosen for that").clone();
+            if redo.replay(self.apply, &mut copy)
+                && (mark.is_some_and(|mark| copy.version >= mark.version)
+                    || runtime.planted(Bug::TrustOldStandbyCopies))
+            {
+                runtime.probe("pages: a lost page was rebuilt from its standby copy");
+                self.finish_rebuild(&copy);
+            } else {
+                runtime.probe("pages: a standby copy was behind its page");
+                self.context.spawn(self.clone().rebuild_run(vec![(page, redo)]));
             }
         }
         Ok(())
+    }
+
+    async fn rebuild_run(self: Arc<Self>, run: Lost) -> Result<(), Error> {
+        let (first, count) = extent_of(&run);
+        let read = self.file.read_copies(first, count, Priority::Read);
+        let (copies, marks) = tokio::join!(biased; read, self.marks_of(&run));
+        self.context.counters.pages_read.add(run.len());
+        for ((page, redo), mark) in run.into_iter().zip(marks) {
+            let stored = copies.as_ref().ok().zip(mark);
+            let stored =
+                stored.map(|(copies, mark)| StoredPage::among((first, copies), page, mark));
+            self.take_in(page, Job::Rebuild(redo), stored);
+        }
+        Ok(())
+    }
+
+    async fn read_run(self: Arc<Self>, run: Vec<(PageId, Job)>) -> Result<(), Error> {
+        let (first, count) = extent_of(&run);
+        let stored = self.file.read(first, count, Priority::Read).await;
+        self.context.counters.pages_read.add(run.len());
+        for (page, job) in run {
+            self.take_in(page, job, stored.as_ref().ok().map(|it| it.page(page)));
+        }
+        Ok(())
+    }
+
+    fn take_in(self: &Arc<Self>, page: PageId, job: Job, stored: Option<StoredPage>) {
+        let start = stored.filter(StoredPage::is_unanimous).and_then(|it| {
+            Some((
+                if matches!(job, Job::Rebuild(_)) { it.best() } else { it.current() }?,
+                it.floor(),
+            ))
+        });
+        match start {
+            Some(((version, body), floor)) => {
+                self.finish(page, job, Loaded { version, body, is_dirty: false }, floor)
+            }
+            _ => self.context.spawn(self.clone().read_all_copies(page, job)),
+        }
     }
 
     /// For a page whose copies and mark did not agree on a sound block.

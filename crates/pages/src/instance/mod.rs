@@ -95,9 +95,8 @@ impl Instance {
         Loader::start(&context, &file, &stranded, &locks, apply);
         Evictor::start(&context, &cache, &locks, &writer);
         context.spawn(standby.clone().follow_primaries(locks.clone()));
-        let recovery = Recovery::new(&context, &redo, &post, &locks, &standby);
-        let checkpointer =
-            Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer, &standby);
+        let recovery = Recovery::start(&context, &redo, &post, &locks, &standby);
+        let checkpointer = Checkpointer::new(&context, &cache, &redo, &post, &locks, &writer);
         let gate = Gate::default();
         Self {
             context,

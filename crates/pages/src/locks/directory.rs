@@ -80,7 +80,7 @@ impl PageSet {
 
     fn selection(&self) -> Option<Selection> {
         if self.everything {
-            return Some(Selection::Everything);
+            return Some(Selection::EVERYTHING);
         }
         (!self.pages.is_empty()).then(|| Selection::Pages(self.pages.iter().copied().collect()))
     }
@@ -382,13 +382,18 @@ impl Directory {
         }
     }
 
-    /// Every member has answered. Returns the pages that must be looked for in the logs.
+    /// Every member has answered. Returns the pages that must be looked for in the logs. Nobody writes them
+    /// until they have been recovered.
     pub fn end_reconfiguration(&mut self, outbox: &mut impl Outbox) -> Option<Selection> {
         self.doubtful = PageSet::default();
         let is_owned = |page: &PageId| self.holders.get(page).is_some_and(|it| it.owner.is_some());
         self.suspect.pages.retain(|page| !is_owned(page));
+        let mut suspects = self.suspect.selection();
+        if let Some(Selection::AllBut(owned)) = &mut suspects {
+            owned.extend(self.holders.keys().copied().filter(is_owned));
+            owned.sort_unstable();
+        }
         self.serve_all(outbox);
-        let suspects = self.suspect.selection();
         if suspects.is_none() {
             self.claimed = Vec::new();
         }

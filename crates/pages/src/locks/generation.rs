@@ -103,7 +103,7 @@ impl Locks {
 
     /// The pages of `partition` that would be suspects if this instance left now.
     pub fn owned_in(&self, partition: Partition) -> Vec<PageId> {
-        let holdings = self.holder_of(partition).holdings(Selection::Everything);
+        let holdings = self.holder_of(partition).holdings(Selection::EVERYTHING);
         holdings.iter().filter(|it| it.is_owner).map(|it| it.page).collect()
     }
 }

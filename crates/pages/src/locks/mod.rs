@@ -3,6 +3,7 @@
 //! A `claim` asks for several pages at once, and an `interest` ties it to each; ages say who wins a
 //! tie. This instance's `holder` asks the `directory` on the page's lock master, which has the page's
 //! present holder give it up (`recall`). A reader may `borrow` a copy, and do without the lock.
+//! A page that leaves unwritten is remembered for a recovery (`past`).
 //!
 //! The locks call nothing above them. They leave what they need of the disks in `disk_work`, and
 //! are led through each change of members by way of `generation`.
@@ -14,6 +15,7 @@ mod disk_work;
 mod generation;
 mod holder;
 mod interest;
+mod past;
 mod recall;
 
 use std::sync::Arc;
@@ -30,6 +32,7 @@ pub use self::claim::{Claim, Delay};
 use self::directory::{Directory, Outbox};
 pub(crate) use self::disk_work::{DiskWork, Job, Loaded, Source};
 use self::holder::Holder;
+use self::past::PastImages;
 use self::recall::Recalls;
 use crate::cache::BufferCache;
 use crate::context::Context;
@@ -59,6 +62,7 @@ pub(crate) struct Locks {
     throttle: Throttle,
     recalls: Recalls,
     loans: Loans,
+    past: Mutex<PastImages>,
     disk_work: DiskWork,
 }
 
@@ -92,6 +96,7 @@ impl Locks {
             throttle: Throttle { turns, waiting: Queue::default() },
             recalls: Recalls::default(),
             loans: Loans::default(),
+            past: Mutex::default(),
             disk_work: DiskWork::default(),
         });
         context.spawn(locks.clone().release_throttled());

@@ -138,6 +138,9 @@ impl Recall {
         let version = contents.version;
         locks.context.observe(|| Event::Left { page, version, durable });
         let dirty_since = if mode == Mode::Exclusive { frame.take_dirty() } else { None };
+        if dirty_since.is_some() {
+            locks.keep_past_image(page, &contents);
+        }
         let transfer = Message::ToHolder(page, ToHolder::Transfer { mode, version, dirty_since });
         let (generation, to) = (visit.roster.generation, visit.roster.member(to));
         let body = (standby_copy != Some(version)).then(|| contents.body());

@@ -118,7 +118,12 @@ pub(crate) enum Loan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Selection {
     Pages(Vec<PageId>),
-    Everything,
+    /// These are in order.
+    AllBut(Vec<PageId>),
+}
+
+impl Selection {
+    pub const EVERYTHING: Self = Self::AllBut(Vec::new());
 }
 
 /// The steps of a lock reconfiguration and of the recovery after it, in their order.
@@ -138,6 +143,8 @@ pub(crate) enum ToRecovery {
     Claimed(u32, Partition, Vec<Holding>),
     /// All that the sender found in its part of this pass has been delivered.
     Scanned { pass: u32 },
+    /// At any time: no standby follows this much of the sender's log, so it is worth reading ahead.
+    Unfollowed(LogSpan),
 }
 
 /// The steps of a checkpoint round, in their order.
@@ -162,7 +169,7 @@ pub(crate) enum Call {
     /// From a draining member. Answered by a `bool`: whether the receiver has fetched these pages.
     Offer(Vec<PageId>),
     /// From a standby. Answered by a `LogStatus`.
-    LogStatus,
+    LogStatus { is_ready: bool },
 }
 
 /// Sends messages, each with its generation and the clock.

@@ -31,7 +31,7 @@ impl Partition {
 }
 
 /// The SplitMix64 finaliser. Every member must compute the same, whatever its build.
-fn scramble(mut value: u64) -> u64 {
+pub(crate) fn scramble(mut value: u64) -> u64 {
     value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
     value ^ (value >> 31)

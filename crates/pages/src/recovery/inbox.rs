@@ -43,6 +43,7 @@ impl Inbox {
             ToRecovery::Query(partition, selection) => {
                 self.queries.push((from, partition, selection))
             }
+            ToRecovery::Unfollowed(_) => unreachable!("it belongs to no generation"),
             ToRecovery::Begun => self.begun.insert(from),
             ToRecovery::Answered(log) => {
                 self.answered.insert(from);

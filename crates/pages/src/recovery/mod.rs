@@ -1,7 +1,8 @@
 //! Finding the redo of lost pages, and rebuilding them.
 //!
-//! A lost page's changes may be in any log, dead or live. The members read a part of every log each,
-//! and send the changes to suspect pages to those pages' lock masters. A lock master then becomes the owner
+//! A lost page's changes may be in any log. Past images stand for those of the living (`locks::past`). The members
+//! read a `share` of the rest each, or have read it `ahead`, and send the changes to suspect pages
+//! to those pages' lock masters. A lock master then becomes the owner
 //! of each page that has changes and no owner, and opens its partition. It rebuilds such a page when it
 //! is first asked for, and sweeps up the rest behind the traffic. If the dead member had an
 //! standby, that takes the part of all the lock masters, and most of the reading is spared.
@@ -9,17 +10,20 @@
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
 //! A start after every process died is the same thing with every partition suspect.
 
+mod ahead;
 pub(crate) mod dead_log;
 mod inbox;
 mod reconfigure;
 mod scan;
+mod share;
 
 use std::sync::Arc;
 
 use conclave_redo::{LogSpan, Redo};
 use conclave_runtime::Watched;
-use conclave_types::{Epoch, NodeId};
+use conclave_types::{Epoch, HashMap, Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::context::Context;
@@ -28,10 +32,12 @@ use crate::locks::Locks;
 use crate::peers::message::{Message, Post, Selection, ToRecovery};
 use crate::peers::report::Cover;
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
+use crate::recovery::ahead::ReadAhead;
 use crate::recovery::inbox::Inbox;
 use crate::recovery::reconfigure::Reconfiguration;
 use crate::replay::{Lost, LostRedo};
 use crate::standby::{Replica, Standby};
+use crate::witness::MarkMemo;
 
 /// How many lost pages a standby rebuilds at a time. Unchecked, it would use all its processors
 /// for that, and the backlog of transactions needs them more.
@@ -54,28 +60,36 @@ pub(crate) struct Recovery {
     locks: Arc<Locks>,
     standby: Arc<Standby>,
     inbox: Watched<Inbox>,
+    ahead: ReadAhead,
+    /// The writers of the dead logs whose lost pages all went to one standby, and that standby.
+    heirs: Mutex<HashMap<Member, Member>>,
     /// The last generation whose recovery got far enough for every page to be served.
     last_opened: Watched<Option<Epoch>>,
 }
 
 impl Recovery {
-    pub fn new(
+    pub fn start(
         context: &Context,
         redo: &Redo,
         post: &Arc<Post>,
         locks: &Arc<Locks>,
         standby: &Arc<Standby>,
     ) -> Arc<Self> {
-        let (inbox, last_opened) = Default::default();
-        Arc::new(Self {
+        let (inbox, ahead, heirs, last_opened) = Default::default();
+        let recovery = Arc::new(Self {
             context: context.clone(),
             redo: redo.clone(),
             post: post.clone(),
             locks: locks.clone(),
             standby: standby.clone(),
             inbox,
+            ahead,
+            heirs,
             last_opened,
-        })
+        });
+        context.spawn(recovery.clone().announce_log());
+        context.spawn(recovery.clone().read_ahead());
+        recovery
     }
 
     pub fn adopt(&self, generation: Epoch) {
@@ -83,6 +97,9 @@ impl Recovery {
     }
 
     pub fn receive(&self, generation: Epoch, from: NodeId, message: ToRecovery) {
+        if let ToRecovery::Unfollowed(log) = message {
+            return self.ahead.note(log);
+        }
         self.inbox.update(|inbox| {
             if inbox.generation == generation {
                 inbox.note(from, message);
@@ -126,7 +143,10 @@ impl Recovery {
             partitions_per_pass = self.context.runtime.random_in(64..512);
         }
 
-        let offer = self.standby.offer_cover(roster, &logs).await;
+        let is_listed = |dead: Member| dead_logs.iter().any(|log| log.member == dead);
+        self.heirs.lock().retain(|dead, heir| is_listed(*dead) && roster.contains(*heir));
+        let has_an_heir = |dead| self.heirs.lock().contains_key(&dead);
+        let offer = self.standby.offer_cover(roster, &logs, has_an_heir).await;
         let mut has_stood_in = false;
         for pass in 0.. {
             let count = suspects.len().min(partitions_per_pass.max(1) as usize);
@@ -160,6 +180,7 @@ impl Recovery {
         self.standby.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
         self.last_opened.set(Some(roster.generation));
         self.locks.note_recovered();
+        dead_logs.iter().for_each(|&log| self.ahead.note(log));
         if !dead_logs.is_empty() {
             self.context
                 .membership
@@ -224,6 +245,8 @@ impl Recovery {
         let suspects = if replica.is_some() { all_wanted.clone() } else { Vec::new() };
         let rest = Vec::from_iter(logs.iter().map(|&log| cover.rest_of(log)));
         self.scan(roster, pass, all_wanted, &rest, Some(standby)).await?;
+        let covered = cover.predecessors.iter().chain([&cover.member]);
+        self.heirs.lock().extend(covered.map(|&dead| (dead, roster.member(standby))));
         let Some((replica, _)) = replica else { return Ok(0) };
 
         self.context.runtime.probe("pages: a standby recovered its primary");
@@ -249,12 +272,16 @@ impl Recovery {
         choose: impl Fn(&Locks, Partition, T, Lost) -> Option<Lost> + Clone + Send + 'static,
     ) -> Result<usize, Error> {
         let mut found = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).found));
+        let marks = Arc::new(MarkMemo::default());
         let start = move |(partition, detail)| {
+            let marks = marks.clone();
             let (locks, roster, choose) = (self.locks.clone(), roster.clone(), choose.clone());
             let runs = found.remove(&partition).unwrap_or_default();
             self.context.runtime.spawn_owned(async move {
                 let lost = choose(&locks, partition, detail, LostRedo::by_page(runs));
-                lost.map_or(0, |lost| locks.inherit(&roster, partition, lost))
+                let Some(mut lost) = lost else { return 0 };
+                lost.iter_mut().for_each(|(_, redo)| redo.marks = marks.clone());
+                locks.inherit(&roster, partition, lost)
             })
         };
         let tasks = stream::iter(partitions).map(start).buffer_unordered(self.scan_workers());

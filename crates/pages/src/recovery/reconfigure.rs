@@ -12,7 +12,7 @@ pub(crate) struct Reconfiguration {
     pub(super) started: Instant,
     /// The pages of this instance's partitions that may be lost.
     pub(super) suspects: Vec<(Partition, Selection)>,
-    /// Each member's log, as far as it can hold changes to pages that the member has passed on.
+    /// Each member's log, as far as it can hold changes to pages that the member has passed on and has no past image of.
     pub(super) live_logs: Vec<LogSpan>,
 }
 
@@ -34,7 +34,7 @@ impl Recovery {
         for (master, partition, pages) in self.inbox.update(|it| std::mem::take(&mut it.queries)) {
             self.locks.answer_query(roster, master, partition, pages);
         }
-        self.tell_all(roster, ToRecovery::Answered(settled_log.await));
+        self.tell_all(roster, ToRecovery::Answered(self.locks.needed_of(settled_log.await)));
 
         self.await_inbox(|inbox| inbox.answered == everyone).await;
         let suspects = self.locks.end_reconfiguration();

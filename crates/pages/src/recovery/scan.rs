@@ -8,16 +8,17 @@ use conclave_types::{Epoch, HashMap, NodeId, codec};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use crate::cache::entry;
+use crate::cache::entry::{self, Change};
 use crate::error::Error;
 use crate::page::{PageId, Version};
 use crate::peers::message::{Selection, ToRecovery};
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
 use crate::recovery::Recovery;
+use crate::recovery::ahead::latest_first;
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
 const WORKERS_MIN: usize = 4;
-const WORKERS_MAX: usize = 8;
+const WORKERS_MAX: usize = 16;
 
 /// The pages whose changes are wanted, and perhaps a few more.
 struct Filter {
@@ -26,25 +27,25 @@ struct Filter {
     named: Vec<u64>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Wish {
     Nothing,
     Named,
-    Everything,
+    AllBut(Vec<PageId>),
 }
 
 impl Filter {
     fn new(wanted: Vec<(Partition, Selection)>) -> Self {
         let count = |(_, selection): &(Partition, Selection)| match selection {
             Selection::Pages(pages) => pages.len(),
-            Selection::Everything => 0,
+            Selection::AllBut(_) => 0,
         };
         let words = (wanted.iter().map(count).sum::<usize>() / 2).next_power_of_two();
         let mut filter =
             Self { partitions: vec![Wish::Nothing; PARTITION_COUNT], named: vec![0; words] };
         for (partition, selection) in wanted {
             filter.partitions[partition.index()] = match selection {
-                Selection::Everything => Wish::Everything,
+                Selection::AllBut(owned) => Wish::AllBut(owned),
                 Selection::Pages(pages) => {
                     for page in pages {
                         let (word, bit) = filter.bit_of(page);
@@ -62,9 +63,9 @@ impl Filter {
     }
 
     fn wants(&self, partition: Partition, page: PageId) -> bool {
-        match self.partitions[partition.index()] {
+        match &self.partitions[partition.index()] {
             Wish::Nothing => false,
-            Wish::Everything => true,
+            Wish::AllBut(owned) => owned.binary_search(&page).is_err(),
             Wish::Named => {
                 let (word, bit) = self.bit_of(page);
                 self.named[word] & bit != 0
@@ -80,44 +81,67 @@ struct Scan {
     /// Who gets all the findings, if not each partition's lock master.
     standby: Option<NodeId>,
     filter: Filter,
-    chunks: Mutex<Vec<Chunk>>,
+    sources: Mutex<Vec<Source>>,
+}
+
+/// Some changes that this member is to look through.
+enum Source {
+    OnDisk(Chunk),
+    InMemory(Arc<[u8]>),
 }
 
 /// Entries that have yet to be sent, by partition.
 struct Findings {
     partitions: Vec<Vec<u8>>,
     bytes: usize,
+    /// The latest image of each page that has been found so far. It replaces all before it.
+    images: HashMap<PageId, Version>,
+}
+
+impl Findings {
+    /// Returns how many bytes there are then.
+    fn add(&mut self, filter: &Filter, change: Change) -> usize {
+        let partition = Partition::of(change.page);
+        if filter.wants(partition, change.page)
+            && self.images.get(&change.page).is_none_or(|&image| image < change.version)
+        {
+            if change.is_image {
+                self.images.insert(change.page, change.version);
+            }
+            self.partitions[partition.index()].extend_from_slice(change.encoded);
+            self.bytes += change.encoded.len();
+        }
+        self.bytes
+    }
 }
 
 impl Scan {
     async fn work(self: Arc<Self>) -> Result<(), Error> {
-        let limit = self.recovery.context.settings.scan_chunk_bytes;
-        let mut findings = Findings { partitions: vec![Vec::new(); PARTITION_COUNT], bytes: 0 };
-        // Reading backwards finds a hot page's last image before the changes that it replaces.
-        let mut images: HashMap<PageId, Version> = HashMap::default();
+        let partitions = vec![Vec::new(); PARTITION_COUNT];
+        let mut findings = Findings { partitions, bytes: 0, images: HashMap::default() };
         loop {
-            let Some(chunk) = self.chunks.lock().pop() else { break };
-            let Some(records) = self.read(chunk).await? else { continue };
-            self.recovery.context.counters.scanned_bytes.add(records.buffer().len());
-            for change in records.iter().rev().flat_map(|(_, record)| entry::changes(record)) {
-                let partition = Partition::of(change.page);
-                if !self.filter.wants(partition, change.page)
-                    || images.get(&change.page).is_some_and(|&image| image >= change.version)
-                {
-                    continue;
+            let Some(source) = self.sources.lock().pop() else { break };
+            match source {
+                Source::InMemory(entries) => {
+                    self.sort(entry::changes(&entries), &mut findings).await
                 }
-                if change.is_image {
-                    images.insert(change.page, change.version);
-                }
-                findings.partitions[partition.index()].extend_from_slice(change.encoded);
-                findings.bytes += change.encoded.len();
-                if findings.bytes >= limit {
-                    self.deliver(&mut findings).await;
+                Source::OnDisk(chunk) => {
+                    let Some(records) = self.read(chunk).await? else { continue };
+                    self.recovery.context.counters.scanned_bytes.add(records.buffer().len());
+                    self.sort(latest_first(&records), &mut findings).await;
                 }
             }
+            self.recovery.context.runtime.yield_now().await;
         }
         self.deliver(&mut findings).await;
         Ok(())
+    }
+
+    async fn sort(&self, mut changes: impl Iterator<Item = Change<'_>>, findings: &mut Findings) {
+        let limit = self.recovery.context.settings.scan_chunk_bytes;
+        while changes.any(|change| findings.add(&self.filter, change) >= limit) {
+            self.deliver(findings).await;
+        }
     }
 
     async fn read(&self, chunk: Chunk) -> Result<Option<Records>, Error> {
@@ -159,7 +183,7 @@ impl Scan {
 
 impl Recovery {
     pub(super) fn scan_workers(&self) -> usize {
-        self.context.runtime.parallelism().clamp(WORKERS_MIN, WORKERS_MAX)
+        (2 * self.context.runtime.parallelism()).clamp(WORKERS_MIN, WORKERS_MAX)
     }
 
     /// Returns once every member has read its part of `logs`, and delivered what is `wanted`.
@@ -172,19 +196,20 @@ impl Recovery {
         standby: Option<NodeId>,
     ) -> Result<(), Error> {
         // Each log is dealt out by itself, since members may differ on whether one is retired.
-        let reader = |log: &LogSpan, index: usize| {
-            roster.members[(index + usize::from(log.member.node.0)) % roster.members.len()]
+        let chunks = logs.iter().flat_map(|&log| self.share_of(log, &roster.members));
+        let source = |chunk| {
+            let changes = self.changes_read_ahead(chunk);
+            let changes = changes.inspect(|_| {
+                self.context.runtime.probe("pages: a recovery used what was read ahead")
+            });
+            changes.map_or(Source::OnDisk(chunk), Source::InMemory)
         };
-        let mut chunks = Vec::new();
-        for log in logs {
-            let all = log.chunks(self.context.settings.scan_chunk_bytes).enumerate();
-            let mine = all.filter(|&(index, _)| reader(log, index) == self.context.me);
-            chunks.extend(mine.map(|(_, chunk)| chunk));
-        }
-
-        let (recovery, filter, chunks) = (self.clone(), Filter::new(wanted), Mutex::new(chunks));
+        let (mut sources, filter) = (Vec::from_iter(chunks.map(source)), Filter::new(wanted));
+        let images = self.locks.past_images(|page| filter.wants(Partition::of(page), page));
+        sources.push(Source::InMemory(images.into()));
+        let (recovery, sources) = (self.clone(), Mutex::new(sources));
         let scan =
-            Arc::new(Scan { recovery, roster: roster.clone(), pass, standby, filter, chunks });
+            Arc::new(Scan { recovery, roster: roster.clone(), pass, standby, filter, sources });
         let start = |_| self.context.runtime.spawn_owned(scan.clone().work());
         let workers: Vec<_> = (0..self.scan_workers()).map(start).collect();
         for worker in workers {

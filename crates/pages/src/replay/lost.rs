@@ -9,6 +9,7 @@ use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId, Version};
 use crate::replay::StandbyCopy;
+use crate::witness::MarkMemo;
 
 /// Some lost pages of one partition.
 pub(crate) type Lost = Vec<(PageId, LostRedo)>;
@@ -28,8 +29,8 @@ pub(crate) struct LostRedo {
     places: Range<usize>,
     /// Stands for the entries in a part of one log that was not read.
     standby_copy: Option<Arc<StandbyCopy>>,
-    /// Whether the logs hold all that is later than the standby copy.
-    is_trusted: bool,
+    /// Shared by the pages of one pass over the logs.
+    pub marks: Arc<MarkMemo>,
     /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
     pub is_unshared: bool,
 }
@@ -39,8 +40,14 @@ impl LostRedo {
     pub fn by_page(runs: Vec<Vec<u8>>) -> Vec<(PageId, Self)> {
         let narrow = |number: usize| u32::try_from(number).expect("runs are short and few");
         let mut ranges: HashMap<PageId, Range<usize>> = HashMap::default();
-        for change in runs.iter().flat_map(|run| entry::changes(run)) {
-            ranges.entry(change.page).or_default().end += 1;
+        let mut entries = Vec::new();
+        for (number, run) in runs.iter().enumerate() {
+            let mut offset = 0;
+            for change in entry::changes(run) {
+                ranges.entry(change.page).or_default().end += 1;
+                entries.push((change.page, (narrow(number), narrow(offset))));
+                offset += change.encoded.len();
+            }
         }
         let mut total = 0;
         for range in ranges.values_mut() {
@@ -49,14 +56,10 @@ impl LostRedo {
             *range = start..start;
         }
         let mut places = vec![(0, 0); total];
-        for (number, run) in runs.iter().enumerate() {
-            let mut offset = 0;
-            for change in entry::changes(run) {
-                let range = ranges.get_mut(&change.page).expect("it was counted");
-                places[range.end] = (narrow(number), narrow(offset));
-                range.end += 1;
-                offset += change.encoded.len();
-            }
+        for (page, place) in entries {
+            let range = ranges.get_mut(&page).expect("it was counted");
+            places[range.end] = place;
+            range.end += 1;
         }
         let (found, nothing) = (Arc::new(Found { runs, places }), Self::default());
         ranges
@@ -66,19 +69,13 @@ impl LostRedo {
     }
 
     #[must_use]
-    pub fn with_standby_copy(
-        self,
-        standby_copy: Option<Arc<StandbyCopy>>,
-        is_trusted: bool,
-    ) -> Self {
-        Self { standby_copy, is_trusted, ..self }
+    pub fn with_standby_copy(self, standby_copy: Option<Arc<StandbyCopy>>) -> Self {
+        Self { standby_copy, ..self }
     }
 
-    /// The standby copy, if it is as good a start as the disk's copy.
-    pub fn trusted_standby_copy(&self) -> Option<&Arc<StandbyCopy>> {
-        self.standby_copy
-            .as_ref()
-            .filter(|standby_copy| self.is_trusted && standby_copy.copy.is_some())
+    /// A version of the page that may spare a read of the disks.
+    pub fn standby_copy(&self) -> Option<&PageCopy> {
+        self.standby_copy.as_ref()?.copy.as_ref()
     }
 
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {
@@ -88,16 +85,19 @@ impl LostRedo {
     }
 
     fn found_changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.found.places[self.places.clone()].iter().map(|&(run, offset)| {
-            let rest = &self.found.runs[run as usize][offset as usize..];
-            entry::changes(rest).next().expect("an entry begins there")
-        })
+        let from = |&(run, offset): &(u32, u32)| &self.found.runs[run as usize][offset as usize..];
+        let entries = self.found.places[self.places.clone()].iter().map(from);
+        // Each is a miss of the processor's cache. Here those overlap, as they cannot while entries are parsed.
+        std::hint::black_box(
+            entries.clone().fold(0, |all, rest| all | rest[0] | rest[(rest.len() - 1).min(48)]),
+        );
+        entries.map(|rest| entry::changes(rest).next().expect("an entry begins there"))
     }
 
     /// All of it, as entries of redo.
     pub fn to_entries(&self) -> Vec<u8> {
         let mut entries = Vec::from_iter(self.changes().flat_map(|it| it.encoded).copied());
-        if let Some(copy) = self.standby_copy.as_ref().and_then(|it| it.copy.as_ref()) {
+        if let Some(copy) = self.standby_copy() {
             let mut bytes = Vec::new();
             image::append(&mut bytes, &copy.body);
             entry::append_image(&mut entries, copy.page, copy.version, &bytes);
@@ -115,7 +115,7 @@ impl LostRedo {
     }
 
     pub fn last_version(&self) -> Version {
-        let copy = self.standby_copy.as_ref().and_then(|it| it.copy.as_ref());
+        let copy = self.standby_copy();
         let versions = self.changes().map(|it| it.version).chain(copy.map(|it| it.version));
         versions.max().unwrap_or(Version(0))
     }
@@ -127,15 +127,13 @@ impl LostRedo {
 
     /// The same, but it leaves out what came after `last`.
     pub fn replay_up_to(&self, last: Version, apply: Apply, copy: &mut PageCopy) -> bool {
-        let standby_copy =
-            self.standby_copy.as_ref().and_then(|standby_copy| standby_copy.copy.as_ref());
         if let Some(newer) =
-            standby_copy.filter(|it| it.version > copy.version && it.version <= last)
+            self.standby_copy().filter(|it| it.version > copy.version && it.version <= last)
         {
             (copy.version, *copy.body) = (newer.version, *newer.body);
         }
-        let mut changes: Vec<_> =
-            self.changes().filter(|it| it.version > copy.version && it.version <= last).collect();
+        let mut changes = Vec::with_capacity(self.places.len());
+        changes.extend(self.changes().filter(|it| it.version > copy.version && it.version <= last));
         let images = changes.iter().filter(|change| change.is_image);
         if let Some(newest) = images.max_by_key(|change| change.version) {
             image::unpack(newest.bytes, &mut copy.body);

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use conclave_redo::{Lsn, Records};
-use conclave_types::Member;
 use futures::future::join_all;
 
 use super::{Replica, Standby, UNSEEDED_PART};
@@ -36,13 +35,23 @@ const REST: Duration = Duration::from_secs(1);
 const RESTS_WITHOUT_ROOM: u32 = 60;
 
 impl Standby {
-    pub fn log_status(&self) -> LogStatus {
+    /// Whether a standby is ready to take this member's place.
+    pub fn is_followed(&self) -> bool {
+        self.followed_at.lock().is_some_and(|at| self.context.runtime.now() - at < REST)
+    }
+
+    /// For a standby, which says whether it `is_ready`.
+    pub fn log_status(&self, is_ready: bool) -> LogStatus {
+        if is_ready {
+            *self.followed_at.lock() = Some(self.context.runtime.now());
+        }
         let is_leaving = self.is_leaving.load(Ordering::Relaxed);
         LogStatus { durable: self.redo.span(), end: self.redo.end(), is_leaving }
     }
 
-    pub(super) async fn ask_for_log_status(&self, primary: Member) -> Option<LogStatus> {
-        self.post.call(primary, &Call::LogStatus).await
+    async fn ask_for_log_status(&self, replica: &Replica) -> Option<LogStatus> {
+        let is_ready = replica.state.lock().is_ready;
+        self.post.call(replica.primary, &Call::LogStatus { is_ready }).await
     }
 
     pub async fn follow_primaries(self: Arc<Self>, locks: Arc<Locks>) -> Result<(), Error> {
@@ -74,29 +83,34 @@ impl Standby {
     /// Returns when the primary has gone.
     async fn follow(self: &Arc<Self>, replica: &Arc<Replica>) {
         let mut first_start = None;
-        while let Some(log_status) = self.ask_for_log_status(replica.primary).await {
+        while let Some(log_status) = self.ask_for_log_status(replica).await {
             // Every page that a leaving primary changes after the last look has to be sent whole.
             let haste = if log_status.is_leaving { HASTE } else { 1 };
             let tick = self.context.runtime.sleep(self.context.settings.follow_interval / haste);
             if first_start.is_none() {
                 first_start = Some(log_status.durable.start);
-                // Every round that has already been let through began before this.
-                let mut state = replica.state.lock();
-                state.trusted_after = state.trusted_after.max(log_status.end);
-                state.watching_since = self.context.runtime.now();
+                replica.state.lock().watching_since = self.context.runtime.now();
             }
             let Some(behind) = self.read_on(replica, log_status).await else { return };
             // The round that cuts this log further has retired those of its predecessors.
             let is_cut_since = Some(log_status.durable.start) > first_start;
-            let may_forget = is_cut_since || replica.state.lock().predecessors.is_empty();
+            let has_inherited = !replica.state.lock().predecessors.is_empty();
+            let may_forget = is_cut_since || !has_inherited;
             if !self.make_room(replica, may_forget.then_some(log_status.durable.start)) {
                 return self.rest_without_room(replica).await;
             }
             let (size, chunk_bytes) = (replica.size(), self.follow_chunk_bytes() as u64);
             let watched_for = self.context.runtime.now() - replica.state.lock().watching_since;
-            let is_ready = watched_for
-                >= self.context.settings.follow_interval * INTERVALS_BEFORE_READY
-                && behind <= CHUNKS_BEHIND_MAX * chunk_bytes
+            let knows_the_pages = has_inherited
+                || watched_for >= self.context.settings.follow_interval * INTERVALS_BEFORE_READY;
+            // At a high rate any hiccup puts it far behind, and its copies are worth no less for that.
+            let slack = if replica.state.lock().is_ready {
+                self.context.settings.recovery_bytes / 4
+            } else {
+                0
+            };
+            let is_ready = knows_the_pages
+                && behind <= slack.max(CHUNKS_BEHIND_MAX * chunk_bytes)
                 && size.unseeded * UNSEEDED_PART <= size.pages;
             if !std::mem::replace(&mut replica.state.lock().is_ready, is_ready) && is_ready {
                 self.context.runtime.probe("pages: a standby became ready");
@@ -140,8 +154,13 @@ impl Standby {
             return Some(0);
         }
         let mut chunks = rest.chunks(self.follow_chunk_bytes());
-        for chunk in chunks.by_ref().take(CHUNKS_BEHIND_MAX as usize / 4) {
-            let records = match self.redo.read(chunk).await {
+        let mut reads = chunks.by_ref().take(CHUNKS_BEHIND_MAX as usize / 2).map(|chunk| {
+            let redo = self.redo.clone();
+            self.context.runtime.spawn_owned(async move { redo.read(chunk).await })
+        });
+        let mut next = reads.next();
+        while let Some(read) = next {
+            let records = match read.await.ok()? {
                 Ok(records) => Arc::new(records),
                 Err(conclave_redo::Error::Evicted) => return None,
                 Err(error) => {
@@ -150,6 +169,8 @@ impl Standby {
                     return Some(rest.bytes());
                 }
             };
+            // It is read and unpacked while this one is absorbed.
+            next = reads.next();
             let mut followed_to = replica.followed_to.lock().await;
             // If this is cancelled halfway, no position says what the standby copies hold.
             followed_to.take()?;

@@ -2,7 +2,7 @@
 //!
 //! Copying all the pages in use takes many seconds, and the dead log stays for longer still. A second
 //! standby has both already. It absorbs what is left of the dead log, and from then on its standby
-//! copies stand for all of that as well. They are trusted only once the successor has changed them.
+//! copies stand for all of that as well. So it is ready at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 const RETIRED_LOGS_MAX: usize = 8;
 
 pub(super) struct Legacy {
-    replica: Arc<Replica>,
+    pub replica: Arc<Replica>,
     /// What has not been followed of its primary's log, unless that is retired.
     rest: Option<LogSpan>,
     /// The dead logs that they will then stand for.
@@ -56,6 +56,8 @@ impl Standby {
     /// Gives `heir`, which is empty, the standby copies of `legacy`: all of them or none.
     pub(super) async fn inherit(self: &Arc<Self>, heir: &Replica, legacy: Legacy) {
         let Legacy { replica, rest, covered, .. } = legacy;
+        // A recovery that begins meanwhile had better wait for this.
+        let mut followed_to = heir.followed_to.lock().await;
         for chunk in rest.iter().flat_map(|rest| rest.chunks(self.follow_chunk_bytes())) {
             let Ok(records) = self.redo.read(chunk).await else { return };
             if self.absorb(&replica, &Arc::new(records)).await.is_none() {
@@ -63,7 +65,7 @@ impl Standby {
             }
         }
         // If this is cancelled halfway, no position says what the standby copies hold.
-        let Some(start) = heir.followed_to.lock().await.take() else { return };
+        let Some(start) = followed_to.take() else { return };
         for partition in Partition::all() {
             let mut standby_copies = std::mem::take(&mut *replica.partition(partition));
             standby_copies.set_seen_at(Lsn::default()).for_each(|page| heir.unseeded.push(page));
@@ -72,8 +74,8 @@ impl Standby {
                 self.context.runtime.yield_now().await;
             }
         }
-        heir.state.lock().predecessors = covered;
-        *heir.followed_to.lock().await = Some(start);
+        let mut state = heir.state.lock();
+        (state.predecessors, state.is_ready, *followed_to) = (covered, true, Some(start));
         self.context.runtime.probe("pages: a standby kept its copies for the next primary");
     }
 }

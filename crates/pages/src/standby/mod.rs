@@ -14,12 +14,8 @@
 //!
 //! # When a standby copy can replace the disk's copy
 //!
-//! Rebuilding needs every version after the one that it starts from. A page may have left the
-//! primary, been changed and written elsewhere, and come back, and those changes may have been
-//! cut. But a round cuts only what was logged before all members had begun it. So after they have,
-//! the standby asks where the primary's log ends, and before it lets the round finish, it stops
-//! trusting the standby copies that have no entry beyond that. Whatever follows such an entry, in any log,
-//! is still there. The other standby copies are merely compared with the disk's copy.
+//! A page may have left the primary, been changed and written elsewhere, and come back. A recovery need not
+//! find those changes. But their write was marked, so a standby copy is used only if it leads to the page's mark.
 
 mod follow;
 mod legacy;
@@ -28,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use conclave_redo::{LogSpan, Lsn, Redo};
-use conclave_runtime::{Bug, Instant, Watched};
+use conclave_runtime::{Instant, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -59,10 +55,6 @@ pub(crate) struct Replica {
 
 #[derive(Default)]
 struct State {
-    /// A standby copy whose last entry ends after this can replace the disk's copy.
-    trusted_after: Lsn,
-    /// What that becomes at the end of the present round.
-    next_trusted_after: Lsn,
     /// Whether some entries that may yet be needed are in no standby copy.
     has_holes: bool,
     /// Since when the log has been followed without a jump.
@@ -86,6 +78,8 @@ pub(crate) struct Standby {
     replica: Watched<Option<Arc<Replica>>>,
     legacy: Mutex<Option<Legacy>>,
     is_leaving: AtomicBool,
+    /// When a standby that is ready last asked about this member's log.
+    followed_at: Mutex<Option<Instant>>,
 }
 
 impl Standby {
@@ -96,7 +90,7 @@ impl Standby {
         post: &Arc<Post>,
         apply: Apply,
     ) -> Arc<Self> {
-        let (replica, legacy, is_leaving) = Default::default();
+        let (replica, legacy, is_leaving, followed_at) = Default::default();
         Arc::new(Self {
             context: context.clone(),
             cache: cache.clone(),
@@ -106,6 +100,7 @@ impl Standby {
             replica,
             legacy,
             is_leaving,
+            followed_at,
         })
     }
 
@@ -167,14 +162,13 @@ impl Replica {
         found: Vec<(PageId, LostRedo)>,
         start: Option<Lsn>,
     ) -> Vec<(PageId, LostRedo)> {
-        let trusted_after = self.state.lock().trusted_after;
         let standby_copies = self.partition(partition);
         let mut found = HashMap::from_iter(found);
         let held = HashSet::from_iter(claimed.iter().map(|it| it.page));
         let owned = HashSet::from_iter(claimed.iter().filter(|it| it.is_owner).map(|it| it.page));
         let suspects = match suspects {
             Selection::Pages(pages) => pages,
-            Selection::Everything => {
+            Selection::AllBut(_claimed) => {
                 let uncopied = found.keys().filter(|page| !standby_copies.all.contains_key(page));
                 standby_copies.all.keys().chain(uncopied).copied().collect()
             }
@@ -185,9 +179,7 @@ impl Replica {
             let is_mentioned =
                 standby_copy.is_some_and(|standby_copy| Some(standby_copy.seen_at) > start);
             let redo = found.or_else(|| is_mentioned.then(|| nothing.clone()))?;
-            let is_trusted =
-                standby_copy.is_some_and(|standby_copy| standby_copy.seen_at > trusted_after);
-            let mut redo = redo.with_standby_copy(standby_copy.cloned(), is_trusted);
+            let mut redo = redo.with_standby_copy(standby_copy.cloned());
             // Otherwise each page would have to be asked for again before it could be changed.
             redo.is_unshared = !held.contains(&page);
             Some((page, redo))
@@ -212,32 +204,23 @@ impl Standby {
         self.context.runtime.spawn(async move { drop(last) });
     }
 
-    /// To be called in each round, once all members are known to have begun it.
-    pub async fn note_round_begun(&self) {
-        let Some(replica) = self.replica() else { return };
-        // Without an answer the primary has gone, and this round is about to be cancelled.
-        let end = self.ask_for_log_status(replica.primary).await.map_or(Lsn(u64::MAX), |it| it.end);
-        replica.state.lock().next_trusted_after = end;
-    }
-
-    /// To be called before this member lets a round cut the logs.
-    pub fn note_round_ending(&self) {
-        if let Some(replica) =
-            self.replica().filter(|_| !self.context.runtime.planted(Bug::TrustOldStandbyCopies))
-        {
-            let mut state = replica.state.lock();
-            state.trusted_after = state.trusted_after.max(state.next_trusted_after);
-        }
-    }
-
-    /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits.
+    /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits. Little is
+    /// found in one that `has_an_heir`, a member that has inherited its pages, so that does not count.
     pub async fn offer_cover(
         &self,
         roster: &Roster,
         logs: &[LogSpan],
+        has_an_heir: impl Fn(Member) -> bool,
     ) -> Option<(Arc<Replica>, Cover)> {
         // A primary that has joined since this generation began is no business of its recovery.
         let is_dead = |it: &Arc<Replica>| logs.iter().any(|log| log.member == it.primary);
+        // The last primary's successor may have died before this member was asked to follow it.
+        self.replica.update(|current| {
+            if current.is_none() {
+                *current =
+                    self.legacy.lock().take_if(|it| is_dead(&it.replica)).map(|it| it.replica);
+            }
+        });
         let replica = self.replica().filter(|it| !roster.contains(it.primary)).filter(is_dead)?;
         let followed_to = replica.followed_to.lock().await.take();
         let mut state = replica.state.lock();
@@ -249,7 +232,11 @@ impl Standby {
             is_second: state.is_second,
         };
         let is_whole = !state.has_holes;
-        let left: u64 = logs.iter().map(|&log| cover.rest_of(log).bytes()).sum();
+        let left: u64 = logs
+            .iter()
+            .filter(|log| !has_an_heir(log.member))
+            .map(|&log| cover.rest_of(log).bytes())
+            .sum();
         let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes / 2;
         drop(state);
         let is_offered =

@@ -7,6 +7,7 @@
 //! them all: it keeps its role until it is fenced. Every member reads them from the disks.
 
 mod book;
+mod memo;
 mod sheet;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use conclave_types::{BLOCK_SIZE, codec};
 use tokio::sync::oneshot;
 
 pub(crate) use self::book::Book;
+pub(crate) use self::memo::MarkMemo;
 pub(crate) use self::sheet::Mark;
 use self::sheet::Sheet;
 pub use self::sheet::{OPTIONS as WITNESS_OPTIONS, SHEET_PAGES, sheet_of_marks};

@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod last_copy;
 mod one_bad_disk;
+mod reading;
 mod rig;
 mod scenarios;
 mod set_aside;

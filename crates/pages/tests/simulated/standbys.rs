@@ -186,6 +186,27 @@ fn a_second_standby_is_ready_for_the_next_primary() {
     });
 }
 
+#[test]
+fn a_second_standby_stands_in_however_soon_the_next_primary_dies() {
+    simulate(0..8, |world| async move {
+        let rig = rehearsed(&world).await;
+        let [second, first, primary] = [1, 2, 3].map(|node| rig.life(node).layers);
+        world.until(5 * SECOND, || second.stand_second_for(primary.membership().me())).await;
+        change_all(&rig, 3).await;
+        rig.cluster.node(3).kill();
+        change_all(&rig, 2).await;
+        // It may not even have been told of that primary.
+        if world.seed() % 2 == 0 {
+            second.stand_by_for(Some(first.membership().me()));
+            world.sleep(world.random_duration(Duration::ZERO..SECOND / 2)).await;
+        }
+        rig.cluster.node(2).kill();
+        world.sleep(SECOND).await;
+        assert_eq!(world.probe_count("pages: a standby recovered its primary"), 2);
+        rig.verify_on(1).await;
+    });
+}
+
 /// All follow the control node, which dies again and again, so standby copies outlive many logs.
 #[test]
 fn standby_copies_pass_from_primary_to_primary_and_lose_nothing() {

@@ -8,7 +8,7 @@ use conclave_testbed::Process;
 use super::{LINGER, sleep_up_to};
 use crate::draws::{chance, random_range};
 use crate::record::Outcome;
-use crate::stage::{Stage, processes};
+use crate::stage::{Stage, any, processes};
 
 fn outlast(stage: &mut Stage, victims: &[u16]) {
     if victims.len() < stage.instances().count() {
@@ -141,6 +141,22 @@ pub fn kill_in_turn(stage: &mut Stage, victims: &[u16]) {
         sleep_up_to(150);
     }
     relaunch(stage, victims);
+}
+
+pub fn kill_with_heir(stage: &mut Stage, hub: u16) {
+    stage.strike(&[hub], Some(2));
+    stage.cluster.kill(Process::Instance(hub));
+    stage.await_survivors();
+    let longest = any(&[1, 1000, 10_000]);
+    sleep_up_to(longest);
+    let victims = [
+        hub,
+        Some(stage.hub()).filter(|&heir| heir != hub).unwrap_or_else(|| stage.any_but(&[hub])),
+    ];
+
+    stage.name_victims(&victims);
+    stage.cluster.kill(Process::Instance(victims[1]));
+    relaunch(stage, &victims);
 }
 
 /// The standby's copies are then out of date, and it must not take them for current.

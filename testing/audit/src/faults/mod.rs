@@ -47,6 +47,8 @@ pub enum Fault {
     KillOne,
     KillControl,
     KillHub,
+    /// The hub dies, and its heir up to 10 s after it has taken over
+    KillHubAndHeir,
     /// All instances but one
     KillSeveral,
     /// An instance's writes stop reaching the disks, and it dies while it still talks to its peers
@@ -346,6 +348,7 @@ impl Fault {
             Self::KillOne => instances::kill(stage, &[one]),
             Self::KillControl => instances::kill(stage, &[control]),
             Self::KillHub => instances::kill(stage, &[hub]),
+            Self::KillHubAndHeir => instances::kill_with_heir(stage, hub),
             Self::KillSeveral => instances::kill(stage, &several),
             Self::KillWithRedoUnwritten => {
                 instances::kill_with_redo_unwritten(stage, any(&[one, hub]))

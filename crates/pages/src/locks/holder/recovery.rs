@@ -45,9 +45,14 @@ impl Holder {
     pub fn holdings(&self, selection: Selection) -> Vec<Holding> {
         let pages = match selection {
             Selection::Pages(pages) => pages,
-            Selection::Everything => {
+            Selection::AllBut(others) => {
                 let unslotted = self.backlog.keys().filter(|page| !self.slots.contains_key(page));
-                self.slots.keys().chain(unslotted).copied().collect()
+                self.slots
+                    .keys()
+                    .chain(unslotted)
+                    .copied()
+                    .filter(|page| others.binary_search(page).is_err())
+                    .collect()
             }
         };
         let holding = |page| {

@@ -1,0 +1,74 @@
+//! How long the survivors' clients wait when instances die, come back or start, with the timings of production.
+//! The simulator counts round trips and timers exactly, and processor time not at all.
+
+use std::time::Duration;
+
+use conclave_instance::testing::SimulatedCluster;
+use conclave_routing::StandbyPolicy;
+use conclave_simulator::{Process, World, simulate};
+
+use crate::drains::start_with;
+use crate::lasting::write_everywhere;
+use crate::run::{MILLISECOND, PATIENCE, SECOND};
+use crate::stalls::longest_wait;
+
+const ALL: [u16; 5] = [1, 2, 3, 4, 5];
+
+/// Every other seed has standbys.
+async fn start(world: &World) -> SimulatedCluster {
+    world.heal();
+    let cluster = start_with(world, ALL.len() as u16, |settings| {
+        (settings.cluster, settings.storage, settings.pages) = Default::default();
+        (settings.transaction, settings.routing) = Default::default();
+        settings.pages.cache_bytes = 16 << 20;
+        settings.pages.redo.capacity_bytes = 16 << 20;
+        settings.routing.standby =
+            [StandbyPolicy::Never, StandbyPolicy::Always][world.seed() as usize % 2];
+    })
+    .await;
+    longest_wait(&cluster, &ALL, world.sleep(7 * SECOND)).await;
+    cluster
+}
+
+fn hub_of(cluster: &SimulatedCluster) -> u16 {
+    cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0
+}
+
+fn assert_within(wait: Duration, millis: u32) {
+    println!("{wait:?}");
+    assert!(wait <= millis * MILLISECOND, "a client waited for {wait:?}");
+}
+
+#[test]
+fn the_death_of_the_hub_and_then_of_its_heir_each_cost_half_a_second_and_a_rejoin_a_tenth() {
+    const GAPS: [u32; 3] = [250, 1000, 4000];
+    simulate(0..2 * GAPS.len() as u64, |world| async move {
+        let (cluster, mut dead) = (start(&world).await, Vec::new());
+        let deaths = async {
+            for gap in [GAPS[world.seed() as usize / 2 % GAPS.len()], 2000] {
+                world.until(SECOND, || !dead.contains(&hub_of(&cluster))).await;
+                dead.push(hub_of(&cluster));
+                cluster.node(hub_of(&cluster)).kill();
+                world.sleep(gap * MILLISECOND).await;
+            }
+        };
+        assert_within(longest_wait(&cluster, &[1, 2], deaths).await, 500);
+        let rejoin = async {
+            world.heal_and_demand(PATIENCE, cluster.whole()).await;
+            world.sleep(SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2], rejoin).await, 100);
+    });
+}
+
+#[test]
+fn rows_are_written_within_three_seconds_of_the_start_after_a_power_cut() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        [cluster.nodes(), cluster.disks()].concat().iter().for_each(Process::cut_power);
+        world.sleep(SECOND).await;
+        let started = world.elapsed();
+        world.heal_and_demand(PATIENCE, write_everywhere(&cluster)).await;
+        assert_within(world.elapsed() - started, 3000);
+    });
+}

@@ -1,0 +1,84 @@
+//! How much of the logs a recovery reads: none of a living member's, and little of one that was read ahead.
+
+use conclave_pages::testing::Setup;
+use conclave_pages::{Mode, Statistics};
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
+
+use crate::rig::{Rig, SECOND};
+use crate::scenarios::{change_all, quiet};
+
+const CHUNK_BYTES: u64 = 16 << 10;
+
+fn total(rig: &Rig, nodes: &[u16], count: fn(Statistics) -> u64) -> u64 {
+    nodes.iter().map(|&node| count(rig.life(node).layers.statistics())).sum()
+}
+
+/// Node 3 takes pages that node 1 has changed, and dies without a change of its own, so no gap shows what is missing.
+/// Returns how much of the logs was read.
+async fn lose_what_a_living_member_changed(world: World, past_images: usize) -> u64 {
+    let mut setup = Setup::small(1000);
+    setup.pages.past_images = past_images;
+    let rig = quiet(&world, setup).await;
+    change_all(&rig, 1).await;
+    rig.on(3, |pages, workload| async move {
+        let all = (0..workload.page_count).map(|index| (workload.page(index), Mode::Exclusive));
+        pages.claim(pages.age_now()).acquire(&Vec::from_iter(all)).await.unwrap();
+    })
+    .await;
+    rig.cluster.node(3).kill();
+    world.sleep(SECOND).await;
+    rig.verify_on(2).await;
+    total(&rig, &[1, 2], |it| it.scanned_bytes)
+}
+
+#[test]
+fn past_images_stand_for_the_log_of_a_living_member() {
+    let scenario =
+        |world| async move { assert_eq!(lose_what_a_living_member_changed(world, 8192).await, 0) };
+    simulate(0..4, scenario).assert_reached(&["pages: a past image stood for a living log"]);
+    let failure = catch_bug(Bug::ForgetPastImages, 0..4, scenario);
+    assert!(failure.contains("was lost"), "{failure}");
+}
+
+#[test]
+fn without_room_for_past_images_that_log_is_read() {
+    let scenario =
+        |world| async move { assert!(lose_what_a_living_member_changed(world, 2).await > 0) };
+    simulate(0..4, scenario).assert_reached(&["pages: a page left without a past image"]);
+}
+
+/// The writer of a long log dies just after its last changes, and another member a moment later.
+async fn die_with_a_long_log(world: World) {
+    let mut setup = Setup::small(1000);
+    setup.pages.scan_chunk_bytes = CHUNK_BYTES as usize;
+    setup.pages.redo.capacity_bytes = 256 << 20;
+    setup.pages.checkpoint_duration = 60 * SECOND;
+    let rig = quiet(&world, setup).await;
+    let length = || rig.life(3).layers.durable_position().0;
+    while length() < 32 * CHUNK_BYTES {
+        change_all(&rig, 3).await;
+    }
+    world.sleep(SECOND).await;
+    let read_ahead = length();
+    change_all(&rig, 3).await;
+    let tail = length() - read_ahead;
+    rig.cluster.node(3).kill();
+    world.sleep(SECOND).await;
+    rig.verify_on(2).await;
+    let (scanned, by_first) =
+        (total(&rig, &[1, 2], |it| it.scanned_bytes), total(&rig, &[1], |it| it.scanned_bytes));
+    assert!(scanned <= tail + 3 * CHUNK_BYTES, "{scanned} bytes were read");
+    rig.cluster.node(2).kill();
+    world.sleep(SECOND).await;
+    rig.verify_on(1).await;
+    assert!(total(&rig, &[1], |it| it.scanned_bytes) - by_first < read_ahead * 7 / 8);
+}
+
+#[test]
+fn a_log_that_no_standby_follows_is_read_ahead_and_kept_for_a_second_death() {
+    simulate(0..4, die_with_a_long_log)
+        .assert_reached(&["pages: a recovery used what was read ahead"]);
+    let failure = catch_bug(Bug::KeepUnfinishedChunk, 0..4, die_with_a_long_log);
+    assert!(failure.contains("stale") || failure.contains("Corrupt"), "{failure}");
+}
