@@ -164,9 +164,8 @@ impl Answers {
         configuration: &Configuration,
         goes_on: bool,
     ) {
-        let is_wanted = |response: &Response| !matches!(response, Response::Notice(severity, _) if !configuration.wants(*severity));
         self.release(goes_on, |response| {
-            if is_wanted(&response) {
+            if configuration.wants(&response) {
                 client.send(response)
             }
         });

@@ -34,6 +34,8 @@ pub struct Identity {
     pub readings: parking_lot::Mutex<conclave_plan::routine::Readings>,
     /// Present once it has tried to create a temporary object.
     pub tenancy: parking_lot::Mutex<Option<Tenancy>>,
+    /// A statement has done what a hub would have declined.
+    pub was_needed: std::sync::atomic::AtomicBool,
 }
 
 impl Identity {

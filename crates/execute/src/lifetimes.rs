@@ -23,6 +23,8 @@ pub struct Request {
     pub is_interactive: bool,
     /// How long it may wait for a row, if it is another instance's.
     pub patience: Duration,
+    /// It is a call of a chain, so the answers of others may wait for it.
+    pub is_chained: bool,
     pub answered_steps: usize,
     /// The client has been asked for the data of a `COPY`.
     pub has_copied: bool,

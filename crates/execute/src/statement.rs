@@ -159,6 +159,11 @@ impl Statement {
         plan.pay(engine).inspect_err(|_| *self.plan.write() = None)
     }
 
+    /// Whether another instance can come to know it by its fingerprint.
+    pub fn can_be_cached(&self) -> bool {
+        self.template.text.len() <= CACHED_TEXT_MAX
+    }
+
     pub fn is_paid(&self) -> bool {
         self.is_paid.load(Ordering::Relaxed)
     }
@@ -217,7 +222,7 @@ impl StatementCache {
             None => Statement::parse(template)?,
         };
         let length = statement.template.text.len();
-        if length <= CACHED_TEXT_MAX {
+        if statement.can_be_cached() {
             let mut entries = self.0.write();
             if entries.bytes > CACHE_BYTES_MAX {
                 *entries = Entries::default();

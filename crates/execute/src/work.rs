@@ -81,12 +81,7 @@ impl Work {
             locks: TransactionLocks::default(),
             answers: Answers::default(),
             tape: Tape::default(),
-            context: Context {
-                zone: configuration.zone.clone(),
-                now,
-                interval_style: configuration.interval_style,
-                is_called_with_name: false,
-            },
+            context: configuration.context_at(now),
             initial: configuration.clone(),
             step_bytes: 0,
             nesting: 0,

@@ -463,7 +463,15 @@ impl Configuration {
             .filter_map(|(name, ..)| self.show(name).ok())
     }
 
-    pub fn wants(&self, severity: Severity) -> bool {
+    /// For a transaction that begins `now`.
+    pub fn context_at(&self, now: i64) -> Context {
+        let (zone, interval_style) = (self.zone.clone(), self.interval_style);
+        Context { zone, now, interval_style, is_called_with_name: false }
+    }
+
+    #[inline]
+    pub fn wants(&self, response: &crate::protocol::Response) -> bool {
+        let crate::protocol::Response::Notice(severity, _) = response else { return true };
         match (self.shown.get("client_min_messages").map(String::as_str), severity) {
             (_, Severity::Info) => true,
             (level, Severity::Notice) => !matches!(level, Some("warning" | "error")),

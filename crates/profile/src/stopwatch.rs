@@ -70,6 +70,14 @@ impl Stopwatch {
         }
     }
 
+    /// Says that the request now waits in a queue, for another task to run it.
+    #[inline]
+    pub fn leave_queued(&self) {
+        if let Some(Sample { dial, .. }) = self.0.as_deref() {
+            dial.state.lock().enter(Phase::Queued, dial.runtime.now());
+        }
+    }
+
     /// Counts the rows that the transaction has touched, if it is timed.
     #[inline]
     pub fn note_rows<'a, Rows: Iterator<Item = (TreeId, &'a [u8], Mode)>>(
@@ -199,7 +207,12 @@ impl Dial {
         let phase = match state.phase {
             Phase::Running { is_woken: true } if outcome.is_pending() => Phase::Woken,
             // All that is left for a client's request is to queue its answer.
-            _ if outcome.is_ready() && self.source == Source::Client => state.phase,
+            _ if outcome.is_ready()
+                && self.source == Source::Client
+                && state.reason == Wait::Other =>
+            {
+                state.phase
+            }
             _ => Phase::Waiting,
         };
         state.enter(phase, self.runtime.now());

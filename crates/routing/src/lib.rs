@@ -29,6 +29,8 @@
 //!    view under the commit's latches, and every recovery waits for the hub to have that view.
 //! 6. **An overloaded hub gives each role an equal share of its calls.** Its queue is bounded in bytes and in
 //!    time, and what that refuses is never begun. (`forward::queue`)
+//! 7. **The calls of a chain take effect in order, and none is run again once a later one has committed.** Their
+//!    records are in one log, and each holds the answers since the one before. (`forward::chain`)
 
 #![recursion_limit = "256"] // Proving that a commit is `Send` goes through every layer below.
 
@@ -40,7 +42,7 @@ mod settings;
 #[cfg(feature = "testing")]
 mod testing;
 
-pub use forward::{Forwarded, Pressure, Refusal, RequestId, Terms};
+pub use forward::{Chain, Forwarded, Outcome, Pressure, Refusal, RequestId, Terms};
 pub use proposal::{Proposed, ProposedLocks, Verdict};
 pub use router::{Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use conclave_profile::{Profiler, Wait};
+use conclave_profile::{Profiler, Stopwatch, Wait};
 use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction, TreeId};
 use conclave_types::Member;
 use futures::future::BoxFuture;
@@ -13,10 +13,7 @@ use crate::forward::replies::Replies;
 use crate::forward::{Forwarder, Kind};
 use crate::placement::Placement;
 use crate::proposal::ProposalQueue;
-use crate::{Forwarded, Pressure, Refusal, RequestId, Settings, Terms};
-
-/// A reader with a longer reply waits with it, and so stays within the limits on its memory.
-const LEFT_REPLY_BYTES_MAX: usize = 8 << 10;
+use crate::{Chain, Forwarded, Outcome, Pressure, Refusal, RequestId, Settings, Terms};
 
 /// A cheap handle.
 #[derive(Clone)]
@@ -38,7 +35,7 @@ pub struct Statistics {
     pub checks: u64,
     /// Runs that were thrown away.
     pub conflicts: u64,
-    /// Transactions sent to the hub.
+    /// Statements sent to another instance.
     pub forwarded: u64,
     pub hub: Option<Member>,
     /// The instance that is ready to take the hub's place at once.
@@ -180,19 +177,49 @@ impl Router {
         kind: (Kind, Terms),
         request: &[u8],
     ) -> Result<Bytes> {
-        let weight = transaction.stopwatch().weight();
-        let waiting = transaction.stopwatch().wait(Wait::Forwarding);
-        let answer = self.forwarder.send(hub, kind, request, weight);
         transaction.abandon_prefetch();
-        let reply = answer?.await.unwrap_or(Err(Error::Unknown));
-        if weight > 0 && self.database.has_evicted(hub) {
-            waiting.blame(Wait::Recovery);
+        let outcome = self.send_timed(hub, kind, request, transaction.stopwatch()).await;
+        match (outcome.answers().next(), &outcome.failure) {
+            (Some(reply), _) => Ok(Bytes::copy_from_slice(reply)),
+            (None, Some(Error::Conflict)) if outcome.fatal_call.is_some() => Err(Error::Fatal),
+            (None, failure) => Err(failure.clone().unwrap_or(Error::Unknown)),
         }
-        reply
+    }
+
+    /// Has `hub`, which may be this instance, run a chain of calls. It is sent before this returns.
+    pub fn forward_chain<'a>(
+        &'a self,
+        hub: Member,
+        request: &[u8],
+        terms: Terms,
+        stopwatch: &'a Stopwatch,
+    ) -> impl Future<Output = Outcome> + use<'a> {
+        self.send_timed(hub, (Kind::Work, terms), request, stopwatch)
+    }
+
+    fn send_timed<'a>(
+        &'a self,
+        hub: Member,
+        kind: (Kind, Terms),
+        request: &[u8],
+        stopwatch: &'a Stopwatch,
+    ) -> impl Future<Output = Outcome> + use<'a> {
+        // This instance's workers go on with the same stopwatch.
+        let waiting = (hub != self.database.me()).then(|| stopwatch.wait(Wait::Forwarding));
+        let outcome = self.forwarder.send(hub, kind, request, stopwatch);
+        async move {
+            let outcome = outcome.await.unwrap_or_else(|_| Outcome::failed(Error::Unknown));
+            if let Some(waiting) =
+                waiting.filter(|_| stopwatch.weight() > 0 && self.database.has_evicted(hub))
+            {
+                waiting.blame(Wait::Recovery);
+            }
+            outcome
+        }
     }
 
     /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
-    /// commits at most once and by [`Self::commit_forwarded`], and does not route again.
+    /// commits only by [`Self::commit_forwarded`] or a [`Chain`], and does not route again.
     /// It returns the reply, unless that commit has taken charge of it.
     /// Until it is set, this instance gets no replies to its own requests either.
     pub fn serve_forwarded(
@@ -225,18 +252,18 @@ impl Router {
         id: RequestId,
         reply: &[u8],
     ) -> Result<()> {
-        if reply.len() <= LEFT_REPLY_BYTES_MAX
-            && let Some(reads) = transaction.end_reading().await?
-        {
-            transaction.stopwatch().leave_waiting(Wait::Membership);
-            self.replies.of_reads.owe(reads, id, reply, transaction.stopwatch().clone());
-        } else if let Some(commit) = transaction.commit_noting(&id.note(reply)).await? {
-            transaction.stopwatch().leave_waiting(Wait::Redo);
-            self.replies.of_commits.owe(commit, id, reply, transaction.stopwatch().clone());
-        } else {
-            self.forwarder.send_reply(id, reply);
-        }
-        Ok(())
+        let mut chain = self.begin_chain(id, transaction.stopwatch().clone());
+        chain.commit(transaction, reply).await.map(|()| self.end_chain(chain))
+    }
+
+    /// For a handler that runs several calls, each by [`Self::begin_forwarded`].
+    pub fn begin_chain(&self, id: RequestId, stopwatch: Stopwatch) -> Chain {
+        Chain::new(id, id.origin == self.database.me(), stopwatch)
+    }
+
+    /// Sends the chain's answers to its origin, once they may leave.
+    pub fn end_chain(&self, chain: Chain) {
+        self.replies.owe(chain);
     }
 
     /// For an instance that is about to drain: waits until another is ready to be the hub.

@@ -261,6 +261,10 @@ bugs! {
     ImportIgnoresPatches,
     /// A commit's position lacks its generation.
     PositionIsTimestampAlone,
+    /// After a hub's death, a call that it refused is sent again although a later one has committed.
+    RefusedCallsAreSentAgain,
+    /// A chain is answered once its first commit is durable.
+    ChainsAwaitOneCommit,
     /// Forwarded requests and their replies do not move the clock.
     ForwardWithoutClock,
     /// What a draft is excused from noting goes for its workers too.

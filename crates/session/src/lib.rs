@@ -3,6 +3,7 @@
 //! A batch of messages is first turned into [`Step`]s, which need no names any more and can be run
 //! any number of times. The steps up to the end of a transaction, or of the batch, are then added
 //! to that transaction's [`Script`] and run together, here or at the hub (`forward`, `remote`).
+//! A statement that is a whole transaction, and has been run before, takes a shorter way (`chain`).
 //!
 //! This crate also exports all that the layers above need of `execute` and `plan`.
 //!
@@ -14,11 +15,13 @@
 //!   again from its first step, and must reproduce, byte for byte, all that has left. The run that
 //!   commits is therefore one that the client cannot tell from what it observed.
 //! - **7. Forwarded work runs at most once.** The origin runs it itself only after a reply that says
-//!   that nothing happened, or after the layer below has proved as much.
+//!   that nothing happened, or after the layer below has proved as much. **A session's transactions take effect in the
+//!   order in which they were sent:** it has one chain under way, at one hub, and begins nothing else until that is answered.
 
 // The future of a request nests those of all the layers below.
 #![recursion_limit = "256"]
 
+mod chain;
 mod command;
 mod deposit;
 mod forward;
@@ -58,9 +61,11 @@ use conclave_plan::stop::{Abort, Stop, blames_a_failure, not_serving};
 use conclave_profile::Stopwatch;
 use conclave_runtime::Runtime;
 use conclave_syntax::ast::TransactionControl::{Commit, RollbackTo};
-use conclave_transaction::{AccessSet, SessionId};
+use conclave_transaction::{AccessSet, Error, SessionId};
 use conclave_value::{SqlError, fuel, timestamp_of};
 
+use self::chain::Chaining;
+pub use self::chain::{Call, CallForm, Chain, PortalCall};
 use self::deposit::Deposit;
 use self::names::{Names, Reader};
 use self::script::{Ending, Script};
@@ -76,6 +81,7 @@ pub struct Session {
     /// The configuration that the client was last told of.
     reported: Arc<Configuration>,
     names: Names,
+    chaining: Chaining,
     state: State,
     /// Messages are passed over until the next `Sync`.
     is_skipping: bool,
@@ -149,12 +155,14 @@ impl Session {
             locks: AdvisoryLocks::default(),
             readings: Default::default(),
             tenancy: Default::default(),
+            was_needed: Default::default(),
         };
         Ok(Self {
             identity,
             reported: configuration.clone(),
             configuration,
             names: Names::default(),
+            chaining: Chaining::default(),
             state: State::Idle,
             is_skipping: false,
             was_blocked: false,
@@ -241,6 +249,10 @@ impl Session {
             None
         };
         let query_start = self.resolve(engine, requests, &mut steps);
+        if self.chaining.is_next_fatal() {
+            steps.retain(Step::is_framing);
+            steps.push(Step::Fail(Stop::from(Error::Fatal).into_error()));
+        }
         let limited = engine.filter(|engine| engine.role().is_some());
         let opens_block = Step::leave_block_open(&steps);
         let is_paid = match limited {
@@ -280,7 +292,9 @@ impl Session {
             None => has_sync && !has_copied,
         };
         self.is_skipping = !is_ready && failed.is_some();
+        self.end_trial();
         if is_ready {
+            self.chaining.count_answered(1);
             self.report_changes(client);
             client.ready(self.status());
         }

@@ -11,16 +11,18 @@ use conclave_plan::protocol::{Bind, Formats, Request, Target};
 use conclave_plan::stop::{Stop, error, fail, unsupported};
 use conclave_syntax::{Lifter, ast};
 use conclave_types::{HashMap, codec};
-use conclave_value::{Result, SqlError, Type, client_text};
+use conclave_value::{Result, SqlError, Type, Value, client_text};
 
+use crate::chain::PortalCall;
 use crate::step::{Arguments, Execute, Prepared, Sent, Step};
 
 const STATEMENTS_MAX: usize = 10_000;
 /// Of their texts together. Trees and plans take some dozens of times as much.
 const STATEMENT_BYTES_MAX: usize = 2 << 20;
 const PORTALS_MAX: usize = 1_000;
-/// The shapes of simple queries that a session remembers, which spares it the shared cache's lock.
+/// The shapes of simple queries, and the unnamed statements, that a session remembers, which spares it the shared cache's lock.
 const SHAPES_MAX: usize = 32;
+const SHAPE_LENGTH_MAX: usize = 2048;
 
 /// So many statements of one text are given their names between two looks for a cancellation.
 const STATEMENTS_PER_LOOK: usize = 256;
@@ -36,6 +38,8 @@ pub(super) struct Names {
     portal_count: u64,
     lifter: Lifter,
     shapes: HashMap<Name, Arc<Prepared>>,
+    /// Kept only to be used again.
+    shape: Vec<u8>,
     /// For the names. The statements are shared, and paid for once.
     charge: Charge,
 }
@@ -87,6 +91,25 @@ fn look_up(
         None => Statement::parse(template()),
     };
     watch(reader, find).map(Prepared::new)
+}
+
+fn prepare(reader: Reader, text: &[u8], oids: &[u32]) -> Result<Arc<Prepared>> {
+    let of_oid = |&oid| {
+        Type::from_oid(oid).ok_or_else(|| {
+            SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
+        })
+    };
+    let (types, source): (Vec<_>, _) =
+        (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
+    let key = [b"P", &codec::encode(&types)[..], text];
+    look_up(reader, &key, || Template::new(source.to_owned(), types.clone()))
+}
+
+fn remember(shapes: &mut HashMap<Name, Arc<Prepared>>, shape: &[u8], prepared: &Arc<Prepared>) {
+    if shapes.len() == SHAPES_MAX {
+        shapes.clear();
+    }
+    shapes.extend((shape.len() <= SHAPE_LENGTH_MAX).then(|| (shape.into(), prepared.clone())));
 }
 
 /// The `BEGIN` among the first statements of a text whose parsing was stopped.
@@ -209,6 +232,42 @@ impl Names {
         self.charge.resize(self.statements.keys().map(|name| OVERHEAD + name.len()).sum(), engine)
     }
 
+    /// The statement of a call. One that it prepares is remembered, but has no name until [`Self::set_unnamed`].
+    pub fn statement_of_call(
+        &mut self,
+        call: &PortalCall,
+        reader: Reader,
+    ) -> Option<&Arc<Prepared>> {
+        let Some((text, oids)) = &call.parse else { return self.statements.get(call.statement) };
+        (text.len() + 4 * oids.len() < SHAPE_LENGTH_MAX).then(|| self.shape.clear())?;
+        // No text has a zero in it.
+        self.shape.extend_from_slice(text);
+        self.shape.extend([0].into_iter().chain(oids.iter().flat_map(|oid| oid.to_le_bytes())));
+        if !self.shapes.contains_key(&self.shape[..]) {
+            remember(&mut self.shapes, &self.shape, &prepare(reader, text, oids).ok()?);
+        }
+        self.shapes.get(&self.shape[..])
+    }
+
+    /// The same for a simple query of one statement, whose shape has been run before.
+    pub fn lift_call(&mut self, text: &[u8]) -> Option<&Arc<Prepared>> {
+        self.lifter.lift(client_text(text).ok()?).then_some(())?;
+        let mut statements = self.lifter.statements();
+        self.shapes.get(statements.next().filter(|_| statements.len() == 0)?.shape)
+    }
+
+    /// Those of the call that was last lifted.
+    pub fn lifted_literals(&self) -> &[Value] {
+        self.lifter.statements().next().map_or(&[], |lifted| lifted.literals)
+    }
+
+    pub fn set_unnamed(&mut self, statement: Option<&Arc<Statement>>) {
+        match statement {
+            Some(it) => self.statements.insert(Name::default(), Prepared::new(it.clone())),
+            None => self.statements.remove(&[][..]),
+        };
+    }
+
     pub fn has_named_portals(&self) -> bool {
         self.portals.iter().any(|(name, _)| !name.is_empty())
     }
@@ -271,16 +330,7 @@ impl Names {
         reader: Reader,
         position: usize,
     ) -> Result<Step> {
-        let of_oid = |&oid| {
-            Type::from_oid(oid).ok_or_else(|| {
-                SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
-            })
-        };
-        let (types, source): (Vec<_>, _) =
-            (oids.iter().map(of_oid).collect::<Result<_>>()?, client_text(text)?);
-        let key = [b"P", &codec::encode(&types)[..], text];
-        let template = || Template::new(source.to_owned(), types.clone());
-        let prepared = look_up(reader, &key, template)?;
+        let prepared = prepare(reader, text, oids)?;
         let prepared =
             if name.is_empty() { prepared } else { Prepared::named(prepared.statement.clone()) };
         if let Some(ast::Statement::Execute { .. }) = prepared.statement.tree {
@@ -366,7 +416,6 @@ impl Names {
     }
 
     fn lifted(&mut self, text: &Bytes, reader: Reader, steps: &mut Vec<Step>) -> Result<()> {
-        const SHAPE_LENGTH_MAX: usize = 1024;
         for (position, lifted) in self.lifter.statements().enumerate() {
             let prepared = match self.shapes.get(lifted.shape) {
                 Some(prepared) => prepared.clone(),
@@ -376,13 +425,7 @@ impl Names {
                         Template::new(text, types)
                     };
                     let prepared = look_up(reader, &[b"Q", lifted.shape], template)?;
-                    if self.shapes.len() == SHAPES_MAX {
-                        self.shapes.clear();
-                    }
-                    self.shapes.extend(
-                        (lifted.shape.len() <= SHAPE_LENGTH_MAX)
-                            .then(|| (lifted.shape.into(), prepared.clone())),
-                    );
+                    remember(&mut self.shapes, lifted.shape, &prepared);
                     prepared
                 }
             };

@@ -50,6 +50,7 @@ pub(super) struct Script {
 }
 
 /// Whose transaction it is, and where its statements run.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each call an allocation")]
 pub(super) enum Site {
     /// Ours, and all of it has run here. A hub that has been asked to take it may still keep it.
     Local(Option<RemoteSession>),
@@ -545,6 +546,10 @@ impl Script {
             self.work.transaction.prefetch(access_set).await?;
         }
         if let Site::Forwarded(forwarded) = &self.site {
+            // A snapshot need not have the commits of its chain, which have yet to be answered.
+            if self.work.request.is_chained && self.work.will_read_snapshot() {
+                return Err(Stop::Retry(Retry::Declined));
+            }
             self.work.read_catalog(engine).await?;
             forwarded.require_same_plans(
                 engine,
@@ -683,12 +688,15 @@ impl Script {
             let database = engine.database();
             Box::pin(database.unless_blocked(database.committer().confirm_membership())).await?;
         }
-        match (commits, &self.site) {
+        match (commits, &mut self.site) {
             (true, Site::Forwarded(forwarded)) => forwarded.commit(engine, &mut self.work).await?,
             (true, _) => {
                 // The next in a row's queue can start at once: its own record will follow this one.
                 let Work { transaction, locks, .. } = &mut self.work;
                 transaction.commit_and(|| locks.release_all()).await?
+            }
+            (false, Site::Forwarded(forwarded)) => {
+                Box::pin(forwarded.confirm(engine, &mut self.work)).await?
             }
             _ if self.work.has_read() => self.work.transaction.confirm().await?,
             _ => {}

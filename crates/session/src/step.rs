@@ -58,6 +58,7 @@ pub(super) struct Prepared {
     is_unread: AtomicBool,
     /// That whose [`Reading::fixed`] this is.
     original: Weak<Self>,
+    pub trials: crate::chain::Trials,
 }
 
 /// As in PostgreSQL, a prepared statement's literals keep the values with which they were read, until a
@@ -341,8 +342,8 @@ pub(super) fn result_fields(plan: &Plan) -> Option<Vec<Field>> {
 
 impl Prepared {
     fn of(statement: Arc<Statement>, is_named: bool) -> Self {
-        let (announced, pinned, reading, is_unread, original) = Default::default();
-        Self { statement, announced, pinned, is_named, reading, is_unread, original }
+        let (announced, pinned, reading, is_unread, original, trials) = Default::default();
+        Self { statement, announced, pinned, is_named, reading, is_unread, original, trials }
     }
 
     pub fn new(statement: Arc<Statement>) -> Arc<Self> {
@@ -366,6 +367,14 @@ impl Prepared {
     pub fn fits(&self, catalog: &Catalog, is_charged: bool) -> bool {
         let plan = Interrupts::Nothing.run(|| self.plan(catalog));
         matches!(plan, Ok(Ok(plan)) if !(is_charged && plan.is_unpaid()))
+    }
+
+    /// Its plan, unless another statement may have to stand for it.
+    pub fn plain_plan(&self, catalog: &Catalog) -> Option<Arc<Plan>> {
+        self.statement.planned()?;
+        self.plan(catalog)
+            .ok()
+            .filter(|plan| self.pinned.get().is_none() && !plan.uses.has_moments())
     }
 
     /// Makes the plan that the executor's catalog gives, and charges a role for it.
@@ -572,15 +581,12 @@ impl Execute {
         context: &Context,
     ) -> Result<Value> {
         match &self.arguments {
-            Arguments::Wire(values, formats) => match (&values[position], formats.of(position)) {
-                (None, _) => Ok(Value::Null),
-                (Some(bytes), Format::Text) => Value::from_text(base, client_text(bytes)?, context),
-                (Some(bytes), Format::Binary) => Value::from_binary(base, bytes),
-            },
-            Arguments::Lifted { literals, .. } => match &literals[position] {
-                Value::Text(text) => Value::from_text(base, text, context),
-                other => Ok(other.clone()),
-            },
+            Arguments::Wire(values, formats) => {
+                wire_argument(values[position].as_deref(), formats.of(position), base, context)
+            }
+            Arguments::Lifted { literals, .. } => {
+                lifted_argument(&literals[position], base, context)
+            }
             Arguments::Expressions(exprs) => {
                 let value = &expressions[position];
                 let is_literal =
@@ -600,5 +606,27 @@ impl Execute {
             Arguments::Values(values) => Ok(values[position].clone()),
             Arguments::Naming(_) => unreachable!("PREPARE has no plan"),
         }
+    }
+}
+
+#[inline]
+pub(super) fn wire_argument(
+    bytes: Option<&[u8]>,
+    format: Format,
+    base: Type,
+    context: &Context,
+) -> Result<Value> {
+    match (bytes, format) {
+        (None, _) => Ok(Value::Null),
+        (Some(bytes), Format::Text) => Value::from_text(base, client_text(bytes)?, context),
+        (Some(bytes), Format::Binary) => Value::from_binary(base, bytes),
+    }
+}
+
+#[inline]
+pub(super) fn lifted_argument(literal: &Value, base: Type, context: &Context) -> Result<Value> {
+    match literal {
+        Value::Text(text) => Value::from_text(base, text, context),
+        other => Ok(other.clone()),
     }
 }

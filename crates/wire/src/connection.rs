@@ -3,10 +3,11 @@
 use std::pin::pin;
 
 use conclave_runtime::{Runtime, Stream};
-use conclave_session::{Engine, Request, Session};
+use conclave_session::{Engine, Pace, Request, Session};
 use conclave_value::{SqlError, SqlState};
 use futures::FutureExt;
 
+use crate::calls::calls_in;
 use crate::decode::{self, Next};
 use crate::login::log_in;
 use crate::server::{Registration, Welcome};
@@ -68,7 +69,7 @@ impl Connection {
         // The transaction ends first: the client may be slow to take the news.
         drop((self.session, self.engine, self.socket.payer.take()));
         Box::pin(self.socket.close(&end)).await;
-        if self.welcome != Welcome::All {
+        if self.welcome != Welcome::All || self.socket.is_in_doubt {
             Box::pin(self.socket.linger()).await;
         }
         end
@@ -85,6 +86,12 @@ impl Connection {
             self.write_out().await?;
             self.socket.release(self.session.keeps_messages());
             self.batch.shrink_to(BATCH_REQUESTS_IDLE);
+            if self.session.is_idle() && overdue_bytes == 0 && self.answer_calls(&pace).await? {
+                if self.session.was_blocked() {
+                    overdue_bytes = self.socket.backlog();
+                }
+                continue;
+            }
             let bytes;
             (next, bytes) = match &throttle {
                 None => self.read_batch().await?,
@@ -119,6 +126,33 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Waits for the next messages. Returns false, and leaves them, unless they begin with calls that can be chained.
+    async fn answer_calls(&mut self, pace: &Pace) -> Result<bool, End> {
+        loop {
+            self.require_welcome()?;
+            tokio::select! {
+                biased;
+                () = self.registration.signal.notified() => self.catch_up(),
+                received = self.socket.receive() => break received?,
+            }
+        }
+        let Self { socket, session, engine: Some(engine), registration, .. } = self else {
+            return Ok(false);
+        };
+        let answer = async {
+            let mut chain = session.begin_chain(engine, calls_in(socket.input()))?;
+            Some(session.run_chain(engine, &mut chain, socket).await)
+        };
+        let answered = match &registration.role {
+            None => answer.await,
+            Some((_, throttle)) => throttle.run(Some(pace), pin!(answer)).await,
+        };
+        let Some(bytes) = answered else { return Ok(false) };
+        socket.pass_over(bytes);
+        socket.note_request()?;
+        Ok(true)
     }
 
     async fn write_out(&mut self) -> Result<(), End> {
@@ -184,6 +218,11 @@ impl Connection {
     fn require_welcome(&self) -> Result<(), SqlError> {
         match self.welcome {
             _ if let Some(error) = self.session.canceller().termination() => Err(error),
+            _ if self.socket.is_in_doubt => Err(SqlError::new(
+                SqlState::ADMIN_SHUTDOWN,
+                "terminating connection because the outcome of a transaction is unknown",
+            )
+            .with_hint("Nothing that is unanswered has been run. Connect again.")),
             Welcome::All => Ok(()),
             Welcome::InTransaction if self.session.holds_engine() => Ok(()),
             _ => Err(SqlError::new(

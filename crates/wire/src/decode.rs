@@ -4,16 +4,35 @@ use bytes::{Buf, Bytes};
 use conclave_session::{Bind, CopyInput, Format, Formats, Request, Target};
 use conclave_value::{Result, SqlError, SqlState};
 
+type List<T> = smallvec::SmallVec<[T; 8]>;
+
 pub(crate) fn violation(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::PROTOCOL_VIOLATION, message)
 }
 
-/// What is left to read of a message.
-pub(crate) struct Body(pub Bytes);
+/// Bytes that a message is cut out of.
+pub(crate) trait Source: Buf + AsRef<[u8]> {
+    fn cut(&mut self, length: usize) -> Self;
+}
 
-impl Body {
-    pub fn take(&mut self, length: usize) -> Result<Bytes> {
-        if length <= self.0.len() { Ok(self.0.split_to(length)) } else { Err(too_short()) }
+impl Source for Bytes {
+    fn cut(&mut self, length: usize) -> Self {
+        self.split_to(length)
+    }
+}
+
+impl Source for &[u8] {
+    fn cut(&mut self, length: usize) -> Self {
+        self.split_off(..length).expect("its length has been checked")
+    }
+}
+
+/// What is left to read of a message.
+pub(crate) struct Body<S = Bytes>(pub S);
+
+impl<S: Source> Body<S> {
+    pub fn take(&mut self, length: usize) -> Result<S> {
+        if length <= self.0.remaining() { Ok(self.0.cut(length)) } else { Err(too_short()) }
     }
 
     pub fn u16(&mut self) -> Result<u16> {
@@ -25,28 +44,49 @@ impl Body {
     }
 
     /// Up to the next zero byte.
-    pub fn string(&mut self) -> Result<Bytes> {
-        let length =
-            memchr::memchr(0, &self.0).ok_or_else(|| violation("invalid string in message"))?;
-        let string = self.0.split_to(length);
+    pub fn string(&mut self) -> Result<S> {
+        let length = memchr::memchr(0, self.0.as_ref())
+            .ok_or_else(|| violation("invalid string in message"))?;
+        let string = self.0.cut(length);
         self.0.advance(1);
         Ok(string)
     }
 
-    fn value(&mut self) -> Result<Option<Bytes>> {
+    fn value(&mut self) -> Result<Option<S>> {
         match self.u32()? {
             u32::MAX => Ok(None),
             length => self.take(length as usize).map(Some),
         }
     }
 
-    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
-        let count = usize::from(self.u16()?);
-        let mut items = Vec::with_capacity(count.min(self.0.len()));
-        for _ in 0..count {
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<List<T>> {
+        let mut items = List::new();
+        for _ in 0..self.u16()? {
             items.push(item(self)?);
         }
         Ok(items)
+    }
+
+    /// The statement's name and text, and its parameters' types.
+    pub fn parse(&mut self) -> Result<(S, S, List<u32>)> {
+        Ok((self.string()?, self.string()?, self.list(Self::u32)?))
+    }
+
+    /// The fields of a [`Bind`].
+    #[expect(clippy::type_complexity, reason = "they are named there")]
+    pub fn bind(&mut self) -> Result<(S, S, Formats, List<Option<S>>, Formats)> {
+        Ok((
+            self.string()?,
+            self.string()?,
+            self.formats()?,
+            self.list(Self::value)?,
+            self.formats()?,
+        ))
+    }
+
+    /// Gives nothing unless the whole message is sound.
+    pub fn read_all<T>(mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Option<T> {
+        read(&mut self).ok().filter(|_| !self.0.has_remaining())
     }
 
     fn formats(&mut self) -> Result<Formats> {
@@ -61,23 +101,15 @@ impl Body {
         };
         (0..count).map(format).collect::<Result<_>>().map(Formats)
     }
+}
 
+impl Body {
     fn target(&mut self) -> Result<Target> {
         match self.0.try_get_u8().map_err(|_| too_short())? {
             b'S' => self.string().map(Target::Statement),
             b'P' => self.string().map(Target::Portal),
             other => Err(violation(format!("invalid message subtype {other}"))),
         }
-    }
-
-    fn bind(&mut self) -> Result<Bind> {
-        Ok(Bind {
-            portal: self.string()?,
-            statement: self.string()?,
-            parameter_formats: self.formats()?,
-            parameters: self.list(Self::value)?,
-            result_formats: self.formats()?,
-        })
     }
 
     /// The request, or what is wrong with it. Its length was sound, so the connection can go on.
@@ -108,13 +140,20 @@ pub(crate) fn add_to_batch(tag: u8, body: Bytes, batch: &mut Vec<Request>) -> Re
     let request = match tag {
         b'Q' => body.request(|body| body.string().map(Request::Query)),
         b'P' => body.request(|body| {
-            Ok(Request::Parse {
-                name: body.string()?,
-                text: body.string()?,
-                parameter_types: body.list(Body::u32)?,
-            })
+            let (name, text, types) = body.parse()?;
+            Ok(Request::Parse { name, text, parameter_types: types.into_vec() })
         }),
-        b'B' => body.request(|body| body.bind().map(Request::Bind)),
+        b'B' => body.request(|body| {
+            let (portal, statement, parameter_formats, parameters, result_formats) = body.bind()?;
+            let parameters = parameters.into_vec();
+            Ok(Request::Bind(Bind {
+                portal,
+                statement,
+                parameter_formats,
+                parameters,
+                result_formats,
+            }))
+        }),
         b'D' => body.request(|body| body.target().map(Request::Describe)),
         b'E' => body.request(|body| {
             Ok(Request::Execute {

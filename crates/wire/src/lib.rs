@@ -4,8 +4,9 @@
 //! # Invariants
 //!
 //! 1. A session gets all the messages up to a `Sync` at once, unless the client asks for results
-//!    earlier or sends very many. A pipeline is therefore a whole transaction, which can be run
-//!    again unseen, and it costs one read and one write.
+//!    earlier or sends very many. A batch is therefore a whole transaction, which can be run
+//!    again unseen. Batches of one statement each are offered together, as far as they have arrived, and
+//!    their answers take one write. (`calls`)
 //! 2. Nothing interrupts a session while it runs. A cancel request only raises a flag that the
 //!    session looks at, and a closed socket is noticed at the next read or write. No commit is
 //!    ever dropped halfway, short of the end of the process.
@@ -20,10 +21,13 @@
 //! 6. The long requests of all roles that ask for too much together get half of the threads.
 //!    So does a flood of logins, but no login waits behind such a request. (`throttle`)
 //! 7. Logins and refusals make the log grow only by short lines, and at a bounded rate. (`audit`)
+//! 8. Nothing is run after an answer of 08007, which the call that got it could still overtake. The connection
+//!    is closed as in a drain.
 
 #![recursion_limit = "256"] // A connection's future nests those of all the layers below.
 
 mod audit;
+mod calls;
 mod connection;
 mod decode;
 mod encode;

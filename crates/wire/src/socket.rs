@@ -92,6 +92,8 @@ pub(crate) struct Socket {
     pub canceller: Canceller,
     /// The session's termination has ended a request. The client hears of it once, as the connection's end.
     is_cut_short: bool,
+    /// The client has been told that an outcome is unknown.
+    pub is_in_doubt: bool,
     /// For a role, the engine from whose memory it pays for its messages and its output.
     pub payer: Option<Engine>,
     charge: Charge,
@@ -122,6 +124,7 @@ impl Socket {
             user: None,
             canceller: Canceller::default(),
             is_cut_short: false,
+            is_in_doubt: false,
             payer: None,
             charge: Charge::default(),
             received_bytes: 0,
@@ -173,6 +176,29 @@ impl Socket {
             }
         }
         Ok(())
+    }
+
+    /// Waits until something has arrived, and takes in up to about [`READ_BYTES_MAX`] of what has.
+    pub async fn receive(&mut self) -> Result<(), End> {
+        let mut may_have_more = !self.input.is_empty();
+        self.fill(1).await?;
+        may_have_more |= self.input.len() == self.input.capacity();
+        if may_have_more && self.input.len() < READ_BYTES_MAX / 2 {
+            self.read_bytes = READ_BYTES_MAX;
+            // Its end is noticed once all that came before has been answered.
+            _ = self.fill(self.input.len() + 1).now_or_never();
+        }
+        Ok(())
+    }
+
+    /// What has arrived, and is yet to be looked at.
+    pub fn input(&self) -> &[u8] {
+        &self.input
+    }
+
+    /// For messages that have been answered straight from the [input](Self::input).
+    pub fn pass_over(&mut self, bytes: usize) {
+        self.input.advance(bytes);
     }
 
     /// Takes in what the client has sent so far, and returns how many bytes are yet to be looked at.
@@ -302,6 +328,23 @@ impl Socket {
         {
             self.apply_keepalive()?;
         }
+        // Nearly always the socket takes it all, and no deadline is needed.
+        if self.written == 0
+            && let Some(written) = self.stream.write(&self.output).now_or_never()
+        {
+            self.written = written.map_err(|_| Disconnected)?;
+            if self.written == self.output.len()
+                && matches!(self.stream.flush().now_or_never(), Some(Ok(())))
+            {
+                self.output.clear();
+                (self.written, self.write_deadline) = (0, None);
+                return Ok(());
+            }
+        }
+        Box::pin(self.write_slowly()).await
+    }
+
+    async fn write_slowly(&mut self) -> Result<(), Disconnected> {
         // If it cannot be paid for, it must leave at once.
         let is_paid = self.pay(0).is_ok();
         if !is_paid {
@@ -363,6 +406,7 @@ impl Client for Socket {
                 return;
             }
             self.shared.count_error(error);
+            self.is_in_doubt |= error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
             if error.state == SqlState::INSUFFICIENT_PRIVILEGE
                 && let Some((user, pid)) = &self.user
             {

@@ -46,6 +46,7 @@ claims! {
     Rising: "A draw that is sent after another was answered gets a later value, on any instance",
     Disjoint: "Holders of opposing locks on a row, a new key, an advisory key or a table never overlap",
     InTurn: "Values that are drawn under one lock are in the order of their commits",
+    Pipelined: "The calls of a pipeline take effect once, in order, and as they were answered",
     Named: "Only the database's own name reaches its tables",
     Rights: "A role does only what it was granted, and no log or monitor shows a secret",
     Shown: "Sessions and locks are shown on every instance, and `status` explains each eviction",

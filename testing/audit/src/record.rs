@@ -31,6 +31,7 @@ pub const DAMAGED: &str = "XX001";
 #[derive(Debug, Default)]
 pub struct Record {
     pub exchanges: Vec<Exchange>,
+    pub tabs: Vec<conclave_rivals::tabs::Tab>,
     /// The payments that were loaded before the run, as if settled at its first moment.
     pub past: Vec<Exchange>,
     pub tenures: Vec<Tenure>,
@@ -204,6 +205,7 @@ pub struct Remains {
     /// How often the trades' tables have each.
     pub tickets: BTreeMap<Ticket, usize>,
     pub rivals: Vec<conclave_rivals::Rows>,
+    pub tab_entries: conclave_rivals::Rows,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

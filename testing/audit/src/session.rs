@@ -146,15 +146,7 @@ impl Session {
         (self.may_commit, self.longest_wait) = (false, Duration::ZERO);
         let outcome = match patience.bear(runtime, self.send(runtime, request)).await {
             Some(Ok(())) if request.rolls_back => Outcome::Abandoned,
-            Some(Ok(())) => Outcome::Committed,
-            Some(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
-            Some(Err(Mishap::Error { code, message })) => Outcome::Refused { code, message },
-            Some(Err(Mishap::Lost)) if self.may_commit => Outcome::Unknown,
-            Some(Err(Mishap::Lost)) => Outcome::Abandoned,
-            None => {
-                self.is_lost = true;
-                Outcome::Unanswered
-            }
+            end => self.outcome_of(end),
         };
         let results;
         (self.arrivals, results) = self.results.drain(..).unzip();
@@ -163,6 +155,47 @@ impl Session {
             self.results.clear();
         }
         (outcome, results)
+    }
+
+    /// Sends the statements at once, each with a Sync of its own. Returns what came of them while the connection lasted.
+    pub async fn ask_each<'a>(
+        &mut self,
+        runtime: &Runtime,
+        statements: &[Statement],
+        patience: impl Fn() -> Patience<'a>,
+    ) -> Vec<(Outcome, Vec<Rows>)> {
+        let mut answers = Vec::new();
+        for statement in statements {
+            if !matches!(patience().bear(runtime, self.prepare(&statement.sql)).await, Some(Ok(())))
+            {
+                self.is_lost = true;
+                return answers;
+            }
+        }
+        for statement in statements {
+            self.bind_and_execute(statement);
+            self.connection.send(Some(b'S'), |_| ());
+        }
+        self.may_commit = true;
+        while answers.len() < statements.len() && !self.is_lost {
+            let end = patience().bear(runtime, self.round_trip("")).await;
+            answers.push((self.outcome_of(end), self.results.drain(..).map(|it| it.1).collect()));
+        }
+        answers
+    }
+
+    fn outcome_of(&mut self, end: Option<Result<(), Mishap>>) -> Outcome {
+        let outcome = match end {
+            Some(Ok(())) => Outcome::Committed,
+            Some(Err(Mishap::Error { code, .. })) if code == "08007" => Outcome::Unknown,
+            Some(Err(Mishap::Error { code, message })) => Outcome::Refused { code, message },
+            Some(Err(Mishap::Lost)) if self.may_commit => Outcome::Unknown,
+            Some(Err(Mishap::Lost)) => Outcome::Abandoned,
+            None => Outcome::Unanswered,
+        };
+        // The server hangs up after an unknown outcome.
+        self.is_lost |= matches!(outcome, Outcome::Unknown | Outcome::Unanswered);
+        outcome
     }
 
     async fn send(&mut self, runtime: &Runtime, request: &Request) -> Result<(), Mishap> {

@@ -3,7 +3,7 @@
 //!
 //! There are ledgers whose running balances go by a serial key, outboxes, a queue whose workers use
 //! `SKIP LOCKED`, and keys that several insert with `ON CONFLICT DO NOTHING`. Serializability alone makes
-//! none of them right.
+//! none of them right. Pipelines are in [`tabs`].
 //!
 //! # Invariants
 //!
@@ -11,6 +11,7 @@
 //! 2. **Nothing here touches a cluster, a clock or a source of chance,** so a seed replays.
 
 mod judge;
+pub mod tabs;
 mod task;
 
 use std::time::Duration;

@@ -227,6 +227,7 @@ impl<'a> Executor<'a> {
     }
 
     pub(crate) fn origin(&mut self) -> Flow<&mut Origin<'a>> {
+        self.identity()?;
         self.origin.as_mut().ok_or(Stop::Retry(Retry::Declined))
     }
 
@@ -239,7 +240,9 @@ impl<'a> Executor<'a> {
     }
 
     pub fn identity(&self) -> Flow<&'a Identity> {
-        self.origin.as_ref().map(|origin| origin.identity).ok_or(Stop::Retry(Retry::Declined))
+        let identity = self.origin.as_ref().ok_or(Stop::Retry(Retry::Declined))?.identity;
+        identity.was_needed.store(true, std::sync::atomic::Ordering::Relaxed);
+        Ok(identity)
     }
 
     /// Forwarded work has none.

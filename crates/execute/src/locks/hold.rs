@@ -218,8 +218,11 @@ impl Holding<'_, '_> {
         self.executor.work.transaction.abandon_prefetch();
         let (started, _waiting) =
             (runtime.now(), self.executor.work.transaction.stopwatch().wait(Wait::HeldTable));
-        let limit =
-            if self.executor.work.request.is_interactive { Duration::ZERO } else { WAIT_ON_HUB };
+        let limit = match &self.executor.work.request {
+            request if request.is_interactive => Duration::ZERO,
+            request if request.is_chained => request.patience,
+            _ => WAIT_ON_HUB,
+        };
         while runtime.now() - started < limit && !engine.database().has_evicted(hold.holder.member)
         {
             runtime.sleep(poll_pause(runtime.now() - started)).await;

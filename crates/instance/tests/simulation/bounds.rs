@@ -33,8 +33,13 @@ async fn block(cluster: &SimulatedCluster) {
 async fn pipeline(world: &World, connection: &mut Connection, requests: &[String]) {
     requests.iter().for_each(|request| connection.queue(&[request.clone().into()]));
     let replies = async {
+        let mut is_in_doubt = false;
         for _ in requests {
             let reply = connection.reply().await.unwrap();
+            if is_in_doubt {
+                return assert_eq!(code(&reply), Some(crate::connection::DRAINED));
+            }
+            is_in_doubt = code(&reply) == Some("08007");
             assert!(matches!(code(&reply), None | Some("57P03" | "08007" | "25P02")), "{reply:?}");
         }
     };

@@ -183,7 +183,10 @@ impl Client {
         let is_unearned = needs_a_fault && self.run.is_calm.get();
         assert!(!is_unearned, "no fault earned {code} ({message}) for {statements:?}");
         let is_expected = match code.as_str() {
-            "08007" => return Outcome::Unknown,
+            "08007" => {
+                self.connection = None;
+                return Outcome::Unknown;
+            }
             "40001" | "40P01" | "57P03" => true,
             DRAINED => {
                 self.connection = None;

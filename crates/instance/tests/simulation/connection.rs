@@ -148,13 +148,18 @@ impl Connection {
 
     /// Sends the statements, prepared, before one Sync.
     pub async fn pipeline(&mut self, statements: &[Statement]) -> io::Result<Reply> {
-        const BIGINT: u32 = 20;
+        let prepared = self.prepare(statements).await?;
+        if prepared.error.is_some() {
+            return Ok(prepared);
+        }
+        self.queue_prepared(statements);
+        self.reply().await
+    }
+
+    async fn prepare(&mut self, statements: &[Statement]) -> io::Result<Reply> {
         for Statement { text, values } in statements {
             if !self.prepared.contains(text) {
-                let mut body = format!("s{}\0{text}\0", self.prepared.len()).into_bytes();
-                body.put_u16(values.len() as u16);
-                values.iter().for_each(|_| body.put_u32(BIGINT));
-                self.send(b'P', &[&body]);
+                self.parse(&format!("s{}", self.prepared.len()), text, values.len());
                 self.send(b'S', &[]);
                 let reply = self.reply().await?;
                 if reply.error.is_some() {
@@ -163,9 +168,26 @@ impl Connection {
                 self.prepared.push(text.clone());
             }
         }
+        Ok(Reply::default())
+    }
+
+    fn parse(&mut self, name: &str, text: &str, parameters: usize) {
+        const BIGINT: u32 = 20;
+        let mut body = format!("{name}\0{text}\0").into_bytes();
+        body.put_u16(parameters as u16);
+        (0..parameters).for_each(|_| body.put_u32(BIGINT));
+        self.send(b'P', &[&body]);
+    }
+
+    /// Queues the statements before one Sync. One that has not been prepared goes as the unnamed one.
+    pub fn queue_prepared(&mut self, statements: &[Statement]) {
         for Statement { text, values } in statements {
-            let number = self.prepared.iter().position(|known| known == text).unwrap();
-            let mut body = format!("\0s{number}\0\0\0").into_bytes();
+            let number = self.prepared.iter().position(|known| known == text);
+            let name = number.map_or(String::new(), |number| format!("s{number}"));
+            if name.is_empty() {
+                self.parse("", text, values.len());
+            }
+            let mut body = format!("\0{name}\0\0\0").into_bytes();
             body.put_u16(values.len() as u16);
             for value in values.iter().map(i64::to_string) {
                 body.put_u32(value.len() as u32);
@@ -175,7 +197,6 @@ impl Connection {
             self.send(b'E', &[&[0; 5]]);
         }
         self.send(b'S', &[]);
-        self.reply().await
     }
 
     pub async fn reply(&mut self) -> io::Result<Reply> {

@@ -40,6 +40,7 @@ mod migrations;
 mod office;
 mod one_bad_disk;
 mod pegs;
+mod pipelines;
 mod reports;
 mod retention;
 mod rivals;

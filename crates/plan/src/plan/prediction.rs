@@ -9,7 +9,6 @@
 use conclave_transaction::{AccessSet, Direction, Intent, KEY_LENGTH_MAX, TreeId};
 use conclave_value::fuel::Ration;
 use conclave_value::{Context, Value, fuel, key};
-use smallvec::SmallVec;
 
 use super::*;
 use crate::catalog::{Rights, SchemaVersion};
@@ -18,6 +17,8 @@ use crate::routine::{Instruction, Program};
 const TOUCHES_MAX: usize = 64;
 /// The most rows of a scan that are read ahead of it.
 const ROWS_MAX: usize = 100;
+/// Further conditions are taken to hold.
+const GUARDS_MAX: usize = 32;
 const CALLS_MAX: usize = 64;
 /// In parts. A variable whose value is a larger expression of the parameters counts as unknown.
 const EXPRESSION_SIZE_MAX: usize = 32;
@@ -25,6 +26,7 @@ const EXPRESSION_SIZE_MAX: usize = 32;
 pub(super) struct Prediction {
     version: SchemaVersion,
     touches: Vec<Touch>,
+    guards: Vec<Expression>,
     /// Those of the statement, and of the routines that run with its role's rights.
     needs: Vec<Need>,
 }
@@ -35,8 +37,8 @@ struct Touch {
     key: Vec<Expression>,
     manner: Manner,
     intent: Intent,
-    /// It happens only if each of these has the truth that is given.
-    guards: Vec<(Expression, bool)>,
+    /// It happens only if each of these guards has the truth that is given.
+    guards: Vec<(usize, bool)>,
 }
 
 /// What is done at a touch's key.
@@ -60,10 +62,16 @@ impl Plan {
         let parameters = self.parameters.iter().enumerate();
         let mut known: Known =
             parameters.map(|(at, &base)| Some(Expression::slot(at, base))).collect();
-        let (touches, guards, needs) = Default::default();
-        let mut walk = Walk { catalog, touches, guards, needs, is_lent: false, calls: 0 };
+        let (touches, conditions, guards, needs) = Default::default();
+        let mut walk =
+            Walk { catalog, touches, conditions, guards, needs, is_lent: false, calls: 0 };
         walk.plan(self, &mut known);
-        Prediction { version: catalog.version, touches: walk.touches, needs: walk.needs }
+        Prediction {
+            version: catalog.version,
+            touches: walk.touches,
+            guards: walk.conditions,
+            needs: walk.needs,
+        }
     }
 
     /// Adds to `access_set`. `catalog` must be committed, and one that the plan is for. Returns false,
@@ -79,7 +87,7 @@ impl Plan {
     ) -> bool {
         let (kept, fresh);
         kept = self.prediction.load();
-        let Prediction { touches, needs, .. } = match kept.as_deref() {
+        let Prediction { touches, guards, needs, .. } = match kept.as_deref() {
             Some(prediction) if prediction.version == catalog.version => prediction,
             _ => {
                 let made = fuel::within(effort::COMPILING_FUEL, || self.prediction(catalog));
@@ -94,23 +102,39 @@ impl Plan {
         }
         let ration = Ration::new(effort::PREDICTING_FUEL);
         let evaluate = |it: &Expression| ration.run(|| it.evaluate(arguments, context))?.ok();
-        let holds =
-            |(guard, truth): &(_, bool)| evaluate(guard).is_some_and(|v| v.is_true() == *truth);
-        for touch in touches.iter().filter(|touch| touch.guards.iter().all(holds)) {
+        // Many touches share a few guards.
+        let mut truths = [None; GUARDS_MAX];
+        let mut holds = |&(guard, truth): &(usize, bool)| {
+            let found = truths[guard]
+                .get_or_insert_with(|| evaluate(&guards[guard]).map(|it| it.is_true()));
+            *found == Some(truth)
+        };
+        'touches: for touch in touches.iter().filter(|touch| touch.guards.iter().all(&mut holds)) {
             buffer.clear();
-            let mut ends = SmallVec::<[usize; 4]>::new();
-            for value in touch.key.iter().map_while(evaluate) {
-                ends.extend(ration.run(|| key::encode(&value, buffer)).map(|()| buffer.len()));
+            let mut prefix_length = 0;
+            for (position, part) in touch.key.iter().enumerate() {
+                match part.as_slot().map(|slot| &arguments[slot]) {
+                    Some(value) if value.memory_size() <= KEY_LENGTH_MAX => {
+                        key::encode(value, buffer)
+                    }
+                    _ if evaluate(part)
+                        .and_then(|it| ration.run(|| key::encode(&it, buffer)))
+                        .is_some() => {}
+                    _ => continue 'touches,
+                }
+                if matches!(touch.manner, Manner::Scan { equal, .. } if position < equal) {
+                    prefix_length = buffer.len();
+                }
             }
-            if ends.len() < touch.key.len() || buffer.len() > KEY_LENGTH_MAX {
+            if buffer.len() > KEY_LENGTH_MAX {
                 continue;
             }
             match &touch.manner {
                 Manner::LookUp => access_set.add_key(touch.tree, buffer, touch.intent),
                 Manner::Append => access_set.add_append(touch.tree, buffer),
                 Manner::Blind => access_set.add_blind_write(touch.tree, buffer),
-                Manner::Scan { equal, direction, limit } => {
-                    let prefix = &buffer[..ends[..*equal].last().copied().unwrap_or(0)];
+                Manner::Scan { direction, limit, .. } => {
+                    let prefix = &buffer[..prefix_length];
                     let limit = match limit.as_ref().and_then(evaluate) {
                         Some(Value::Int(count)) => count.clamp(1, ROWS_MAX as i64) as usize,
                         _ => ROWS_MAX,
@@ -145,7 +169,9 @@ fn learn(known: &mut Known, slot: Slot, value: Option<Expression>) {
 struct Walk<'a> {
     catalog: &'a Catalog,
     touches: Vec<Touch>,
-    guards: Vec<(Expression, bool)>,
+    conditions: Vec<Expression>,
+    /// Those of the conditions that it is within.
+    guards: Vec<(usize, bool)>,
     needs: Vec<Need>,
     /// Within a `SECURITY DEFINER` routine.
     is_lent: bool,
@@ -169,6 +195,13 @@ impl Walk<'_> {
         if !self.touches.contains(&touch) && self.touches.len() < TOUCHES_MAX {
             self.touches.push(touch);
         }
+    }
+
+    fn number_of(&mut self, condition: &Expression) -> Option<usize> {
+        if !self.conditions.contains(condition) && self.conditions.len() < GUARDS_MAX {
+            self.conditions.push(condition.clone());
+        }
+        self.conditions.iter().position(|known| known == condition)
     }
 
     fn need(&mut self, uses: &Uses) {
@@ -332,6 +365,7 @@ impl Walk<'_> {
             let mut inner = Walk {
                 catalog: view.as_ref().unwrap_or(self.catalog),
                 touches: std::mem::take(&mut self.touches),
+                conditions: std::mem::take(&mut self.conditions),
                 guards: self.guards.clone(),
                 needs: std::mem::take(&mut self.needs),
                 is_lent: self.is_lent || program.is_security_definer(),
@@ -340,6 +374,7 @@ impl Walk<'_> {
             program.uses.iter().flatten().for_each(|uses| inner.need(uses));
             inner.instructions(&program, 0..program.instructions.len(), &mut own);
             (self.touches, self.needs, self.calls) = (inner.touches, inner.needs, inner.calls);
+            self.conditions = inner.conditions;
         }
     }
 
@@ -393,11 +428,12 @@ impl Walk<'_> {
             _ => then.end,
         };
         let guard = resolve(condition, known);
+        let number = guard.as_ref().and_then(|guard| self.number_of(guard));
         let mut outcomes = [known.clone(), known.clone()];
         let ranges = [(then.clone(), true), (then.end..end, false)];
         for ((range, truth), known) in ranges.into_iter().zip(&mut outcomes) {
             let depth = self.guards.len();
-            self.guards.extend(guard.clone().map(|guard| (guard, truth)));
+            self.guards.extend(number.map(|number| (number, truth)));
             self.instructions(program, range, known);
             self.guards.truncate(depth);
         }

@@ -1,7 +1,7 @@
 //! Keeps a request that has stopped one hub from being sent to the next (invariant 4).
 //!
 //! Thousands of requests are on their way when a hub dies, and all but one deserve another try. So
-//! a hub that panics or aborts tells the origin, with its last words, which request it was running.
+//! a hub that panics or aborts tells the origin, with its last words, which call it was running.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -19,13 +19,13 @@ thread_local! {
 }
 
 impl RequestId {
-    /// Runs `work`, and blames a panic or an abort in it on this request. The handler itself is run so.
+    /// Runs `work`, and blames a panic or an abort in it on this call. The handler itself is run so.
     pub async fn answer_for<F: Future>(self, work: F) -> F::Output {
         let mut work = pin!(work);
         poll_fn(|context| {
-            RUNNING.set(Some(self));
+            let outer = RUNNING.replace(Some(self));
             let polled = work.as_mut().poll(context);
-            RUNNING.set(None);
+            RUNNING.set(outer);
             polled
         })
         .await
@@ -38,18 +38,20 @@ impl Forwarder {
         self.runtime.set_last_words(Box::new(move || {
             let (id, forwarder) = (RUNNING.get()?, as_hub.upgrade()?);
             let tell = async move {
-                let (mesh, number) = (forwarder.membership.mesh(), codec::encode(&id.number));
-                _ = mesh.call(id.origin, Channel::Forward, &number).await;
+                let (mesh, call) =
+                    (forwarder.membership.mesh(), codec::encode(&(id.number, id.call)));
+                _ = mesh.call(id.origin, Channel::Forward, &call).await;
             };
             Some(tell.boxed())
         }));
-        self.membership.mesh().serve_calls(Channel::Forward, move |_, number| {
-            let number: u64 = codec::decode(&number).expect("a member sends only these");
+        self.membership.mesh().serve_calls(Channel::Forward, move |_, words| {
+            let (number, call): (u64, u32) =
+                codec::decode(&words).expect("a member sends only these");
             // It may have committed before the panic, so it still waits for the hub's log.
             if let Some(forwarder) = as_origin.upgrade()
                 && let Some(entry) = forwarder.state.lock().unanswered.get_mut(&number)
             {
-                entry.is_fatal = true;
+                entry.fatal_call = Some(call);
             }
             async { Vec::new() }
         });

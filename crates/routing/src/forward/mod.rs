@@ -1,11 +1,12 @@
-//! Sending a whole transaction to the hub, and learning its outcome even if the hub dies.
+//! Sending a chain of whole transactions to the hub, and learning their outcomes even if the hub dies.
 //!
-//! The hub writes the request's id and its reply into the commit's own redo record. If the hub
-//! is evicted before it answers, the origin looks in its sealed log: the id is there exactly if
-//! the transaction committed. Only if that part of the log has been overwritten, or no verdict comes
-//! in time, is the outcome unknown.
+//! The hub writes the request's id and its answers into each commit's own redo record. If the hub
+//! is evicted before it answers, the origin looks in its sealed log: a call is there exactly if
+//! it, or a later one, committed. Only if that part of the log has been overwritten, or no verdict comes
+//! in time, is an outcome unknown.
 
 mod blame;
+mod chain;
 pub(crate) mod inbox;
 mod note;
 mod pressure;
@@ -20,8 +21,8 @@ use conclave_cluster::{Membership, View};
 use conclave_mesh::Channel;
 use conclave_pages::{Age, Lsn, Pages, Reading};
 use conclave_profile::{Profiler, Stopwatch};
-use conclave_runtime::{Instant, Runtime};
-use conclave_transaction::{Error, Result};
+use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_transaction::Error;
 use conclave_types::{HashMap, HashSet, Member, codec};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,6 +31,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use self::chain::Answers;
+pub use self::chain::{Chain, Outcome};
 use self::inbox::{Inbox, SHORT_QUEUE};
 use self::note::Note;
 pub use self::pressure::Pressure;
@@ -41,15 +44,9 @@ pub use self::queue::{Refusal, Terms};
 pub struct RequestId {
     pub origin: Member,
     number: u64,
+    /// Its place in its chain.
+    call: u32,
     pub(crate) age: Age,
-}
-
-impl RequestId {
-    /// What the commit's redo record says of it.
-    pub(crate) fn note(self, reply: &[u8]) -> SmallVec<[u8; 64]> {
-        Note { origin: self.origin, request: self.number, call: 0, earlier: Vec::new() }
-            .with_answer(reply)
-    }
 }
 
 /// What the bytes of a request are.
@@ -78,21 +75,13 @@ pub struct Forwarded {
 #[derive(Serialize, Deserialize)]
 enum Header {
     /// `weight` is that of the origin's stopwatch.
-    Request {
-        number: u64,
-        kind: Kind,
-        terms: Terms,
-        weight: u32,
-        clock: Reading,
-    },
+    Request { number: u64, kind: Kind, terms: Terms, weight: u32, clock: Reading },
     Reply {
         number: u64,
         durable: Lsn,
         clock: Reading,
-    },
-    /// It only read, and a failure has kept its answer from leaving.
-    Blocked {
-        number: u64,
+        /// A failure has kept the answers of further calls, which committed nothing, from leaving.
+        is_blocked: bool,
     },
 }
 
@@ -111,6 +100,8 @@ pub(crate) struct Forwarder {
 #[derive(Default)]
 struct State {
     last_number: u64,
+    /// To other instances.
+    calls_sent: u64,
     /// At most one for each client connection.
     unanswered: HashMap<u64, Unanswered>,
     /// A position that each hub's log is known to have reached.
@@ -131,10 +122,10 @@ struct Unanswered {
     logged_after: Lsn,
     sent_at: Instant,
     being_looked_up: bool,
-    /// The hub has said that it dies of this request.
-    is_fatal: bool,
+    /// The hub has said that it dies of this call.
+    fatal_call: Option<u32>,
     /// Dropped if the outcome is unknown.
-    outcome: oneshot::Sender<Result<Bytes>>,
+    outcome: oneshot::Sender<Outcome>,
 }
 
 impl Forwarder {
@@ -155,56 +146,60 @@ impl Forwarder {
         forwarder
     }
 
-    /// Sends `request` to the hub. The answer is dropped if it is unknown.
+    /// Sends `request` to the hub, which may be this instance. The outcome is dropped if it is unknown.
     pub fn send(
         &self,
         hub: Member,
         (kind, terms): (Kind, Terms),
         request: &[u8],
-        weight: u32,
-    ) -> Result<oneshot::Receiver<Result<Bytes>>> {
+        stopwatch: &Stopwatch,
+    ) -> oneshot::Receiver<Outcome> {
         let (outcome, answered) = oneshot::channel();
-        let sent_at = self.runtime.now();
+        let (sent_at, is_own) = (self.runtime.now(), hub == self.membership.me());
         let number = {
             let mut state = self.state.lock();
             // Under the lock, so that `watch_hubs` sees every request to a hub that it saw die.
-            if self.membership.is_evicted() {
-                return Err(Error::Unavailable);
-            } else if !self.membership.view().contains(hub) {
-                return Err(Error::Conflict);
+            let is_evicted = self.membership.is_evicted();
+            if is_evicted || !(is_own || self.membership.view().contains(hub)) {
+                _ = outcome.send(Outcome::failed(if is_evicted {
+                    Error::Unavailable
+                } else {
+                    Error::Conflict
+                }));
+                return answered;
             }
             state.last_number += 1;
+            state.calls_sent += if is_own { 0 } else { u64::from(terms.calls.max(1)) };
             let number = state.last_number;
             let logged_after = state.log_reached.get(&hub).copied().unwrap_or_default();
-            let (being_looked_up, is_fatal) = (false, false);
+            let (being_looked_up, fatal_call) = (false, None);
             let entry =
-                Unanswered { hub, logged_after, sent_at, being_looked_up, is_fatal, outcome };
+                Unanswered { hub, logged_after, sent_at, being_looked_up, fatal_call, outcome };
             state.unanswered.insert(number, entry);
-            if state.unanswered.len() > BACKLOG {
+            if state.unanswered.len() > BACKLOG && !is_own {
                 self.pressure.note(Pressure::Overload, sent_at);
             }
             number
         };
+        if is_own {
+            stopwatch.leave_queued();
+            self.receive((hub, number), (kind, terms), request, (sent_at, stopwatch.clone()));
+            return answered;
+        }
         self.membership.mesh().send(hub, Channel::Forward, |buffer| {
-            let header = Header::Request {
-                number,
-                kind,
-                terms,
-                weight,
-                clock: self.pages.clock().reading(),
-            };
-            codec::encode_into(&header, buffer);
+            let (weight, clock) = (stopwatch.weight(), self.pages.clock().reading());
+            codec::encode_into(&Header::Request { number, kind, terms, weight, clock }, buffer);
             buffer.extend_from_slice(request);
         });
-        Ok(answered)
+        answered
     }
 
-    /// How many requests this incarnation has sent.
+    /// How many calls this incarnation has sent to others.
     pub fn sent(&self) -> u64 {
-        self.state.lock().last_number
+        self.state.lock().calls_sent
     }
 
-    fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, reply: &[u8]) {
+    fn receive_reply(&self, hub: Member, number: u64, durable: Lsn, outcome: Outcome) {
         let entry = {
             let mut state = self.state.lock();
             state.note_reached(hub, durable);
@@ -217,7 +212,7 @@ impl Forwarder {
                 self.pressure.note(Pressure::Delay, now);
             }
             // The client may have gone.
-            let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
+            let _ = entry.outcome.send(outcome);
         }
     }
 
@@ -246,44 +241,38 @@ impl Forwarder {
         self.membership.mesh().serve(Channel::Forward, move |from, message| {
             let Some(forwarder) = weak.upgrade() else { return };
             match codec::decode_prefix(message).expect("a member sends only these") {
-                (Header::Reply { number, durable, clock }, reply) => {
+                (Header::Reply { number, durable, clock, is_blocked }, answers) => {
                     forwarder.observe(clock);
-                    forwarder.receive_reply(from, number, durable, reply);
-                }
-                (Header::Blocked { number }, _) => {
-                    let entry = forwarder.state.lock().unanswered.remove(&number);
-                    drop(entry.map(|entry| entry.outcome.send(Err(Error::Unavailable))));
+                    let outcome = outcome_of(Answers(SmallVec::from_slice(answers)), is_blocked);
+                    forwarder.receive_reply(from, number, durable, outcome);
                 }
                 (Header::Request { number, kind, terms, weight, clock }, request) => {
                     forwarder.observe(clock);
-                    let id = RequestId { origin: from, number, age: forwarder.pages.age_now() };
-                    let request = Bytes::copy_from_slice(request);
-                    let stopwatch = forwarder.profiler.time_forwarded(weight);
-                    let (origin, arrived_at) = (from, forwarder.runtime.now());
-                    forwarder.enqueue(
-                        Forwarded {
-                            origin,
-                            id,
-                            kind,
-                            request,
-                            arrived_at,
-                            refusal: None,
-                            stopwatch,
-                        },
-                        terms,
-                    );
+                    let timing =
+                        (forwarder.runtime.now(), forwarder.profiler.time_forwarded(weight));
+                    forwarder.receive((from, number), (kind, terms), request, timing);
                 }
             }
         });
     }
 
     fn observe(&self, clock: Reading) {
-        if !self.runtime.planted(conclave_runtime::Bug::ForwardWithoutClock) {
+        if !self.runtime.planted(Bug::ForwardWithoutClock) {
             self.pages.clock().observe(clock);
         }
     }
 
-    fn enqueue(&self, forwarded: Forwarded, terms: Terms) {
+    fn receive(
+        &self,
+        (origin, number): (Member, u64),
+        (kind, terms): (Kind, Terms),
+        request: &[u8],
+        (arrived_at, stopwatch): (Instant, Stopwatch),
+    ) {
+        let id = RequestId { origin, number, call: 0, age: self.pages.age_now() };
+        let request = Bytes::copy_from_slice(request);
+        let forwarded =
+            Forwarded { origin, id, kind, request, arrived_at, refusal: None, stopwatch };
         let length = self.inbox.push(forwarded, terms);
         if length > SHORT_QUEUE {
             let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };
@@ -291,25 +280,29 @@ impl Forwarder {
         }
     }
 
-    pub fn send_reply(&self, id: RequestId, reply: &[u8]) {
-        let (durable, clock) = (self.pages.durable_position(), self.pages.clock().reading());
-        let header = Header::Reply { number: id.number, durable, clock };
-        self.answer(id, &header, reply);
+    fn send_reply(&self, id: RequestId, reply: &[u8]) {
+        let mut answers = Answers::default();
+        answers.push(reply);
+        self.send_answers(id, answers, false);
     }
 
-    pub fn send_blocked(&self, id: RequestId) {
-        self.answer(id, &Header::Blocked { number: id.number }, &[]);
-    }
-
-    fn answer(&self, id: RequestId, header: &Header, reply: &[u8]) {
+    fn send_answers(
+        &self,
+        RequestId { origin, number, .. }: RequestId,
+        answers: Answers,
+        is_blocked: bool,
+    ) {
+        if origin == self.membership.me() {
+            let entry = self.state.lock().unanswered.remove(&number);
+            drop(entry.map(|entry| entry.outcome.send(outcome_of(answers, is_blocked))));
         // An evicted hub could only say "unknown". Its log will say more.
-        if self.membership.is_evicted() {
-            return;
+        } else if !self.membership.is_evicted() {
+            let (durable, clock) = (self.pages.durable_position(), self.pages.clock().reading());
+            self.membership.mesh().send(origin, Channel::Forward, |buffer| {
+                codec::encode_into(&Header::Reply { number, durable, clock, is_blocked }, buffer);
+                buffer.extend_from_slice(&answers.0);
+            });
         }
-        self.membership.mesh().send(id.origin, Channel::Forward, |buffer| {
-            codec::encode_into(header, buffer);
-            buffer.extend_from_slice(reply);
-        });
     }
 
     /// Ends every wait: by the log of a hub that has died, or else after `blocked_limit`.
@@ -338,7 +331,8 @@ impl Forwarder {
         state.unanswered.retain(|_, entry| now.duration_since(entry.sent_at) < limit);
         let mut dead_hubs = HashMap::<Member, Lsn>::default();
         for entry in state.unanswered.values_mut() {
-            if !view.contains(entry.hub) && !std::mem::replace(&mut entry.being_looked_up, true) {
+            let has_died = !view.contains(entry.hub) && entry.hub != self.membership.me();
+            if has_died && !std::mem::replace(&mut entry.being_looked_up, true) {
                 let since = dead_hubs.entry(entry.hub).or_insert(entry.logged_after);
                 *since = entry.logged_after.min(*since);
             }
@@ -354,40 +348,62 @@ impl Forwarder {
         self.pages.clock().enter(self.membership.view().duties_since);
         let notes = self.pages.notes_of(hub, since).await.ok().flatten();
         let mut state = self.state.lock();
-        let mut orphans: HashMap<u64, Unanswered> =
+        let orphans: HashMap<u64, Unanswered> =
             state.unanswered.extract_if(|_, entry| entry.hub == hub).collect();
         drop(state);
         let Some(notes) = notes else {
             return self.runtime.probe("forward: the dead hub's log could not tell");
         };
-        let mut committed = HashSet::default();
+        let (mut committed, mut found) =
+            (HashSet::default(), HashMap::<u64, (usize, Answers)>::default());
         for note in notes.found {
-            let (Note { origin, request: number, .. }, reply) =
-                codec::decode_prefix(&note).expect("every note is an id and a reply");
-            if origin != self.membership.me()
-                || self.runtime.planted(conclave_runtime::Bug::OverlookDeadHubsCommits)
-            {
+            let (Note { origin, request: number, call, earlier }, answer) =
+                codec::decode_prefix(&note).expect("every note is an id and its answers");
+            let is_overlooked = self.runtime.planted(Bug::OverlookDeadHubsCommits)
+                || (!earlier.is_empty() && self.runtime.planted(Bug::RefusedCallsAreSentAgain));
+            if origin != self.membership.me() || is_overlooked {
                 continue;
             }
-            assert!(committed.insert(number), "invariant 1: a request commits at most once");
-            if let Some(entry) = orphans.remove(&number) {
+            assert!(
+                committed.insert((number, call)),
+                "invariant 1: a request commits at most once"
+            );
+            if !orphans.contains_key(&number) {
+                continue;
+            }
+            let (count, answers) = found.entry(number).or_default();
+            // Otherwise an earlier note has been overwritten.
+            if *count + earlier.len() == call as usize {
                 self.runtime.probe("forward: a commit was found in the dead hub's log");
-                let _ = entry.outcome.send(Ok(Bytes::copy_from_slice(reply)));
+                if !earlier.is_empty() {
+                    self.runtime.probe("forward: a note held the answers of earlier calls");
+                }
+                earlier.into_iter().chain([answer]).for_each(|answer| answers.push(answer));
+                *count = call as usize + 1;
             }
         }
-        for entry in orphans.into_values() {
-            if entry.logged_after < notes.whole_from {
+        for (number, Unanswered { logged_after, fatal_call, outcome, .. }) in orphans {
+            let failure = if logged_after < notes.whole_from {
                 self.runtime.probe("forward: the dead hub's log could not tell");
-                continue;
-            }
-            self.runtime.probe("forward: the dead hub's log showed no effect");
-            let _ = entry.outcome.send(Err(if entry.is_fatal {
-                Error::Fatal
+                Error::Unknown
             } else {
                 Error::Conflict
-            }));
+            };
+            let answers = found.remove(&number).map(|it| it.1);
+            if answers.is_none() && failure == Error::Conflict {
+                self.runtime.probe("forward: the dead hub's log showed no effect");
+            }
+            let _ = outcome.send(Outcome {
+                answers: answers.unwrap_or_default(),
+                failure: Some(failure),
+                fatal_call,
+            });
         }
     }
+}
+
+fn outcome_of(answers: Answers, is_blocked: bool) -> Outcome {
+    Outcome { answers, failure: is_blocked.then_some(Error::Unavailable), fatal_call: None }
 }
 
 #[cfg(test)]

@@ -1,20 +1,19 @@
-//! Replies to forwarded transactions, while they wait for the log or for the vote disks.
+//! Replies to forwarded chains, while they wait for the log or for the vote disks.
 //!
 //! On a hub, thousands wait at a time. If each kept its whole transaction, with a timer, the next
-//! would always begin in memory that the processor has long forgotten. So the transaction ends when
-//! it is validated, and leaves only its reply here.
+//! would always begin in memory that the processor has long forgotten. So a transaction ends when
+//! it is validated, and leaves only its answer here.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_profile::Stopwatch;
+use conclave_profile::Wait;
 use conclave_runtime::Bug;
-use conclave_transaction::{Commit, Database, Error, Validated};
+use conclave_transaction::{Database, Error, Validated};
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
-use super::{Forwarder, RequestId};
+use super::{Chain, Forwarder};
 
 /// The longest that readers are left to pile up while the vote disks are asked for earlier ones.
 /// Any longer, and between machines they would wait for three round trips, the earlier two in vain.
@@ -24,35 +23,24 @@ pub(crate) struct Replies {
     database: Database,
     forwarder: Arc<Forwarder>,
     /// Nearly in the order of their records. The origin bounds their wait.
-    pub of_commits: Debts<Commit>,
-    pub of_reads: Debts<Validated>,
+    of_commits: Debts,
+    /// Their commits, if any, are durable.
+    of_reads: Debts,
 }
 
 /// It needs no limit of its own: each entry stands for a client connection that is waiting.
+#[derive(Default)]
 #[repr(align(64))]
-pub(crate) struct Debts<T> {
-    owed: Mutex<Vec<Owed<T>>>,
+struct Debts {
+    owed: Mutex<Vec<Chain>>,
     arrival: Notify,
 }
 
-struct Owed<T> {
-    outcome: T,
-    id: RequestId,
-    reply: SmallVec<[u8; 64]>,
-    stopwatch: Stopwatch,
-}
-
-impl<T> Default for Debts<T> {
-    fn default() -> Self {
-        Self { owed: Mutex::default(), arrival: Notify::new() }
-    }
-}
-
-impl<T> Debts<T> {
-    pub fn owe(&self, outcome: T, id: RequestId, reply: &[u8], stopwatch: Stopwatch) {
-        let entry = Owed { outcome, id, reply: SmallVec::from_slice(reply), stopwatch };
+impl Debts {
+    fn owe(&self, chain: Chain, wait: Wait) {
+        chain.stopwatch.leave_waiting(wait);
         let mut owed = self.owed.lock();
-        owed.push(entry);
+        owed.push(chain);
         let is_first = owed.len() == 1;
         drop(owed);
         if is_first {
@@ -61,7 +49,7 @@ impl<T> Debts<T> {
     }
 
     /// Waits until some are owed, and exchanges them for `batch`, which is empty.
-    async fn take(&self, batch: &mut Vec<Owed<T>>) {
+    async fn take(&self, batch: &mut Vec<Chain>) {
         self.arrival.notified().await;
         std::mem::swap(batch, &mut *self.owed.lock());
     }
@@ -80,16 +68,32 @@ impl Replies {
         replies
     }
 
+    /// Sends the chain's answers once they may leave.
+    pub fn owe(&self, chain: Chain) {
+        if !chain.commits.is_empty() {
+            self.of_commits.owe(chain, Wait::Redo);
+        } else if !chain.reads.is_empty() {
+            self.of_reads.owe(chain, Wait::Membership);
+        } else {
+            self.forwarder.send_answers(chain.id, chain.answers, false);
+        }
+    }
+
     async fn reply_to_commits(self: Arc<Self>) {
         let mut batch = Vec::new();
         loop {
             self.of_commits.take(&mut batch).await;
-            for Owed { outcome, id, reply, stopwatch } in batch.drain(..) {
-                // Otherwise this hub is evicted, and the origin will look in its log.
-                if self.database.committer().release(outcome).await.is_ok() {
-                    self.forwarder.send_reply(id, &reply);
+            'chains: for mut chain in batch.drain(..) {
+                if self.database.runtime().planted(Bug::ChainsAwaitOneCommit) {
+                    chain.commits.truncate(1);
                 }
-                drop(stopwatch);
+                for commit in chain.commits.drain(..) {
+                    if self.database.committer().release(commit).await.is_err() {
+                        // This hub is evicted, and the origin will look in its log.
+                        continue 'chains;
+                    }
+                }
+                self.owe(chain);
             }
         }
     }
@@ -107,25 +111,31 @@ impl Replies {
     /// `asking` is dropped once the vote disks have answered.
     async fn reply_to_batch_of_reads(
         self: Arc<Self>,
-        mut batch: Vec<Owed<Validated>>,
+        mut batch: Vec<Chain>,
         asking: oneshot::Sender<()>,
     ) {
-        batch.sort_unstable_by_key(|owed| std::cmp::Reverse(owed.outcome.logged_at()));
+        let logged_at = |chain: &Chain| chain.reads.iter().map(Validated::logged_at).max();
+        batch.sort_by_cached_key(|chain| std::cmp::Reverse(logged_at(chain)));
         let replying = async {
             let confirmation = self.database.committer().confirm_membership().await?;
             drop(asking);
-            while let Some(Owed { outcome, id, reply, .. }) = batch.last() {
+            while let Some(chain) = batch.last_mut() {
                 if !self.database.runtime().planted(Bug::ReplyToReadsEarly) {
-                    self.database.committer().release_reads(outcome, &confirmation).await?;
+                    for reads in &chain.reads {
+                        self.database.committer().release_reads(reads, &confirmation).await?;
+                    }
                 }
-                self.forwarder.send_reply(*id, reply);
+                self.forwarder.send_answers(chain.id, std::mem::take(&mut chain.answers), false);
                 batch.pop();
             }
             Ok::<_, Error>(())
         };
         if self.database.unless_blocked(replying).await.is_err() {
             self.database.runtime().probe("forward: readers were blocked on the hub");
-            batch.iter().for_each(|owed| self.forwarder.send_blocked(owed.id));
+            for mut chain in batch {
+                chain.answers.0.truncate(chain.noted_bytes);
+                self.forwarder.send_answers(chain.id, chain.answers, true);
+            }
         }
     }
 }

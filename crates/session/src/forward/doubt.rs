@@ -34,7 +34,7 @@ pub(super) async fn forward_commit(
 
 /// Awaits the `reply` to anything that `hub` may commit.
 #[inline]
-pub(super) async fn keeping_locks<T>(
+pub(crate) async fn keeping_locks<T>(
     engine: &Engine,
     (locker, identity): (Option<&Arc<Locker>>, &Identity),
     hub: Member,

@@ -10,18 +10,19 @@ use conclave_execute::answers::Answers;
 use conclave_execute::executor::Interrupts;
 use conclave_execute::lifetimes::Attempt;
 use conclave_execute::locks::held::TransactionLocks;
+use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
-use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_profile::Stopwatch;
-use conclave_routing::{Forwarded, RequestId};
+use conclave_routing::{Chain, Forwarded, RequestId};
 use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{AccessSet, Error, SessionId};
 use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
 
+use super::links::run_chain;
 use super::message::{Call, Message, Reference, Reply, Request};
 use super::queueing::refused;
 use crate::remote::Name;
@@ -31,19 +32,25 @@ use crate::step::{Arguments, Execute, Prepared, Step};
 
 /// A hub that cannot tell whether it committed is being evicted. If it stays silent until then, the
 /// origin finds the outcome in its log.
-const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
+pub(super) const SILENCE_WHEN_UNSURE: Duration = Duration::from_secs(30);
 /// Work that a hub has been unable to do for this long is blocked by a failure. Trying it again at
 /// the origin would only double its client's wait.
-const BLOCKED_AFTER: Duration = Duration::from_secs(5);
+pub(super) const BLOCKED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the hub knows of a forwarded transaction, beyond its steps.
 pub(crate) struct ForwardedRequest {
     id: RequestId,
     version: SchemaVersion,
     describes_others: bool,
+    /// Present if it is a call of this.
+    chain: Option<Chain>,
 }
 
 impl ForwardedRequest {
+    pub(super) fn of_call(chain: Chain, version: SchemaVersion) -> Self {
+        Self { id: chain.next_call(), version, describes_others: false, chain: Some(chain) }
+    }
+
     /// The origin has decoded the arguments of the `steps`, and described their results, by its own catalog.
     #[inline]
     pub fn require_same_plans(
@@ -76,13 +83,39 @@ impl ForwardedRequest {
         Ok(())
     }
 
-    pub async fn commit(&self, engine: &Engine, work: &mut Work) -> Flow<()> {
+    /// For a run that ends without a commit, or stays open.
+    pub async fn confirm(&mut self, engine: &Engine, work: &mut Work) -> Flow<()> {
+        match &mut self.chain {
+            // Rows are limited as they are made, but an error may be of any length.
+            Some(_) if work.answers.held().len() > engine.settings().stream_chunk_bytes => {
+                Err(Stop::Retry(Retry::Declined))
+            }
+            Some(chain) => {
+                let answer = answered(work);
+                Ok(chain.confirm(&mut work.transaction, &answer).await?)
+            }
+            None => Ok(work.transaction.confirm().await?),
+        }
+    }
+
+    pub async fn commit(&mut self, engine: &Engine, work: &mut Work) -> Flow<()> {
+        if self.chain.is_some() && work.locks.principal.is_some() {
+            work.note_draw_under_lock();
+        }
         let reply = answered(work);
         if let Some(principal) = work.locks.principal {
             let (locks, session) = (engine.locks().clone(), work.locks.session());
             work.transaction.when_durable(move || locks.release_committed(session, principal));
         }
-        Ok(engine.router().commit_forwarded(&mut work.transaction, self.id, &reply).await?)
+        match &mut self.chain {
+            Some(chain) => Ok(chain.commit(&mut work.transaction, &reply).await?),
+            None => Ok(Box::pin(engine.router().commit_forwarded(
+                &mut work.transaction,
+                self.id,
+                &reply,
+            ))
+            .await?),
+        }
     }
 }
 
@@ -101,7 +134,7 @@ fn answered(work: &Work) -> Vec<u8> {
 }
 
 /// Nothing is awaited once a commit has been applied, so giving a run up is giving up all of it.
-async fn until<T>(
+pub(super) async fn until<T>(
     engine: &Engine,
     deadline: Instant,
     run: impl Future<Output = Result<T, Stop>>,
@@ -118,17 +151,19 @@ pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> 
     if let Some(refusal) = forwarded.refusal {
         return Some(codec::encode(&Reply::Lost(refused(refusal))));
     }
-    let message = codec::decode_prefix(&forwarded.request).map(|(message, _)| message);
+    let message = codec::decode_prefix(&forwarded.request);
     let (engine, request) = match (server.engine.upgrade(), message) {
-        (Some(engine), Ok(Message::Request(request))) => (
-            engine.for_role(request.role.as_ref().map(|role| role.oid.unwrap_or_default())),
-            request,
-        ),
-        (Some(engine), Ok(Message::Farewell(number))) => {
+        (Some(engine), Ok((Message::Chain(head), links))) => {
+            return run_chain(engine, (head, links), &forwarded).await;
+        }
+        (Some(engine), Ok((Message::Request(request), _))) => {
+            (engine.for_role(request.settings.payer()), request)
+        }
+        (Some(engine), Ok((Message::Farewell(number), _))) => {
             server.hosted_sessions.dismiss((forwarded.origin, number), engine.runtime().now());
             return Some(Vec::new());
         }
-        (Some(engine), Ok(Message::Abandon(locker))) => {
+        (Some(engine), Ok((Message::Abandon(locker), _))) => {
             engine.runtime().probe("sql: a hub abandoned a commit in doubt");
             engine.locks().abandon(forwarded.origin, locker);
             return Some(Vec::new());
@@ -205,6 +240,11 @@ async fn run_request(
 }
 
 impl Script {
+    pub(super) fn take_chain(&mut self) -> Chain {
+        let Site::Forwarded(forwarded) = &mut self.site else { unreachable!("it is a call") };
+        forwarded.chain.take().expect("a call has its chain")
+    }
+
     fn decline(&mut self) -> Vec<u8> {
         self.work.transaction.rewind();
         self.work.locks.release_all();
@@ -279,15 +319,7 @@ fn receive(
                 (engine.router().begin_forwarded(id), TransactionLocks::new(session))
             }
         };
-        let zone = request.zone.unwrap_or_default();
-        let mut configuration = Configuration::borrowed(
-            (zone, request.interval_style),
-            request.role,
-            request.is_read_only,
-            request.default_isolation,
-            request.path,
-        );
-        configuration.defers_updates = request.defers_updates;
+        let configuration = request.settings.into_configuration();
         let mut work =
             Work::new(transaction, engine.latest_catalog(), Arc::new(configuration), request.now);
         (work.answers, work.tape.draws) =
@@ -305,6 +337,7 @@ fn receive(
         id,
         version: request.version,
         describes_others: request.describes_others,
+        chain: None,
     });
     Some(script)
 }
@@ -312,13 +345,7 @@ fn receive(
 fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
     let mut steps = Vec::with_capacity(calls.len());
     for call in calls {
-        let statement = match call.statement {
-            Reference::Fingerprint(fingerprint) => engine.statements().find(&fingerprint)?,
-            Reference::Template(template) => {
-                let add = || engine.statements().add(None, template.as_ref().clone());
-                Interrupts::Nothing.run(add).ok()?.ok()?
-            }
-        };
+        let statement = statement_of(engine, &call.statement)?;
         let run = Execute::simple(
             Prepared::new(statement),
             Arguments::Values(call.arguments.into_owned()),
@@ -330,4 +357,14 @@ fn steps_of(engine: &Engine, calls: SmallVec<[Call; 1]>) -> Option<Vec<Step>> {
         }));
     }
     Some(steps)
+}
+
+pub(super) fn statement_of(engine: &Engine, reference: &Reference) -> Option<Arc<Statement>> {
+    match reference {
+        Reference::Fingerprint(fingerprint) => engine.statements().find(fingerprint),
+        Reference::Template(template) => {
+            let add = || engine.statements().add(None, template.as_ref().clone());
+            Interrupts::Nothing.run(add).ok()?.ok()
+        }
+    }
 }

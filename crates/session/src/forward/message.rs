@@ -6,13 +6,13 @@ use conclave_execute::answers::{Digest, Hash};
 use conclave_execute::locks::held::LockChoices;
 use conclave_execute::replay::tape::Draws;
 use conclave_execute::sequence::Drawn;
-use conclave_execute::statement::Template;
+use conclave_execute::statement::{Statement, Template};
 use conclave_locks::Grants;
-use conclave_plan::catalog::SchemaVersion;
-use conclave_plan::configuration::Isolation;
+use conclave_plan::catalog::{RoleId, SchemaVersion, SearchPath};
+use conclave_plan::configuration::{Configuration, Isolation};
 use conclave_plan::protocol::Formats;
 use conclave_types::codec;
-use conclave_value::{SqlError, TimeZone, Value};
+use conclave_value::{IntervalStyle, SqlError, TimeZone, Value};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -20,17 +20,98 @@ use crate::step::Sent;
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
-pub(super) enum Message<'a> {
+pub(crate) enum Message<'a> {
     Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
     Farewell(u64),
     /// Nothing may commit any more for the locker of this number.
     Abandon(u64),
+    /// It is followed by a [`Link`] for each call.
+    Chain(#[serde(borrow)] ChainHead<'a>),
+}
+
+/// All that forwarded work looks at of its session's configuration.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Borrowed {
+    /// Absent for UTC.
+    zone: Option<TimeZone>,
+    interval_style: IntervalStyle,
+    role: Option<RoleId>,
+    is_read_only: bool,
+    default_isolation: Isolation,
+    path: SearchPath,
+    defers_updates: bool,
+}
+
+impl Borrowed {
+    pub fn of(configuration: &Configuration) -> Self {
+        Self {
+            zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
+            interval_style: configuration.interval_style,
+            role: configuration.role.clone(),
+            is_read_only: configuration.is_read_only,
+            default_isolation: configuration.default_isolation,
+            path: configuration.path.clone(),
+            defers_updates: configuration.defers_updates,
+        }
+    }
+
+    /// For `Engine::for_role`.
+    pub fn payer(&self) -> Option<u32> {
+        self.role.as_ref().map(|role| role.oid.unwrap_or_default())
+    }
+
+    pub fn into_configuration(self) -> Configuration {
+        let times = (self.zone.unwrap_or_default(), self.interval_style);
+        let mut configuration = Configuration::borrowed(
+            times,
+            self.role,
+            self.is_read_only,
+            self.default_isolation,
+            self.path,
+        );
+        configuration.defers_updates = self.defers_updates;
+        configuration
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChainHead<'a> {
+    pub pid: u32,
+    /// Present if its session holds locks, so that it can be abandoned.
+    pub locker: Option<u64>,
+    /// As for a [`Request`].
+    pub time_left: u16,
+    pub version: SchemaVersion,
+    /// For the first call. Each later one begins a microsecond later.
+    pub now: i64,
+    /// An encoded [`Borrowed`].
+    #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+    pub settings: &'a [u8],
+    pub statements: SmallVec<[Chained<'a>; 1]>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Chained<'a> {
+    pub statement: Reference<'a>,
+    pub formats: Cow<'a, Formats>,
+    pub sent: Sent,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Link<'a> {
+    /// Its place in the head.
+    pub statement: u8,
+    /// An encoded list of values.
+    #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+    pub arguments: &'a [u8],
+    #[serde(serialize_with = "conclave_plan::protocol::as_bytes")]
+    pub findings: &'a [u8],
 }
 
 /// For a transaction that stays open, or has a locker at its origin.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Stay {
+pub(crate) struct Stay {
     /// That locker's.
     pub number: u64,
     /// How many calls are left out, since the hub has them.
@@ -41,11 +122,10 @@ pub(super) struct Stay {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Request<'a> {
+pub(crate) struct Request<'a> {
     pub pid: u32,
     /// For how many milliseconds it may wait for a lock.
     pub patience: u16,
-    pub defers_updates: bool,
     pub choices: Cow<'a, LockChoices>,
     pub stay: Option<Stay>,
     /// The hub gives up after so many milliseconds, while its word can still reach the client.
@@ -54,13 +134,7 @@ pub(super) struct Request<'a> {
     /// The origin also prepares or describes statements by that version which it does not send.
     pub describes_others: bool,
     pub now: i64,
-    /// Absent for UTC.
-    pub zone: Option<TimeZone>,
-    pub interval_style: conclave_value::IntervalStyle,
-    pub role: Option<conclave_plan::catalog::RoleId>,
-    pub is_read_only: bool,
-    pub default_isolation: Isolation,
-    pub path: conclave_plan::catalog::SearchPath,
+    pub settings: Borrowed,
     pub draws: Cow<'a, Draws>,
     /// The answers that have left, and how many of the calls gave them.
     pub given: Option<Digest>,
@@ -72,7 +146,7 @@ pub(super) struct Request<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Call<'a> {
+pub(crate) struct Call<'a> {
     pub statement: Reference<'a>,
     pub arguments: Cow<'a, [Value]>,
     pub formats: Cow<'a, Formats>,
@@ -80,13 +154,22 @@ pub(super) struct Call<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Reference<'a> {
+pub(crate) enum Reference<'a> {
     Fingerprint(Hash),
     Template(Cow<'a, Template>),
 }
 
+impl<'a> Reference<'a> {
+    pub fn to(statement: &'a Statement, with_text: bool) -> Self {
+        match with_text {
+            true => Self::Template(Cow::Borrowed(&statement.template)),
+            false => Self::Fingerprint(statement.fingerprint),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-pub(super) enum Reply<'a> {
+pub(crate) enum Reply<'a> {
     /// It committed, unless the answers end in an error.
     Answered {
         version: SchemaVersion,
@@ -124,6 +207,6 @@ mod tests {
 
     #[test]
     fn fuzz_messages() {
-        conclave_simulator::fuzz_codec!(Message, Reply);
+        conclave_simulator::fuzz_codec!(Message, Borrowed, Link, Reply);
     }
 }

@@ -13,10 +13,9 @@ use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
 use conclave_transaction::{AccessSet, Error};
 use conclave_types::{Member, codec};
-use conclave_value::TimeZone;
 
 use super::doubt::forward_commit;
-use super::message::{Call, Message, Reference, Reply, Request, Stay};
+use super::message::{Borrowed, Call, Message, Reference, Reply, Request, Stay};
 use crate::remote::{Deadlines, RemoteSession};
 use crate::script::{Ended, Ending, Phase, Script, Site};
 use crate::step::Step;
@@ -25,18 +24,18 @@ use crate::step::Step;
 /// times at most: run here, all such work at once would pull the hot pages away from the hub.
 const SCHEMAS_MAX: usize = 8;
 /// Larger work gains little from a hub, and would keep it from the small.
-const REQUEST_BYTES_MAX: usize = 64 << 10;
+pub(crate) const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// How many hubs may die under one transaction before its origin runs it.
-const HUBS_MAX: usize = 3;
+pub(crate) const HUBS_MAX: usize = 3;
 /// How many may die under a role's before it fails. A hub that panics or aborts names the request that is to
 /// blame, but one that the kernel kills cannot.
-const HUBS_OF_ROLE_MAX: usize = 2;
+pub(crate) const HUBS_OF_ROLE_MAX: usize = 2;
 
 /// For a commit that the hub applies at the last moment to become durable, and to be told of.
 const TIME_TO_REPLY: Duration = Duration::from_millis(500);
 
 /// In milliseconds. Once this instance stops waiting, only "unknown" is left to say.
-fn time_left_for_hub(identity: &Identity, engine: &Engine) -> Flow<u16> {
+pub(crate) fn time_left_for_hub(identity: &Identity, engine: &Engine) -> Flow<u16> {
     let spent = identity.deadline.spent(engine.runtime().now());
     let left = engine.settings().request_limit.saturating_sub(spent);
     let left = left.min(engine.database().settings().blocked_limit + TIME_TO_REPLY / 2);
@@ -53,7 +52,7 @@ pub(super) fn go_on_queueing(identity: &Identity, engine: &Engine) -> Flow<()> {
 
 /// Work that stayed on a draining hub would take the hot pages back from its heir, and in the end wait until
 /// that hub has gone. There is no other to send it to if this instance is the heir.
-fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
+pub(crate) fn hub_or_heir(engine: &Engine, hub: Member) -> Option<Member> {
     if !engine.router().is_draining(hub) {
         return Some(hub);
     }
@@ -302,10 +301,7 @@ impl Script {
             let Step::Execute(run) = step else { return None };
             let statement = &run.prepared.statement;
             Some(Call {
-                statement: match with_texts {
-                    true => Reference::Template(Cow::Borrowed(&statement.template)),
-                    false => Reference::Fingerprint(statement.fingerprint),
-                },
+                statement: Reference::to(statement, with_texts),
                 arguments: run.bound.as_ref().map_or(&[][..], |(_, values)| values).into(),
                 formats: Cow::Borrowed(&run.formats),
                 sent: run.sent,
@@ -315,7 +311,6 @@ impl Script {
         let request = Request {
             pid: work.locks.session().pid,
             patience: patience.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX),
-            defers_updates: configuration.defers_updates,
             choices: Cow::Borrowed(&work.locks.choices),
             stay,
             time_left,
@@ -323,12 +318,7 @@ impl Script {
             describes_others: self.describes_others(),
             findings: work.transaction.findings(),
             now: work.context.now,
-            zone: Some(&configuration.zone).filter(|zone| **zone != TimeZone::default()).cloned(),
-            interval_style: configuration.interval_style,
-            role: configuration.role.clone(),
-            is_read_only: configuration.is_read_only,
-            default_isolation: configuration.default_isolation,
-            path: configuration.path.clone(),
+            settings: Borrowed::of(configuration),
             draws: Cow::Borrowed(&work.tape.draws),
             given: work.answers.given(),
             answered: self.first,

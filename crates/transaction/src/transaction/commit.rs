@@ -91,11 +91,11 @@ impl Transaction {
         released.map_err(|_| Error::Unknown)
     }
 
-    /// Ends a transaction that has only read, and leaves the wait to [`Database::release_reads`].
-    /// Returns nothing, and does nothing, unless it has reads to validate and no writes.
+    /// Ends a transaction that commits nothing, and leaves the wait to [`Database::release_reads`].
+    /// Returns nothing, and does nothing, unless it has reads to validate.
     pub async fn end_reading(&mut self) -> Result<Option<Validated>> {
         // Reads that were confirmed earlier have had their instant, and need not still stand.
-        if self.has_writes() || !self.attempt.unconfirmed || self.is_on_snapshot() {
+        if !self.attempt.unconfirmed || self.is_on_snapshot() {
             return Ok(None);
         }
         let validated = self.propose(Goal::Check).await.map_err(|error| self.outgrow(error))?;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
-use conclave_rivals::{FINAL_QUERIES, Task, Visit};
+use conclave_rivals::{Task, Visit};
 use rand::{random_bool, random_range};
 
 use super::{Client, RETRY_PERIOD, any_of};
@@ -54,8 +54,11 @@ async fn visit(client: &mut Client, ticket: i64, task: Task) -> Outcome {
     outcome
 }
 
-pub async fn read_back(client: &mut Client) -> Result<Vec<conclave_rivals::Rows>> {
-    integers(&client.chore(FINAL_QUERIES.join("; ")).await?).context("a rival's row is garbled")
+pub async fn read_back(
+    client: &mut Client,
+    queries: &[&str],
+) -> Result<Vec<conclave_rivals::Rows>> {
+    integers(&client.chore(queries.join("; ")).await?).context("a rival's row is garbled")
 }
 
 fn integers(results: &[Rows]) -> Option<Vec<conclave_rivals::Rows>> {

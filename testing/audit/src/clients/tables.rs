@@ -48,6 +48,7 @@ pub async fn create(client: &mut Client) -> Result<()> {
         client.chore(sql + &String::from_iter(private)).await?;
     }
     insert(client, "audit_texts", texts).await?;
+    client.chore(conclave_rivals::tabs::SCHEMA.into()).await.context("cannot make the tabs")?;
     client.chore(conclave_rivals::SCHEMA.into()).await.context("cannot make the rivals' tables")?;
     trades::create(client).await
 }
@@ -114,7 +115,9 @@ pub async fn read_back(client: &mut Client, shapes: &[Shape]) -> Result<Remains>
         remains.office = Some(office::read_back(client).await?);
         compare_triggers(client, &remains).await?;
     }
-    remains.rivals = rivals::read_back(client).await?;
+    remains.rivals = rivals::read_back(client, &conclave_rivals::FINAL_QUERIES).await?;
+    remains.tab_entries =
+        rivals::read_back(client, &[conclave_rivals::tabs::FINAL_QUERY]).await?.concat();
     trades::read_back(client, &mut remains).await?;
     Ok(remains)
 }

@@ -22,5 +22,12 @@ pub fn check(record: &Record, findings: &mut Findings) {
         };
         findings.note(claim, evidence);
     }
+    if let Some(remains) = &record.remains {
+        let breaches = conclave_rivals::tabs::judge(&record.tabs, &remains.tab_entries);
+        breaches.iter().for_each(|it| findings.note(Claim::Pipelined, it));
+        if remains.tab_entries.is_empty() {
+            findings.note(Claim::Exercised, "no pipelined call was booked");
+        }
+    }
     conclave_rivals::untried(&visits).iter().for_each(|it| findings.note(Claim::Exercised, it));
 }

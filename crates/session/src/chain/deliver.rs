@@ -1,0 +1,253 @@
+//! Sending a chain, and answering its calls.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use conclave_execute::Engine;
+use conclave_execute::answers::responses;
+use conclave_plan::protocol::{Client, Response, TransactionStatus};
+use conclave_plan::stop::{Flow, Stop, blames_a_failure};
+use conclave_profile::{Stopwatch, Wait};
+use conclave_routing::{Outcome, Terms};
+use conclave_transaction::{Error, SessionId};
+use conclave_types::codec;
+use conclave_value::SqlError;
+
+use super::compose::{Pending, Used};
+use super::{CALLS_MAX, CALLS_MIN, Chain};
+use crate::Session;
+use crate::forward::message::Reply;
+use crate::forward::{HUBS_MAX, HUBS_OF_ROLE_MAX, keeping_locks, time_left_for_hub};
+use crate::step::{Sent, result_fields};
+
+/// Why the first of the calls without an answer has none.
+enum Halt {
+    /// It was not begun, or may simply be sent again.
+    NotBegun,
+    Declined,
+    Failed(SqlError),
+    /// That goes for all the later ones too.
+    Unknown,
+}
+
+fn error_of(error: Error) -> SqlError {
+    Stop::from(error).into_error()
+}
+
+impl Chain {
+    fn statement_of(&self, call: &Pending) -> &Used {
+        &self.statements[usize::from(call.statement)]
+    }
+
+    fn may_have_effect(&self, call: &Pending) -> bool {
+        let plan = &self.statement_of(call).plan;
+        !plan.is_plain_query() || plan.uses.acts
+    }
+}
+
+impl Session {
+    /// Answers a beginning of the chain's calls, which may be none. Returns the length of their messages. The future
+    /// must not be dropped unless the session is dropped too.
+    pub async fn run_chain(
+        &mut self,
+        engine: &Engine,
+        chain: &mut Chain,
+        client: &mut dyn Client,
+    ) -> usize {
+        let deadline = &self.identity.deadline;
+        deadline.forget_failures();
+        deadline.start(chain.began);
+        let stopwatch = engine.router().profiler().time_request(chain.began.as_nanos());
+        let mut outcome = Outcome::failed(Error::Unavailable);
+        engine
+            .unless_given_up(
+                Some(deadline),
+                pin!(self.send(engine, chain, &stopwatch, &mut outcome)),
+            )
+            .await;
+
+        let (mut answered, halt) = self.deliver(engine, chain, &outcome, client);
+        let now = engine.runtime().now();
+        self.was_blocked = false;
+        if answered == chain.calls.len() {
+            self.chaining.calls_max =
+                self.chaining.calls_max.map(|it| 2 * it).filter(|&it| it < CALLS_MAX);
+        } else {
+            let halt =
+                halt.unwrap_or_else(|| self.judge_failure(engine, chain, &outcome, answered));
+            let (error, count) = self.heed(halt, chain, answered);
+            if let Some(error) = error {
+                self.was_blocked = blames_a_failure(&error)
+                    && now - chain.began >= engine.settings().request_limit / 2;
+                for call in &chain.calls[answered..][..count] {
+                    self.frame(chain, call, client);
+                    client.send(Response::Error(error.clone()));
+                    client.ready(TransactionStatus::Idle);
+                }
+                answered += count;
+            }
+        }
+        let answered = &chain.calls[..answered];
+        self.chaining.count_answered(answered.len());
+        if let Some(last) =
+            answered.iter().rfind(|it| it.is_parsed || chain.statement_of(it).sent == Sent::AsQuery)
+        {
+            self.names
+                .set_unnamed(last.is_parsed.then(|| &chain.statement_of(last).prepared.statement));
+        }
+        self.identity.activity.end(TransactionStatus::Idle, now);
+        answered.iter().map(|call| call.bytes as usize).sum()
+    }
+
+    /// Keeps `outcome` at what is known, should it be given up.
+    async fn send(
+        &self,
+        engine: &Engine,
+        chain: &mut Chain,
+        stopwatch: &Stopwatch,
+        outcome: &mut Outcome,
+    ) -> Flow<()> {
+        let identity = &self.identity;
+        engine.database().yield_to_congestion().await;
+        if chain.look_ahead(engine) {
+            let _waiting = stopwatch.wait(Wait::DiskRead);
+            stopwatch.time(Box::pin(chain.read_ahead(engine))).await;
+        }
+        // Only what has a locker can be abandoned.
+        let session =
+            SessionId { pid: identity.pid().0.cast_unsigned(), origin: engine.database().me() };
+        let locker =
+            (!identity.locks.is_empty()).then(|| Arc::new(engine.locks().for_transaction(session)));
+        let time_left = time_left_for_hub(identity, engine)?;
+        let buffers =
+            chain.write_message((self, engine), locker.as_ref().map(|it| it.number()), time_left);
+        let terms = Terms {
+            role: engine.role().unwrap_or_default(),
+            calls: chain.calls.len() as u32,
+            is_new: locker.is_none(),
+            timeout: self.configuration.statement_timeout,
+        };
+        let reply = engine.router().forward_chain(chain.home, &buffers.message, terms, stopwatch);
+        buffers.give_back();
+        outcome.failure = Some(Error::Unknown);
+        let reply = async {
+            *outcome = reply.await;
+            outcome.failure.clone().map_or(Ok(()), Err)
+        };
+        Ok(keeping_locks(engine, (locker.as_ref(), identity), chain.home, reply).await?)
+    }
+
+    /// Passes on the answers. Returns how many there are, and what the hub has said of the next call.
+    fn deliver(
+        &mut self,
+        engine: &Engine,
+        chain: &Chain,
+        outcome: &Outcome,
+        client: &mut dyn Client,
+    ) -> (usize, Option<Halt>) {
+        let (had_texts, mut count) = (std::mem::take(&mut self.chaining.sends_texts), 0);
+        for (call, answer) in chain.calls.iter().zip(outcome.answers()) {
+            let halt = match codec::decode(answer) {
+                Ok(Reply::Answered { version, answers, drawn }) => {
+                    if version != chain.version {
+                        engine.hear_of_schema(version);
+                    }
+                    self.identity.drawn.absorb(drawn.into_owned());
+                    self.frame(chain, call, client);
+                    let wanted =
+                        responses(answers).map(|it| it.0).filter(|it| self.configuration.wants(it));
+                    wanted.for_each(|response| client.send(response));
+                    client.ready(TransactionStatus::Idle);
+                    count += 1;
+                    continue;
+                }
+                Ok(Reply::Unacquainted) if !had_texts => {
+                    self.chaining.sends_texts = true;
+                    Halt::NotBegun
+                }
+                Ok(Reply::Unacquainted | Reply::Declined) => {
+                    engine.runtime().probe("sql: a hub declined a call of a chain");
+                    Halt::Declined
+                }
+                Ok(Reply::Lost(error)) => Halt::Failed(self.redacted(engine, error)),
+                Ok(Reply::Paused { .. } | Reply::Queued) | Err(_) => Halt::Unknown,
+            };
+            return (count, Some(halt));
+        }
+        (count, None)
+    }
+
+    fn redacted(&self, engine: &Engine, mut error: SqlError) -> SqlError {
+        let catalog = engine.latest_catalog();
+        catalog.rights_of(self.configuration.role.as_ref()).redact(&catalog, &mut error);
+        error
+    }
+
+    /// The answers to the messages before its `Execute`.
+    fn frame(&self, chain: &Chain, call: &Pending, client: &mut dyn Client) {
+        let Used { plan, formats, sent, .. } = chain.statement_of(call);
+        if call.is_parsed {
+            client.send(Response::ParseComplete);
+        }
+        if *sent == Sent::AsPortal {
+            client.send(Response::BindComplete);
+        }
+        if call.is_described {
+            let columns = |fields| Response::RowDescription(fields, formats.clone());
+            client.send(result_fields(plan).map_or(Response::NoData, columns));
+        }
+    }
+
+    fn judge_failure(
+        &mut self,
+        engine: &Engine,
+        chain: &Chain,
+        outcome: &Outcome,
+        answered: usize,
+    ) -> Halt {
+        match &outcome.failure {
+            None => Halt::NotBegun,
+            Some(Error::Unknown)
+                if chain.calls[answered..].iter().any(|it| chain.may_have_effect(it)) =>
+            {
+                Halt::Unknown
+            }
+            Some(Error::Conflict) => {
+                engine.runtime().probe(match answered {
+                    0 => "sql: a hub died before a chain",
+                    _ => "sql: a hub died within a chain",
+                });
+                let chaining = &mut self.chaining;
+                (chaining.suspects, chaining.deaths) =
+                    (chaining.suspects.max(chain.calls.len()), chaining.deaths + 1);
+                chaining.fatal_after.extend(
+                    outcome.fatal_call.map(|it| it as usize).filter(|&it| it < chain.calls.len()),
+                );
+                Halt::NotBegun
+            }
+            Some(_) => Halt::Failed(error_of(Error::Unavailable)),
+        }
+    }
+
+    /// Returns the error, if any, that the next calls get, and how many do.
+    fn heed(&mut self, halt: Halt, chain: &Chain, answered: usize) -> (Option<SqlError>, usize) {
+        let rest = &chain.calls[answered..];
+        self.chaining.calls_max = Some((2 * answered).clamp(CALLS_MIN, CALLS_MAX));
+        // Any of them may be what stops the hubs.
+        let deaths_max =
+            if self.identity.user.is_administrator { HUBS_MAX } else { HUBS_OF_ROLE_MAX };
+        match halt {
+            Halt::Unknown => (Some(error_of(Error::Unknown)), rest.len()),
+            _ if self.chaining.deaths >= deaths_max => {
+                self.chaining.deaths -= 1;
+                (Some(error_of(Error::Unavailable)), rest.len())
+            }
+            Halt::Failed(error) => (Some(error), 1),
+            Halt::NotBegun => (self.identity.canceller.reason(), 1),
+            Halt::Declined => {
+                chain.statement_of(&rest[0]).prepared.trials.require_another();
+                (self.identity.canceller.reason(), 1)
+            }
+        }
+    }
+}

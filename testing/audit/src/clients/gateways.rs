@@ -1,0 +1,62 @@
+//! Pipelines the calls of [`conclave_rivals::tabs`].
+
+use std::time::Duration;
+
+use conclave_rivals::tabs::{Answer, Tab};
+use rand::random_range;
+
+use super::{Client, RETRY_PERIOD, only_row};
+use crate::Claim;
+use crate::record::{CHECK_VIOLATED, DRAINED, NOT_SERVING, Outcome};
+use crate::session::Statement;
+
+const CALLS_MAX: usize = 24;
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub async fn pipeline(mut client: Client) {
+    while client.rest(RETRY_PERIOD).await {
+        if client.log_in().await.is_ok() {
+            let mut tab = Tab { id: client.next_ticket(), ..Tab::default() };
+            while client.session.is_some()
+                && client.rest(PAUSE.max(client.crowd.load.thinking)).await
+            {
+                send_some(&mut client, &mut tab).await;
+            }
+            client.crowd.record.lock().tabs.push(tab);
+        }
+    }
+}
+
+async fn send_some(client: &mut Client, tab: &mut Tab) {
+    let call = |_| {
+        let (sql, values) = tab.add_call(|limit| random_range(0..limit));
+        Statement::new(sql, &values)
+    };
+    let calls = Vec::from_iter((0..random_range(1..=CALLS_MAX)).map(call));
+    let (crowd, session) = (&client.crowd, client.session.as_mut().expect("it has logged in"));
+    let patience = || crowd.patience_with(client.instance, 4 * crowd.load.patience);
+    for (outcome, results) in session.ask_each(&client.runtime, &calls, patience).await {
+        tab.answers.push(match (&outcome, results.first().and_then(only_row)) {
+            (Outcome::Committed, Some([balance])) => Answer::Balance(balance),
+            (Outcome::Unknown, _) => Answer::Unknown,
+            (Outcome::Unanswered, _) if crowd.deployment.is_none() => Answer::Unknown,
+            (Outcome::Refused { code, .. }, _)
+                if [CHECK_VIOLATED, NOT_SERVING, DRAINED].contains(&&**code) =>
+            {
+                Answer::of_error(code)
+            }
+            // Which other errors a fault earns is judged by the other clients' exchanges.
+            (Outcome::Refused { code, .. }, _) if ["40", "53", "XX"].contains(&&code[..2]) => {
+                Answer::NoEffect
+            }
+            _ => {
+                crowd.object(
+                    Claim::Answered,
+                    format!("a pipelined call got {outcome:?} and {results:?}"),
+                );
+                Answer::Unknown
+            }
+        });
+    }
+    client.session.take_if(|session| !session.is_usable());
+}
