@@ -49,7 +49,8 @@ fn the_books_verify_in_every_form_of_the_full_mix() {
 fn the_books_verify_on_other_ledgers_and_with_other_traffic() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     let traffic = ["--popular-sets 3", "--drift 100", "--rate 500 --bursts 4", "--case even"];
-    for (ledger, traffic) in ["uuid", "text", "serial", "wide"].iter().zip(traffic) {
+    let ledgers = ["uuid", "text", "serial", "wide", "functions", "triggers", "with", "legs"];
+    for (ledger, traffic) in ledgers.iter().zip(traffic.iter().cycle()) {
         let ledger = format!("--ledger ../../workload/ledgers/{ledger}.sql --accounts 2000");
         bench(&testbed, &format!("{ledger} {traffic} --duration 1s"), || ());
     }
