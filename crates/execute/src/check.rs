@@ -235,7 +235,7 @@ fn read_row(
         }
     }
     // A condition on the time or the time zone may have held only when the row was written.
-    check_row(table, row, &Context::default()).or_else(|error| {
+    check_row(table, row, &Context::default()).map(drop).or_else(|error| {
         let is_timely = table.checks.iter().any(|check| {
             Some(&check.name) == error.constraint.as_ref() && !check.condition.bound.is_immutable()
         });

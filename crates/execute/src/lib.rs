@@ -67,6 +67,8 @@
 //!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
 //!     A run that one step ends by its own doing is charged to no other.
 
+#![recursion_limit = "256"] // A statement's future nests those of all the layers below.
+
 pub mod activity;
 mod admission;
 pub mod answers;

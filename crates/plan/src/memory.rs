@@ -244,6 +244,7 @@ impl Charge {
     }
 }
 
+#[inline]
 pub fn size_of_values(values: &[Value]) -> usize {
     values.iter().map(Value::memory_size).sum()
 }

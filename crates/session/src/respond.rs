@@ -1,6 +1,5 @@
 //! Turns a statement's rows into answers, and streams those that are too many to hold.
 
-use std::io::Write;
 use std::sync::Arc;
 
 use conclave_execute::change::copy_format;
@@ -38,7 +37,7 @@ impl<'e, 'a> Responder<'e, 'a> {
                 let mut cursor = Cursor::Fresh;
                 let sending =
                     self.send_rows(plan, query, formats, (&mut cursor, &mut frame), u64::MAX);
-                Outcome::counted("SELECT", Box::pin(sending).await?)
+                Outcome::counted("SELECT", sending.await?)
             }
             Body::Declare { name, is_held, inner } => {
                 Box::pin(self.declare(name, *is_held, inner, arguments)).await?
@@ -66,7 +65,9 @@ impl<'e, 'a> Responder<'e, 'a> {
         };
         let tag = &mut self.executor.work.value;
         tag.clear();
-        write!(tag, "{} {count}", outcome.verb).expect("a vector takes anything");
+        tag.extend_from_slice(outcome.verb.as_bytes());
+        tag.push(b' ');
+        Value::Int(count as i64).write_text(&self.executor.work.context, tag);
         self.executor
             .work
             .answers
@@ -82,7 +83,7 @@ impl<'e, 'a> Responder<'e, 'a> {
         (cursor, frame): (&mut Cursor, &mut Frame),
         limit: u64,
     ) -> Flow<u64> {
-        let (mut count, mut row) = (0, Vec::new());
+        let (mut count, mut row) = (0, Vec::with_capacity(query.outputs.len()));
         while count < limit && self.next_output(query, cursor, frame, &mut row).await? {
             self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, &row)?;
             self.executor.relieve(plan.uses.scans).await?;
@@ -102,9 +103,7 @@ impl<'e, 'a> Responder<'e, 'a> {
             return Ok(false);
         }
         row.clear();
-        for output in &query.outputs {
-            row.push(self.executor.value(output, frame).await?);
-        }
+        self.executor.evaluate_all(query.outputs.iter(), frame, |value| row.push(value)).await?;
         Ok(true)
     }
 

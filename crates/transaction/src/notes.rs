@@ -120,7 +120,7 @@ impl Notes {
     pub fn add(&mut self, note: Note) {
         let Note { lock, mode, .. } = &note;
         if lock.kind == LockKind::Table {
-            if self.tables.iter().any(|it| (it.0, it.1) == (lock.tree, *mode)) {
+            if self.has_table(lock.tree, *mode) {
                 return;
             }
             self.tables.push((lock.tree, *mode, self.list.len()));
@@ -139,6 +139,19 @@ impl Notes {
         self.list.push(note);
     }
 
+    /// Notes a lasting lock on a table, which most statements find noted already.
+    #[inline]
+    pub fn add_table(&mut self, tree: TreeId, mode: LockMode) {
+        if !self.has_table(tree, mode) {
+            self.add(Note { lock: Lock::table(tree), mode, tenure: Tenure::Lasting });
+        }
+    }
+
+    #[inline]
+    fn has_table(&self, tree: TreeId, mode: LockMode) -> bool {
+        self.tables.iter().any(|it| (it.0, it.1) == (tree, mode))
+    }
+
     pub fn defer(&mut self, note: Note) {
         self.has_deferred_rows |= note.lock.kind == LockKind::Row;
         self.deferred.push(note);
@@ -151,6 +164,12 @@ impl Notes {
     /// Adds those that are to last at least so long. A momentary one is of use only at the commit.
     #[inline]
     pub fn add_deferred(&mut self, least: Tenure) {
+        if !self.deferred.is_empty() {
+            self.add_due(least);
+        }
+    }
+
+    fn add_due(&mut self, least: Tenure) {
         let due = Vec::from_iter(self.deferred.extract_if(.., |note| note.tenure >= least));
         due.into_iter().for_each(|note| self.add(note));
     }

@@ -199,10 +199,16 @@ impl Cast {
 
 #[inline]
 pub(crate) fn checked_integer(target: Type, integer: Option<i64>) -> Result<Value> {
-    match integer {
-        Some(integer) if fits(target, integer) => Ok(Value::Int(integer)),
-        _ => Err(SqlError::out_of_range(format!("{target} out of range"))),
+    narrowed(target, integer).map(Value::Int)
+}
+
+#[inline]
+pub(crate) fn narrowed(target: Type, integer: Option<i64>) -> Result<i64> {
+    #[cold]
+    fn overflow(target: Type) -> SqlError {
+        SqlError::out_of_range(format!("{target} out of range"))
     }
+    integer.filter(|&it| fits(target, it)).ok_or_else(|| overflow(target))
 }
 
 fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
@@ -215,6 +221,9 @@ fn convert(value: Value, to: Type, context: &Context) -> Result<Value> {
         (Value::Bool(truth), Type::Int4) => Value::Int(truth.into()),
         (Value::Bool(truth), _) if to != Type::Name => {
             Value::from_text(to, if truth { "true" } else { "false" }, context)?
+        }
+        (Value::Int(integer), Type::Text | Type::Varchar) => {
+            Value::text(itoa::Buffer::new().format(integer))
         }
         (Value::Int(integer), Type::Bool) => Value::Bool(integer != 0),
         (Value::Int(integer), Type::Numeric) => Value::Numeric(integer.into()),

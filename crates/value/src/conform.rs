@@ -6,10 +6,17 @@ use crate::{DeclaredType, Modifier, Numeric, SqlState, Type, Value, time};
 
 impl Value {
     /// Fails with the state that says what is wrong: the kind of value, its range or its length.
-    #[inline]
-    pub fn conform_to(&self, declared: DeclaredType) -> Result<(), SqlState> {
+    #[inline(always)]
+    pub fn conform_to(&self, declared: &DeclaredType) -> Result<(), SqlState> {
+        match (self, &declared.base) {
+            (Self::Int(_), Type::Int8) => Ok(()),
+            _ => self.conform_to_any(declared),
+        }
+    }
+
+    fn conform_to_any(&self, declared: &DeclaredType) -> Result<(), SqlState> {
         use SqlState as State;
-        let (base, declared) = (declared.base, declared.without_collation());
+        let (base, modifier) = (declared.base, || declared.without_collation().modifier);
         let require = |holds, state| if holds { Ok(()) } else { Err(state) };
         match (self, base) {
             (Self::Null, _) => Ok(()),
@@ -20,11 +27,11 @@ impl Value {
                 require(u32::try_from(*oid).is_ok(), State::NUMERIC_VALUE_OUT_OF_RANGE)
             }
             (Self::Numeric(number), Type::Numeric) => {
-                require(has_digits(number, declared.modifier), State::NUMERIC_VALUE_OUT_OF_RANGE)
+                require(has_digits(number, modifier()), State::NUMERIC_VALUE_OUT_OF_RANGE)
             }
             (Self::Text(text), Type::Text | Type::Varchar | Type::Name | Type::Letter)
             | (Self::Char(text), Type::Char) => {
-                require(has_length(text, declared.modifier), State::STRING_DATA_RIGHT_TRUNCATION)
+                require(has_length(text, modifier()), State::STRING_DATA_RIGHT_TRUNCATION)
             }
             (Self::Date(date), Type::Date) => {
                 require(time::add_days(*date, 0).is_ok(), State::DATETIME_FIELD_OVERFLOW)
@@ -45,7 +52,7 @@ impl Value {
             | (Self::Json(_), Type::Json)
             | (Self::Jsonb(_), Type::Jsonb)
             | (Self::Inet(_), Type::Inet) => Ok(()),
-            _ => self.conform_in_parts(declared),
+            _ => self.conform_in_parts(declared.without_collation()),
         }
     }
 
@@ -56,11 +63,11 @@ impl Value {
             (Self::Labeled(_), ..) if base.is_reference() => Ok(()),
             (Self::Labeled(own), .., Some(labels)) if labels.contains(own) => Ok(()),
             (Self::Array(array), Some(element), ..) => {
-                array.items.iter().try_for_each(|item| item.conform_to(element))
+                array.items.iter().try_for_each(|item| item.conform_to(&element))
             }
             (Self::Record(record), _, Some(fields), _) if record.values.len() == fields.len() => {
                 let mut pairs = record.values.iter().zip(fields);
-                pairs.try_for_each(|(value, (_, declared))| value.conform_to(*declared))
+                pairs.try_for_each(|(value, (_, declared))| value.conform_to(declared))
             }
             _ => Err(SqlState::DATATYPE_MISMATCH),
         }
@@ -69,7 +76,8 @@ impl Value {
 
 fn has_digits(number: &Numeric, modifier: Option<Modifier>) -> bool {
     let Some(Modifier::Numeric { precision, scale }) = modifier else { return true };
-    number.clone().fit(precision, scale).is_ok_and(|fitted| fitted == *number)
+    number.surely_fits(precision, scale)
+        || number.fit(precision, scale).is_ok_and(|fitted| fitted == *number)
 }
 
 fn has_length(text: &str, modifier: Option<Modifier>) -> bool {
@@ -97,8 +105,8 @@ mod tests {
             (Type::Date.into(), Value::Date(i32::MAX), Value::Date(i32::MAX - 1)),
             (integers, Value::list([Value::Int(1)]), Value::list([Value::Int(1 << 15)])),
         ] {
-            assert_eq!(sound.conform_to(declared), Ok(()), "{declared}");
-            assert!(unsound.conform_to(declared).is_err(), "{declared}");
+            assert_eq!(sound.conform_to(&declared), Ok(()), "{declared}");
+            assert!(unsound.conform_to(&declared).is_err(), "{declared}");
         }
     }
 }

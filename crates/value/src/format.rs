@@ -357,9 +357,11 @@ fn shortest_decimal<F: Copy + PartialEq + std::fmt::LowerExp + std::str::FromStr
 }
 
 pub(crate) fn write_hex(bytes: &[u8], output: &mut Vec<u8>) {
-    output.extend(bytes.iter().flat_map(|byte| {
-        [byte >> 4, byte & 15].map(|half| b"0123456789abcdef"[usize::from(half)])
-    }));
+    let start = output.len();
+    output.resize(start + 2 * bytes.len(), 0);
+    for (pair, byte) in output[start..].as_chunks_mut().0.iter_mut().zip(bytes) {
+        *pair = [byte >> 4, byte & 15].map(|half| b"0123456789abcdef"[usize::from(half)]);
+    }
 }
 
 pub(crate) fn parse_hex(text: &str) -> Result<Blob> {
@@ -409,17 +411,16 @@ pub(crate) fn parse_escaped(text: &str) -> Result<Blob> {
 
 /// A hyphen may follow any group of four digits, and braces may surround the whole.
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
-    let mut rest = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?;
-    let mut bits = 0u128;
+    let inner = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?;
+    let (mut rest, mut bits) = (inner.as_bytes(), 0u128);
     for group in 0..8 {
         if group > 0 {
-            rest = rest.strip_prefix('-').unwrap_or(rest);
+            rest = rest.strip_prefix(b"-").unwrap_or(rest);
         }
-        let digits;
-        (digits, rest) = rest.split_at_checked(4)?;
-        for digit in digits.chars() {
-            bits = bits << 4 | u128::from(digit.to_digit(16)?);
-        }
+        let digits: &[u8; 4];
+        (digits, rest) = rest.split_first_chunk()?;
+        let add = |sum, &digit: &u8| Some(sum << 4 | char::from(digit).to_digit(16)?);
+        bits = bits << 16 | u128::from(digits.iter().try_fold(0u32, add)?);
     }
     rest.is_empty().then_some(bits.to_be_bytes())
 }

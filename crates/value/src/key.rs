@@ -18,6 +18,7 @@
 //! | numeric | a class; then the exponent, pairs of digits plus one, and `00`, complemented if negative |
 
 use crate::numeric::Scientific;
+use crate::row::push_tagged;
 use crate::time::DAY;
 use crate::value::{float_order, unpadded};
 use crate::{Interval, Numeric, Result, SqlError, SqlState, Text, Type, Value};
@@ -37,6 +38,13 @@ const NUMERIC_NAN: u8 = 0x82;
 
 #[inline]
 pub fn encode(value: &Value, output: &mut Vec<u8>) {
+    match *value {
+        Value::Int(integer) => encode_integer(integer, output),
+        _ => encode_any(value, output),
+    }
+}
+
+fn encode_any(value: &Value, output: &mut Vec<u8>) {
     match value {
         Value::Int(integer) | Value::Timestamp(integer) | Value::TimestampTz(integer) => {
             encode_integer(*integer, output)
@@ -104,11 +112,8 @@ fn encode_integer(integer: i64, output: &mut Vec<u8>) {
     }
     let magnitude = if integer < 0 { !integer } else { integer };
     let length = 8 - ((magnitude | 1).leading_zeros() / 8) as u8;
-    output.push(if integer < 0 { INTEGER_ZERO - length } else { INTEGER_INLINE_MAX + length });
-    // A copy of fixed length and a truncation cost less than a copy of variable length.
-    let end = output.len() + usize::from(length);
-    output.extend_from_slice(&(integer << (64 - 8 * length)).to_be_bytes());
-    output.truncate(end);
+    let tag = if integer < 0 { INTEGER_ZERO - length } else { INTEGER_INLINE_MAX + length };
+    push_tagged(tag, (integer << (64 - 8 * length)).to_be_bytes(), length.into(), output);
 }
 
 fn encode_text(text: &str, output: &mut Vec<u8>) {
@@ -150,6 +155,17 @@ fn encode_numeric(number: &Numeric, output: &mut Vec<u8>) {
 #[inline]
 pub fn decode(base: Type, input: &mut &[u8]) -> Result<Value> {
     Reader { input, mask: 0 }.value(base).ok_or_else(malformed)
+}
+
+/// The same, in place of another value.
+#[inline]
+pub fn decode_into(base: Type, input: &mut &[u8], value: &mut Value) -> Result<()> {
+    if let Type::Int4 | Type::Int8 = base {
+        value.set(Value::Int(Reader { input, mask: 0 }.integer().ok_or_else(malformed)?));
+    } else {
+        value.set(decode(base, input)?);
+    }
+    Ok(())
 }
 
 pub fn decode_descending(base: Type, input: &mut &[u8]) -> Result<Value> {
@@ -236,9 +252,15 @@ impl Reader<'_, '_> {
     fn text(&mut self) -> Option<Text> {
         let length = memchr::memchr(TEXT_END ^ self.mask, self.input)?;
         let shifted = &self.input.split_off(..=length)?[..length];
-        let bytes: Vec<u8> =
-            shifted.iter().map(|byte| (byte ^ self.mask).wrapping_sub(TEXT_SHIFT)).collect();
-        str::from_utf8(&bytes).ok().map(Text::from)
+        let (mut short, mut long) = ([0; 64], Vec::new());
+        let bytes = short.get_mut(..length).unwrap_or_else(|| {
+            long.resize(length, 0);
+            &mut long
+        });
+        for (byte, shifted) in bytes.iter_mut().zip(shifted) {
+            *byte = (shifted ^ self.mask).wrapping_sub(TEXT_SHIFT);
+        }
+        str::from_utf8(bytes).ok().map(Text::from)
     }
 
     fn bytes(&mut self) -> Option<Vec<u8>> {

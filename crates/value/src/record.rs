@@ -1,5 +1,6 @@
 //! Rows as values, and their formats.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,26 @@ impl Value {
 }
 
 impl Record {
+    /// These names, as a record keeps them. A thread remembers its last few short lists, since rows come in runs.
+    pub fn names<'n>(names: impl Iterator<Item = &'n str> + Clone) -> Arc<[Text]> {
+        const LISTS: usize = 8;
+        const NAMES_MAX: usize = 128;
+        thread_local!(static RECENT: RefCell<Vec<Arc<[Text]>>> = const { RefCell::new(Vec::new()) });
+        RECENT.with_borrow_mut(|recent| {
+            if let Some(known) =
+                recent.iter().find(|it| it.iter().map(Text::as_str).eq(names.clone()))
+            {
+                return known.clone();
+            }
+            let list: Arc<[Text]> = names.map(Text::from).collect();
+            if list.len() <= NAMES_MAX {
+                recent.truncate(LISTS - 1);
+                recent.insert(0, list.clone());
+            }
+            list
+        })
+    }
+
     pub(crate) fn name(&self, position: usize) -> Text {
         self.names.get(position).cloned().unwrap_or_else(|| format!("f{}", position + 1).into())
     }

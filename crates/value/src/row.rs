@@ -53,6 +53,13 @@ const DEPTH_MAX: usize = 24;
 
 #[inline]
 pub fn encode(value: &Value, output: &mut Vec<u8>) {
+    match *value {
+        Value::Int(integer) => encode_integer(integer, output),
+        _ => encode_any(value, output),
+    }
+}
+
+fn encode_any(value: &Value, output: &mut Vec<u8>) {
     match value {
         Value::Int(integer) => encode_integer(*integer, output),
         Value::Null => output.push(NULL),
@@ -121,6 +128,7 @@ fn encode_rare(value: &Value, output: &mut Vec<u8>) {
     }
 }
 
+#[inline(always)]
 fn encode_tagged(tag: u8, integers: &[i64], bytes: &[u8], output: &mut Vec<u8>) {
     output.push(tag);
     integers.iter().for_each(|&integer| encode_integer(integer, output));
@@ -134,9 +142,15 @@ fn encode_integer(integer: i64, output: &mut Vec<u8>) {
     }
     let magnitude = if integer < 0 { !integer } else { integer };
     let length = (64 - magnitude.leading_zeros() as usize) / 8 + 1;
-    output.push(INTEGER + length as u8 - 1);
-    let end = output.len() + length;
-    output.extend_from_slice(&integer.to_le_bytes());
+    push_tagged(INTEGER + length as u8 - 1, integer.to_le_bytes(), length, output);
+}
+
+/// Adds a tag and the start of a word. A copy of fixed length and a truncation cost less than a copy of variable length.
+#[inline(always)]
+pub(crate) fn push_tagged(tag: u8, word: [u8; 8], length: usize, output: &mut Vec<u8>) {
+    let (mut bytes, end) = ([tag; 9], output.len().wrapping_add(1 + length));
+    bytes[1..].copy_from_slice(&word);
+    output.extend_from_slice(&bytes);
     output.truncate(end);
 }
 
@@ -150,8 +164,8 @@ pub fn decode(input: &mut &[u8]) -> Result<Value> {
 #[inline]
 pub fn decode_into(input: &mut &[u8], value: &mut Value) -> Result<()> {
     match (input.first(), value) {
-        (Some(..=TINY_INTEGER_MAX | INTEGER..NULL), Value::Int(integer)) => {
-            *integer = take_integer(input).ok_or_else(malformed)?
+        (Some(..=TINY_INTEGER_MAX | INTEGER..NULL), value) => {
+            value.set(Value::Int(take_integer(input).ok_or_else(malformed)?))
         }
         (Some(&DATE), Value::Date(date)) => {
             input.split_off_first();
@@ -161,7 +175,7 @@ pub fn decode_into(input: &mut &[u8], value: &mut Value) -> Result<()> {
             input.split_off_first();
             *number = take_numeric(SMALL_NUMERIC, input).ok_or_else(malformed)?
         }
-        (_, value) => *value = decode(input)?,
+        (_, value) => value.set(decode(input)?),
     }
     Ok(())
 }
@@ -190,7 +204,6 @@ fn malformed() -> SqlError {
     SqlError::new(SqlState::DATA_CORRUPTED, "a stored row is malformed")
 }
 
-#[inline]
 fn take_value(input: &mut &[u8], depth: usize) -> Option<Value> {
     let text = |bytes| str::from_utf8(bytes).ok().map(Into::into);
     if let ..=TINY_INTEGER_MAX | INTEGER..NULL = *input.first()? {

@@ -16,7 +16,7 @@ pub type Blob = EcoVec<u8>;
 /// Equality, order and hash are those of `GROUP BY` and `ORDER BY`: `1.0` equals `1.00`, NaN equals
 /// itself and follows all numbers, and null equals itself and follows everything. Text is ordered
 /// by its bytes, as in the "C" collation.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub enum Value {
     Bool(bool),
     /// Of any width: the type is known when a statement is bound, and its operators check the range.
@@ -52,7 +52,58 @@ pub enum Value {
 
 const _: () = assert!(size_of::<crate::Result<Value>>() <= 24);
 
+/// Most values are integers, which should cost neither a call nor a table of jumps.
+impl Clone for Value {
+    #[inline(always)]
+    fn clone(&self) -> Self {
+        if let Self::Int(integer) = *self { Self::Int(integer) } else { self.clone_any() }
+    }
+
+    #[inline(always)]
+    fn clone_from(&mut self, other: &Self) {
+        match *other {
+            Self::Int(integer) => self.set(Self::Int(integer)),
+            _ => self.set(other.clone_any()),
+        }
+    }
+}
+
 impl Value {
+    fn clone_any(&self) -> Self {
+        match self {
+            Self::Null => Self::Null,
+            Self::Bool(it) => Self::Bool(*it),
+            Self::Int(it) => Self::Int(*it),
+            Self::Float(it) => Self::Float(*it),
+            Self::Uuid(it) => Self::Uuid(*it),
+            Self::Date(it) => Self::Date(*it),
+            Self::Timestamp(it) => Self::Timestamp(*it),
+            Self::TimestampTz(it) => Self::TimestampTz(*it),
+            Self::Interval(it) => Self::Interval(*it),
+            Self::Real(it) => Self::Real(*it),
+            Self::Time(it) => Self::Time(*it),
+            Self::Numeric(it) => Self::Numeric(it.clone()),
+            Self::Text(it) => Self::Text(it.clone()),
+            Self::Char(it) => Self::Char(it.clone()),
+            Self::Bytes(it) => Self::Bytes(it.clone()),
+            Self::Json(it) => Self::Json(it.clone()),
+            Self::Jsonb(it) => Self::Jsonb(it.clone()),
+            Self::Labeled(it) => Self::Labeled(it.clone()),
+            Self::Array(it) => Self::Array(it.clone()),
+            Self::Record(it) => Self::Record(it.clone()),
+            Self::Inet(it) => Self::Inet(it.clone()),
+        }
+    }
+
+    /// An assignment, without the call that would drop a value which owns nothing.
+    #[inline(always)]
+    pub fn set(&mut self, value: Self) {
+        if !matches!(self, Self::Bool(_) | Self::Int(_) | Self::Null) {
+            *self = Self::Null;
+        }
+        std::mem::forget(std::mem::replace(self, value));
+    }
+
     pub fn text(text: impl Into<Text>) -> Self {
         Self::Text(text.into())
     }
@@ -62,6 +113,7 @@ impl Value {
     }
 
     /// An array's elements, or a row's fields.
+    #[inline]
     pub fn items(&self) -> Option<&[Self]> {
         match self {
             Self::Array(array) => Some(&array.items),
@@ -97,7 +149,16 @@ impl Value {
     }
 
     /// Whether the two would look the same to a client, which equal values need not.
+    #[inline]
     pub fn is_identical(&self, other: &Self) -> bool {
+        if let (Self::Int(a), Self::Int(b)) = (self, other) {
+            a == b
+        } else {
+            self.looks_like(other)
+        }
+    }
+
+    fn looks_like(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Numeric(a), Self::Numeric(b)) => a == b && a.scale() == b.scale(),
             (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
@@ -116,26 +177,29 @@ impl Value {
     }
 
     /// Roughly how many bytes this takes, for a query's memory limit.
+    #[inline]
     pub fn memory_size(&self) -> usize {
-        size_of::<Self>()
-            + match self {
-                Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => {
-                    text.len()
-                }
-                Self::Bytes(bytes) => bytes.len(),
-                // Zeros after the point take no room until they are shown, and then very much.
-                Self::Numeric(number) => {
-                    number.heap_size() + number.scale().saturating_sub(64) as usize
-                }
-                Self::Json(text) | Self::Jsonb(text) => text.len(),
-                Self::Labeled(labeled) => size_of::<Labeled>() + labeled.label.len(),
-                Self::Array(array) => array.bytes,
-                Self::Record(record) => record.bytes,
-                _ => 0,
+        size_of::<Self>() + if let Self::Int(_) = self { 0 } else { self.heap_size() }
+    }
+
+    fn heap_size(&self) -> usize {
+        match self {
+            Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => text.len(),
+            Self::Bytes(bytes) => bytes.len(),
+            // Zeros after the point take no room until they are shown, and then very much.
+            Self::Numeric(number) => {
+                number.heap_size() + number.scale().saturating_sub(64) as usize
             }
+            Self::Json(text) | Self::Jsonb(text) => text.len(),
+            Self::Labeled(labeled) => size_of::<Labeled>() + labeled.label.len(),
+            Self::Array(array) => array.bytes,
+            Self::Record(record) => record.bytes,
+            _ => 0,
+        }
     }
 
     /// The same, but more for a wide number: to divide, parse or print one takes time that grows with its square.
+    #[inline]
     pub fn handling_size(&self) -> usize {
         let size = self.memory_size();
         match self {
@@ -171,7 +235,26 @@ impl Value {
         }
     }
 
-    /// Kept apart, so that comparing the common kinds stays small enough to be inlined.
+    fn compare(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b))
+            | (Self::Timestamp(a), Self::Timestamp(b))
+            | (Self::TimestampTz(a), Self::TimestampTz(b)) => a.cmp(b),
+            (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
+            (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
+            (Self::Float(a), Self::Float(b)) => float_order(*a).cmp(&float_order(*b)),
+            (Self::Text(a), Self::Text(b)) => a.cmp(b),
+            (Self::Char(a), Self::Char(b)) => unpadded(a).cmp(unpadded(b)),
+            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+            (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
+            (Self::Inet(a), Self::Inet(b)) => a.cmp(b),
+            (Self::Date(a), Self::Date(b)) => a.cmp(b),
+            (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
+            _ => self.compare_rare(other),
+        }
+    }
+
+    /// Kept apart, so that comparing the common kinds needs no stack.
     #[inline(never)]
     fn compare_rare(&self, other: &Self) -> Ordering {
         match (self, other) {
@@ -206,21 +289,10 @@ pub(crate) fn float_order(float: f64) -> u64 {
 impl Ord for Value {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        match (self, other) {
-            (Self::Int(a), Self::Int(b))
-            | (Self::Timestamp(a), Self::Timestamp(b))
-            | (Self::TimestampTz(a), Self::TimestampTz(b)) => a.cmp(b),
-            (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
-            (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
-            (Self::Float(a), Self::Float(b)) => float_order(*a).cmp(&float_order(*b)),
-            (Self::Text(a), Self::Text(b)) => a.cmp(b),
-            (Self::Char(a), Self::Char(b)) => unpadded(a).cmp(unpadded(b)),
-            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
-            (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
-            (Self::Inet(a), Self::Inet(b)) => a.cmp(b),
-            (Self::Date(a), Self::Date(b)) => a.cmp(b),
-            (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
-            _ => self.compare_rare(other),
+        if let (Self::Int(a), Self::Int(b)) = (self, other) {
+            a.cmp(b)
+        } else {
+            self.compare(other)
         }
     }
 }

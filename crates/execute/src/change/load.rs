@@ -85,7 +85,9 @@ impl Loader {
             let explain = |error| explain(table, path, error, &work.context);
             let Path::Index(position) = path else {
                 check_key_length(table, path, row_key)?;
-                new.map(|row| table.encode_value(row, buffer)).transpose()?;
+                if let Some(row) = new {
+                    table.encode_value(table.check_types(row)?, buffer);
+                }
                 let pieces = old.map_or(0, |_| work.transaction.pieces_of(tree, row_key));
                 load.replace(row_key, pieces, new.map(|_| &buffer[..]), age)
                     .await

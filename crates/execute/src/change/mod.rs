@@ -38,9 +38,12 @@ pub struct Changer<'e, 'a> {
     is_batch: bool,
     /// The change that is being made has `RETURNING`.
     returns_rows: bool,
+    /// The transaction itself reads the rows of that change, as they are now, and nothing else runs meanwhile.
+    reads_afresh: bool,
 }
 
 impl<'e, 'a> Changer<'e, 'a> {
+    #[inline]
     pub fn new(executor: &'e mut Executor<'a>) -> Self {
         Self {
             executor,
@@ -51,6 +54,7 @@ impl<'e, 'a> Changer<'e, 'a> {
             shares_table: false,
             is_batch: false,
             returns_rows: false,
+            reads_afresh: false,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! A statement must not see its own changes, so they are all worked out before any is made. Only
 //! if a function or a trigger could tell is each made at once, as in PostgreSQL.
 
+use std::future::ready;
+
 use conclave_plan::catalog::{Path, Table, encode_columns};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Uses};
@@ -11,15 +13,18 @@ use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_transaction::{AccessSet, Intent, Lock, LockMode, Savepoint};
 use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
+use futures::future::Either;
 
 use super::Changer;
 use super::write::encode_entry;
-use crate::executor::{Frame, RowStore};
+use crate::executor::{Frame, MostlyReady, RowStore};
 use crate::large::draft::Concern;
 use crate::query::{Cursor, Returned};
 
 /// How many rows' pages are fetched together.
 const WAVE: usize = 256;
+/// So few have most likely been predicted, and are not worth a wave of their own.
+const FEW_ROWS: usize = 4;
 
 /// How far the source of a statement's changes has been read.
 #[derive(Default)]
@@ -43,27 +48,50 @@ impl Changes {
 
 impl Changer<'_, '_> {
     /// For a source of one row at most, there is nothing to keep apart.
+    #[inline]
     pub(crate) async fn modify_one(
         &mut self,
         modify: &Modify,
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<Outcome> {
-        self.executor.refuse_if_read_only(modify.name())?;
-        self.begin_writing(&modify.table).await?;
-        if !Cursor::Fresh.next_inline(&modify.source, self.executor, frame).await? {
-            return Ok(modify.outcome(0));
-        }
-        self.work_out(modify, frame).await?;
+        self.refuse_if_read_only(modify)?;
         frame.verifies = frame.is_disturbed;
-        let is_changed = self.apply(modify, frame).await?;
-        if is_changed && !modify.returning.is_empty() {
-            self.executor.add_row(&modify.returning, frame, rows).await?;
-        }
+        let count = self.apply_one(modify, frame, Some(rows)).await?;
         if !self.pending.is_empty() {
             Box::pin(self.settle_references()).await?;
         }
-        Ok(modify.outcome(is_changed.into()))
+        Ok(modify.outcome(count))
+    }
+
+    #[inline]
+    async fn apply_one(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+        returned: Option<&mut RowStore>,
+    ) -> Flow<u64> {
+        self.begin_writing(&modify.table).await?;
+        if !matches!(modify.source, Node::Once if self.executor.counting.0.is_none())
+            && !Cursor::Fresh.next_inline(&modify.source, self.executor, frame).await?
+        {
+            return Ok(0);
+        }
+        self.begin_working_out(modify, frame).await?;
+        self.finish_working_out(modify, frame)?;
+        let is_changed = self.apply(modify, frame).await?;
+        if let Some(rows) = returned.filter(|_| is_changed && !modify.returning.is_empty()) {
+            self.executor.add_row(&modify.returning, frame, rows).await?;
+        }
+        Ok(is_changed.into())
+    }
+
+    #[inline]
+    fn refuse_if_read_only(&self, modify: &Modify) -> Flow<()> {
+        match self.executor.work.attempt.configuration.is_read_only {
+            true => self.executor.refuse_if_read_only(modify.name()),
+            false => Ok(()),
+        }
     }
 
     /// Runs a change of many rows, or any statement that has changes in its `WITH` clause.
@@ -103,7 +131,9 @@ impl Changer<'_, '_> {
             let returned = Some(&mut unread).filter(|_| !prelude.returning.is_empty());
             self.change_with_triggers(plan, prelude, frame, returned).await?;
         }
-        self.settle_references().await?;
+        if !self.pending.is_empty() {
+            Box::pin(self.settle_references()).await?;
+        }
         Ok(outcome)
     }
 
@@ -114,16 +144,17 @@ impl Changer<'_, '_> {
         frame: &mut Frame,
         returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
-        if modify.table.triggers.is_empty() {
-            return self.change_rows(plan, modify, frame, returned).await;
+        let (table, mut events) = (&modify.table, &[][..]);
+        if !table.triggers.is_empty() {
+            // A trigger may change a row after it was found.
+            frame.verifies = true;
+            let own = self.begin_events(modify);
+            events = if table.triggers.iter().all(|it| it.is_for_each_row) { &[] } else { own };
         }
-        let (table, events) = (&modify.table, self.begin_events(modify));
         for event in events {
             Box::pin(self.fire_for_statement(table, event, true)).await?;
         }
-        // A trigger may change a row after it was found.
-        frame.verifies = true;
-        let count = Box::pin(self.change_rows(plan, modify, frame, returned)).await?;
+        let count = self.change_rows(plan, modify, frame, returned).await?;
         for event in events.iter().rev() {
             Box::pin(self.fire_for_statement(table, event, false)).await?;
         }
@@ -138,9 +169,19 @@ impl Changer<'_, '_> {
         returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
         if let Node::CopyIn(copy) = &modify.source {
-            self.announce_copy(copy, &modify.table).await?;
+            Box::pin(self.announce_copy(copy, &modify.table)).await?;
         }
-        self.executor.refuse_if_read_only(modify.name())?;
+        self.refuse_if_read_only(modify)?;
+        self.reads_afresh = frame.as_of.is_none()
+            && plan.uses.routines.is_empty()
+            && !self.executor.work.is_draft()
+            && !self.executor.catalog().has_holds()
+            && self.executor.work.attempt.fresh.is_empty();
+        if modify.is_single && !self.executor.work.is_draft() {
+            (self.upserted, self.shares_table, self.is_batch) =
+                (None, modify.shares_table(plan), false);
+            return self.apply_one(modify, frame, returned).await;
+        }
         self.executor.await_access(&modify.table).await?;
         self.executor
             .locking()
@@ -151,7 +192,7 @@ impl Changer<'_, '_> {
             || self.session_shows_order(modify, &plan.uses)
             || self.executor.reach().may_watch(&plan.uses.routines, &modify.table)
         {
-            return self.apply_each(modify, frame, returned).await;
+            return Box::pin(self.apply_each(modify, frame, returned)).await;
         }
         let condition =
             self.executor.work.is_draft().then(|| self.condition_of(plan, modify, frame));
@@ -219,36 +260,48 @@ impl Changer<'_, '_> {
                     None => changes.charge.add(bytes, self.executor.engine)?,
                 }
             }
-            self.work_out(modify, frame).await?;
+            self.begin_working_out(modify, frame).await?;
+            self.finish_working_out(modify, frame)?;
             return Ok(true);
         }
         Ok(false)
     }
 
-    /// Puts the row as it will be into its slots.
-    async fn work_out(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
+    /// Puts the values that the statement gives the row into its slots.
+    #[inline(never)]
+    fn begin_working_out<'s>(
+        &'s mut self,
+        modify: &'s Modify,
+        frame: &'s mut Frame,
+    ) -> MostlyReady<'s, ()> {
+        let Modify { old, new, .. } = *modify;
         match &modify.action {
             Action::Insert { values, .. } => {
-                for (slot, value) in (modify.new..).zip(values) {
-                    frame.slots[slot] = match value.copy(&frame.slots) {
-                        Some(copy) => copy,
-                        None => self.executor.value(value, frame).await?,
-                    };
-                }
-                if modify.table.key.is_empty() {
-                    let key = self.executor.engine.database().unique_key();
-                    frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
-                }
+                self.executor.assign((new..new + values.len()).zip(values), frame)
             }
             Action::Update { assignments, .. } => {
-                for column in 0..modify.table.width() {
-                    frame.slots[modify.new + column] = frame.slots[modify.old + column].clone();
-                }
-                for (column, value) in assignments {
-                    frame.slots[modify.new + column] = self.executor.value(value, frame).await?;
-                }
+                let (before, after) = frame.slots.split_at_mut(new);
+                let width = modify.table.width();
+                after[..width].clone_from_slice(&before[old..][..width]);
+                self.executor.assign(
+                    assignments.iter().map(move |(column, value)| (new + column, value)),
+                    frame,
+                )
+            }
+            Action::Delete { .. } => Either::Left(ready(Ok(()))),
+        }
+    }
+
+    /// Adds those that follow from them.
+    #[inline]
+    fn finish_working_out(&self, modify: &Modify, frame: &mut Frame) -> Flow<()> {
+        match &modify.action {
+            Action::Insert { values, .. } if modify.table.key.is_empty() => {
+                let key = self.executor.engine.database().unique_key();
+                frame.slots[modify.new + values.len()] = Value::Bytes(key[..].into());
             }
             Action::Delete { .. } => return Ok(()),
+            _ => {}
         }
         // A trigger may yet change what they are made from, and `apply` sees to that.
         if !modify.table.generated.is_empty()
@@ -306,8 +359,12 @@ impl Changer<'_, '_> {
             && !modify.table.foreign_keys.iter().any(|key| key.deferral.is_deferrable)
             && self.executor.origin.is_some()
             && self.executor.work.transaction.may_assume();
-        let (mut count, fetches) =
-            (0, matches!(modify.action, Action::Insert { .. }) && !self.is_batch);
+        let (mut count, fetches) = (
+            0,
+            matches!(modify.action, Action::Insert { .. })
+                && !self.is_batch
+                && staged.len() > FEW_ROWS,
+        );
         for position in 0..staged.len() {
             self.executor.tick().await?;
             if position % WAVE == 0 && self.executor.work.is_draft() {
@@ -375,42 +432,20 @@ impl Changer<'_, '_> {
     }
 
     /// Makes the change that is in the frame. Returns false if `ON CONFLICT` chose not to.
+    #[inline]
     pub(super) async fn apply(&mut self, modify: &Modify, frame: &mut Frame) -> Flow<bool> {
         let has_triggers = !modify.table.triggers.is_empty();
+        let verifies = frame.verifies && !self.reads_afresh;
         self.returns_rows = !modify.returning.is_empty();
-        if has_triggers
-            && matches!(modify.action, Action::Insert { .. })
-            && !Box::pin(self.fire_before_in(modify, (false, true), frame)).await?
-        {
-            return Ok(false);
-        }
         let (has_old, has_new) = match &modify.action {
-            Action::Insert { on_conflict: None, .. } => (false, true),
-            Action::Insert { on_conflict: Some(clause), .. } => {
-                match Box::pin(self.resolve_conflict(modify, clause, frame)).await? {
-                    Some(is_update) => (is_update, true),
-                    None => return Ok(false),
-                }
-            }
-            Action::Update { .. } => (true, true),
-            Action::Delete { .. } => (true, false),
+            Action::Insert { on_conflict: None, .. } if !has_triggers => (false, true),
+            Action::Update { .. } if !has_triggers && !verifies => (true, true),
+            Action::Delete { .. } if !has_triggers && !verifies => (true, false),
+            _ => match Box::pin(self.prepare_change(modify, frame)).await? {
+                Some(rows) => rows,
+                None => return Ok(false),
+            },
         };
-        // An upsert has found its row as it is now.
-        let mut found_at = frame.as_of.filter(|_| !modify.is_insert());
-        if has_old && modify.triggers().any(|it| it.is_before && it.is_for_each_row) {
-            // No trigger is shown a row that has been replaced, even if it would call the change off.
-            Box::pin(self.verify_found(modify, frame, found_at)).await?;
-            found_at.get_or_insert_with(|| self.executor.work.transaction.savepoint());
-        }
-        if has_triggers
-            && has_old
-            && !Box::pin(self.fire_before_in(modify, (true, has_new), frame)).await?
-        {
-            return Ok(false);
-        }
-        if has_old && frame.verifies {
-            Box::pin(self.verify_found(modify, frame, found_at)).await?;
-        }
         let (old, new) = (
             has_old.then(|| modify.before_image(&frame.slots)),
             has_new.then(|| modify.new_row(&frame.slots)),
@@ -421,6 +456,49 @@ impl Changer<'_, '_> {
             upserted.insert(self.executor.work.key.clone());
         }
         Ok(true)
+    }
+
+    /// Sees to triggers and `ON CONFLICT`. Returns whether there is an old row and a new one, unless it is called off.
+    async fn prepare_change(
+        &mut self,
+        modify: &Modify,
+        frame: &mut Frame,
+    ) -> Flow<Option<(bool, bool)>> {
+        let has_triggers = !modify.table.triggers.is_empty();
+        if has_triggers
+            && matches!(modify.action, Action::Insert { .. })
+            && !Box::pin(self.fire_before_in(modify, (false, true), frame)).await?
+        {
+            return Ok(None);
+        }
+        let (has_old, has_new) = match &modify.action {
+            Action::Insert { on_conflict: None, .. } => (false, true),
+            Action::Insert { on_conflict: Some(clause), .. } => {
+                match self.resolve_conflict(modify, clause, frame).await? {
+                    Some(is_update) => (is_update, true),
+                    None => return Ok(None),
+                }
+            }
+            Action::Update { .. } => (true, true),
+            Action::Delete { .. } => (true, false),
+        };
+        // An upsert has found its row as it is now.
+        let mut found_at = frame.as_of.filter(|_| !modify.is_insert());
+        if has_old && modify.triggers().any(|it| it.is_before && it.is_for_each_row) {
+            // No trigger is shown a row that has been replaced, even if it would call the change off.
+            self.verify_found(modify, frame, found_at).await?;
+            found_at.get_or_insert_with(|| self.executor.work.transaction.savepoint());
+        }
+        if has_triggers
+            && has_old
+            && !Box::pin(self.fire_before_in(modify, (true, has_new), frame)).await?
+        {
+            return Ok(None);
+        }
+        if has_old && frame.verifies {
+            self.verify_found(modify, frame, found_at).await?;
+        }
+        Ok(Some((has_old, has_new)))
     }
 
     async fn verify_found(

@@ -311,7 +311,7 @@ fn entries_of(table: &Table, path: Path, rows: &[Vec<Value>]) -> Flow<Vec<(Vec<u
                 index.encode(row, &row_key, &mut other)?.map(|it| (other, (it.to_vec(), age)))
             }
             None => {
-                table.encode_value(row, &mut other)?;
+                table.encode_value(table.check_types(row)?, &mut other);
                 Some((row_key, (other, age)))
             }
         });

@@ -81,7 +81,15 @@ fn reference_of(child: &Table, key: &ForeignKey, row: &[Value]) -> Option<Vec<Va
     Some(values)
 }
 
+/// Only a unique key can be referred to.
+fn may_lose_a_key(table: &Table, old: &[Value], new: Option<&[Value]>) -> bool {
+    let Some(new) = new else { return true };
+    let changes = |columns: &[usize]| !columns.iter().all(|&at| old[at].is_identical(&new[at]));
+    changes(&table.key) || table.indexes.iter().any(|it| it.is_unique && changes(&it.columns))
+}
+
 impl Pending {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.events.is_empty() && self.duties.is_empty()
     }
@@ -121,7 +129,21 @@ impl Pending {
         Some(Next::Event(referrer, event))
     }
 
+    #[inline]
     pub fn note(
+        &mut self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) {
+        if !table.foreign_keys.is_empty() || old.is_some_and(|old| may_lose_a_key(table, old, new))
+        {
+            self.note_keys(catalog, table, old, new);
+        }
+    }
+
+    fn note_keys(
         &mut self,
         catalog: &Catalog,
         table: &Arc<Table>,

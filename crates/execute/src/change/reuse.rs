@@ -94,7 +94,17 @@ impl<'a> Recipe<'a> {
     async fn hash(&self, executor: &mut Executor<'_>, built: &Built) -> Flow<Hash> {
         let (work, mut hasher) = (&executor.work, Hasher::default());
         let (
-            Modify { table, source, action, old, new, carried, returning, is_postponed },
+            Modify {
+                table,
+                source,
+                action,
+                old,
+                new,
+                carried,
+                returning,
+                is_postponed,
+                is_single: _,
+            },
             arguments,
         ) = &self.statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);

@@ -4,14 +4,15 @@
 //! that fire before a change are called at once, and the others at the end of the statement, in turn
 //! with their rows' foreign keys. The `WHEN` of either kind is tested as the row changes.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use conclave_plan::catalog::{Object, Oid, RoutineId, Table, Trigger};
 use conclave_plan::plan::{Expression, Modify};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_runtime::Bug;
 use conclave_transaction::{LockMode, Savepoint};
-use conclave_value::{Type, Value};
+use conclave_value::{Record, Type, Value};
+use smallvec::SmallVec;
 
 use super::Changer;
 use crate::executor::{Duty, Frame, RowStore};
@@ -41,10 +42,9 @@ fn event_of(old: Option<&[Value]>, new: Option<&[Value]>) -> &'static str {
 
 fn arguments(table: &Table, old: Option<&[Value]>, new: Option<&[Value]>) -> Flow<Vec<Value>> {
     let record = |row: &[Value]| {
-        let fields =
-            table.live_columns().map(|(at, it)| (it.name.as_str().into(), row[at].clone()));
-        let (names, values): (Vec<_>, _) = fields.unzip();
-        Value::record(names.into(), values)
+        let mut values = Vec::with_capacity(row.len());
+        table.live_columns().for_each(|(at, _)| values.push(row[at].clone()));
+        Value::record(Record::names(table.live_columns().map(|(_, it)| it.name.as_str())), values)
     };
     let [old_row, new_row] = [old, new].map(|row| row.map_or(Ok(Value::Null), record));
     Ok(vec![new_row?, old_row?, Value::text(event_of(old, new))])
@@ -75,7 +75,7 @@ impl Changer<'_, '_> {
         event: &str,
         is_before: bool,
         is_for_each_row: bool,
-    ) -> Vec<&'t Trigger> {
+    ) -> SmallVec<[&'t Trigger; 4]> {
         let fires = |it: &&Trigger| {
             (it.is_enabled, it.is_before, it.is_for_each_row) == (true, is_before, is_for_each_row)
                 && it.events.iter().any(|own| own == event)
@@ -104,14 +104,14 @@ impl Changer<'_, '_> {
         arguments: Vec<Value>,
         mut frame: Frame,
     ) -> Flow<Value> {
-        let arguments: Vec<_> =
-            arguments.into_iter().map(|it| Expression::constant(it, Type::Void)).collect();
+        static ARGUMENTS: LazyLock<[Expression; 3]> =
+            LazyLock::new(|| [0, 1, 2].map(|slot| Expression::slot(slot, Type::Void)));
         let mut rows = RowStore::default();
-        frame.nesting = NESTING;
+        (frame.nesting, frame.slots) = (NESTING, arguments);
         (self.executor.caller)(
             self.executor,
             (routine, Default::default()),
-            &arguments,
+            &*ARGUMENTS,
             &mut frame,
             &mut rows,
         )
@@ -209,6 +209,10 @@ impl Changer<'_, '_> {
         (has_old, has_new): (bool, bool),
         frame: &mut Frame,
     ) -> Flow<bool> {
+        if modify.table.generated.is_empty() && !modify.table.triggers.iter().any(|it| it.is_before)
+        {
+            return Ok(true);
+        }
         let old = has_old.then(|| modify.before_image(&frame.slots).to_vec());
         let new = has_new.then(|| &mut frame.slots[modify.new..][..modify.table.width()]);
         self.fire_before(&modify.table, old.as_deref(), new).await

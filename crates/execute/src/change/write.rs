@@ -3,13 +3,14 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Index, Path, Table};
+use conclave_plan::catalog::{Index, Path, Table, TypedRow};
 use conclave_plan::stop::{Flow, Stop, error, fail};
 use conclave_transaction::{Intent, KEY_LENGTH_MAX, Lock, LockMode, Transaction, TreeId};
 use conclave_value::{Context, Result, SqlError, Value};
 
 use super::Changer;
 use crate::executor::Interrupts;
+use crate::work::Work;
 
 /// An error quotes as much of each value as PostgreSQL's does.
 fn quoted(value: &Value, context: &Context) -> String {
@@ -21,8 +22,8 @@ fn quoted(value: &Value, context: &Context) -> String {
 }
 
 /// Checks the types, `NOT NULL`, the horizon and `CHECK`.
-pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> {
-    table.check_types(row)?;
+pub fn check_row<'r>(table: &Table, row: &'r [Value], context: &Context) -> Result<TypedRow<'r>> {
+    let typed = table.check_types(row)?;
     let name = &table.name;
     let describe = |error: SqlError| {
         let values: Vec<_> =
@@ -30,7 +31,7 @@ pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> 
         error.with_detail(format!("Failing row contains ({}).", values.join(", ")))
     };
     if let Some((column, _)) =
-        table.columns.iter().zip(row).find(|(column, value)| column.not_null && value.is_null())
+        table.columns.iter().zip(row).find(|(column, value)| value.is_null() && column.not_null)
     {
         let column = &column.name;
         let mut error = error!(
@@ -42,7 +43,10 @@ pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> 
     }
     table.check_age(row, context).map_err(describe)?;
     for check in &table.checks {
-        if check.condition.bound.evaluate(row, context)?.as_bool() == Some(false) {
+        let condition = &check.condition.bound;
+        if condition.truth(row) != Some(true)
+            && condition.evaluate(row, context)?.as_bool() == Some(false)
+        {
             let check = &check.name;
             let error = error!(
                 CHECK_VIOLATION,
@@ -51,9 +55,10 @@ pub fn check_row(table: &Table, row: &[Value], context: &Context) -> Result<()> 
             return Err(describe(table.blame(check, error)));
         }
     }
-    Ok(())
+    Ok(typed)
 }
 
+#[inline]
 pub(super) fn check_key_length(table: &Table, path: Path, key: &[u8]) -> Result<()> {
     if key.len() > KEY_LENGTH_MAX {
         let (length, name) = (key.len(), table.name_of(path));
@@ -65,10 +70,12 @@ pub(super) fn check_key_length(table: &Table, path: Path, key: &[u8]) -> Result<
     Ok(())
 }
 
+#[inline]
 pub(super) fn differ(columns: &[usize], old: &[Value], new: &[Value]) -> bool {
     columns.iter().any(|&column| old[column] != new[column])
 }
 
+#[inline]
 async fn is_taken(
     transaction: &mut Transaction,
     tree: TreeId,
@@ -109,7 +116,8 @@ pub(super) fn encode_entry<'a>(
 }
 
 impl Changer<'_, '_> {
-    pub(super) fn check_row(&self, table: &Table, row: &[Value]) -> Flow<()> {
+    #[inline]
+    pub(super) fn check_row<'r>(&self, table: &Table, row: &'r [Value]) -> Flow<TypedRow<'r>> {
         let context = &self.executor.work.context;
         Ok(self.executor.interrupts().run(|| check_row(table, row, context))??)
     }
@@ -118,82 +126,59 @@ impl Changer<'_, '_> {
         Ok(self.executor.interrupts().run(|| table.generate(row))??)
     }
 
+    #[inline]
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
-        self.executor.await_access(table).await?;
+        if !self.executor.has_access_at_once(table)? {
+            Box::pin(self.executor.await_access(table)).await?;
+        }
+        self.note_writing(table);
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn note_writing(&mut self, table: &Table) {
         self.executor.locking().note_table_lock(table, LockMode::RowExclusive);
         if !self.executor.work.attempt.written.contains(&table.storage_id()) {
             self.executor.work.attempt.written.push(table.storage_id());
         }
-        Ok(())
     }
 
     /// Replaces the row `old`, which has been read, with `new`. Either may be absent. What is left
     /// to do about foreign keys is added to `pending`.
+    ///
+    /// What cannot wait is in plain functions, whose variables stay in registers.
     pub(super) async fn write_row(
         &mut self,
         table: &Arc<Table>,
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
-        let is_noted = self.executor.work.attempt.written.contains(&table.storage_id());
-        assert!(
-            is_noted,
-            "invariant 4: a table that may be read outside the transaction is written"
-        );
-        if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
-            new.into_iter().for_each(fail_as_requested);
-        }
-        new.map(|row| self.check_row(table, row)).transpose()?;
-        old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
-        new.or(old).inspect(|row| self.executor.work.note_row(table, row));
-        let stays = old.zip(new).is_some_and(|(old, new)| !differ(&table.key, old, new));
-        let mut key = take(&mut self.executor.work.key);
+        let typed = self.admit_change(table, old, new)?;
+        let (mut key, mut stays) = (take(&mut self.executor.work.key), false);
         if let Some(row) = old {
-            table.encode_key(row, &mut key);
-            let mode = mode_of_change(table, row, new.filter(|_| stays));
-            let lock = Lock::row(table.tree_for(&key), &key);
-            self.executor.locking().note_change(table, lock, mode, self.returns_rows);
-            if !stays {
-                self.executor.work.transaction.delete(table.tree_for(&key), &key)?;
-                if !table.key.is_empty() {
-                    self.note_removal(table, Lock::key(table.tree_for(&key), &key));
-                }
-            }
+            stays = self.leave_row(table, row, new, &mut key)?;
             for index in &table.indexes {
                 if !stays || new.is_some_and(|new| moves(index, row, new)) {
                     Box::pin(self.remove_entry(table, index, row, &key)).await?;
                 }
             }
         }
-        if let Some(row) = new {
-            self.executor.work.note_new_rows_in_draft(table);
+        if let Some(typed) = typed {
+            let row = typed.values();
             if !stays {
                 table.encode_key(row, &mut key);
                 check_key_length(table, Path::Primary, &key)?;
-                let transaction = &mut self.executor.work.transaction;
-                if !table.key.is_empty()
-                    && is_taken(transaction, table.tree_for(&key), &key, self.is_batch).await?
-                {
-                    return Err(self.duplicate(
-                        table,
-                        Path::Primary,
-                        Lock::key(table.tree_for(&key), &key),
-                    ));
-                }
                 if !table.key.is_empty() {
-                    self.note_insert(table, Lock::key(table.tree_for(&key), &key));
+                    let (transaction, tree) =
+                        (&mut self.executor.work.transaction, table.tree_for(&key));
+                    let is_taken = is_taken(transaction, tree, &key, self.is_batch).await?;
+                    self.claim_key(table, &key, is_taken)?;
                 }
             }
-            table.encode_value(row, &mut self.executor.work.value)?;
-            self.executor.work.transaction.put_aged(
-                table.tree_for(&key),
-                &key,
-                &self.executor.work.value,
-                table.age_of(row),
-            )?;
+            self.put_row(table, &key, typed)?;
             for (position, index) in table.indexes.iter().enumerate() {
                 if !stays || old.is_some_and(|old| moves(index, old, row)) {
-                    Box::pin(self.add_entry(table, position, row, &key)).await?;
+                    self.add_entry(table, position, row, &key).await?;
                 }
             }
         }
@@ -203,6 +188,69 @@ impl Changer<'_, '_> {
         }
         self.pending.note(&self.executor.work.attempt.catalog, table, old, new);
         Ok(())
+    }
+
+    #[inline(never)]
+    fn admit_change<'r>(
+        &mut self,
+        table: &Table,
+        old: Option<&[Value]>,
+        new: Option<&'r [Value]>,
+    ) -> Flow<Option<TypedRow<'r>>> {
+        let is_noted = self.executor.work.attempt.written.contains(&table.storage_id());
+        assert!(
+            is_noted,
+            "invariant 4: a table that may be read outside the transaction is written"
+        );
+        if self.executor.engine.runtime().planted(conclave_runtime::Bug::PanicOnRequest) {
+            new.into_iter().for_each(fail_as_requested);
+        }
+        let typed = new.map(|row| self.check_row(table, row)).transpose()?;
+        old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
+        new.or(old).inspect(|row| self.executor.work.note_row(table, row));
+        if new.is_some() && self.executor.work.is_draft() {
+            self.executor.work.note_new_rows_in_draft(table);
+        }
+        Ok(typed)
+    }
+
+    /// Locks the old row, and deletes it unless the new one has the same `key`. Returns whether that is so.
+    #[inline(never)]
+    fn leave_row(
+        &mut self,
+        table: &Table,
+        old: &[Value],
+        new: Option<&[Value]>,
+        key: &mut Vec<u8>,
+    ) -> Flow<bool> {
+        let successor = new.filter(|new| !differ(&table.key, old, new));
+        table.encode_key(old, key);
+        let (tree, mode) = (table.tree_for(key), mode_of_change(table, old, successor));
+        self.executor.locking().note_change(table, Lock::row(tree, key), mode, self.returns_rows);
+        if successor.is_none() {
+            self.executor.work.transaction.delete(tree, key)?;
+            if !table.key.is_empty() {
+                self.note_removal(table, Lock::key(tree, key));
+            }
+        }
+        Ok(successor.is_some())
+    }
+
+    #[inline(never)]
+    fn claim_key(&mut self, table: &Table, key: &[u8], is_taken: bool) -> Flow<()> {
+        let lock = Lock::key(table.tree_for(key), key);
+        if is_taken {
+            return Err(self.duplicate(table, Path::Primary, lock));
+        }
+        self.note_insert(table, lock);
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn put_row(&mut self, table: &Table, key: &[u8], row: TypedRow) -> Flow<()> {
+        let Work { transaction, value, .. } = &mut *self.executor.work;
+        table.encode_value(row, value);
+        Ok(transaction.put_aged(table.tree_for(key), key, value, table.age_of(row.values()))?)
     }
 
     async fn remove_entry(
@@ -259,6 +307,7 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
+    #[inline]
     fn note_insert(&mut self, table: &Table, key: Lock) {
         self.executor.locking().note_change(table, key, LockMode::ADDS_KEY, self.returns_rows);
     }

@@ -68,10 +68,12 @@ impl Executor<'_> {
         Ok(())
     }
 
+    #[inline]
     pub fn rights(&self) -> Rights<'_> {
         self.rights_in(self.catalog())
     }
 
+    #[inline]
     fn rights_in<'c>(&self, catalog: &'c Catalog) -> Rights<'c> {
         match &self.authority.principal {
             Principal::Nobody => Rights::None,
@@ -100,7 +102,18 @@ impl Executor<'_> {
         need.map_or(Ok(()), |(schema, privilege)| self.authorize(&schema, privilege))
     }
 
+    #[inline]
     pub fn authorize_all(&self, uses: &Uses) -> Flow<()> {
+        let is_plain = self.authority.present.is_none() && uses.rights.forbidden.is_none();
+        if is_plain && self.rights().cover_all(&uses.rights.needs) {
+            Ok(())
+        } else {
+            self.authorize_each(uses)
+        }
+    }
+
+    #[cold]
+    fn authorize_each(&self, uses: &Uses) -> Flow<()> {
         if self.rights().are_limited() || self.authority.present.is_some() {
             uses.rights
                 .needs

@@ -14,18 +14,23 @@ use conclave_value::{Result, Value, fuel};
 use super::{Executor, Frame, Principal, RowStore};
 use crate::activity::{Pid, Signal};
 use crate::replay::signal::signal;
-use crate::sequence::Naming;
+use crate::sequence::{Name, Naming};
 use crate::{activity, query};
 
 /// The sequence that a default draws from. Evaluating its name would count a reference that all threads share.
-fn stored_draw<'e>(task: &Task, operands: &'e [Expression]) -> Option<(&'e str, Naming)> {
+fn stored_draw<'e>(task: &Task, operands: &'e [Expression]) -> Option<(Name<'e>, Naming)> {
     let naming = match task {
         Task::Identity => Naming::Identity,
         Task::Builtin(Builtin::StoredNextValue) => Naming::Stored,
         _ => return None,
     };
-    match &operands.first()?.operation {
-        Operation::Constant(Value::Text(name)) => Some((name, naming)),
+    let text = |it: &'e Expression| match &it.operation {
+        Operation::Constant(Value::Text(text)) => Some(text.as_str()),
+        _ => None,
+    };
+    match operands {
+        [_, key] => Some((Name::Key(text(key)?), naming)),
+        [name] => Some((Name::Text(text(name)?), naming)),
         _ => None,
     }
 }
@@ -53,13 +58,7 @@ impl Executor<'_> {
                     Some(outputs) => Value::record(Default::default(), outputs.to_vec())?,
                 })
             }
-            Task::Identity => {
-                let name = self.value(&operands[0], frame).await?;
-                self.drawing()
-                    .next_value(name.as_str().unwrap_or_default(), Naming::Identity)
-                    .await
-                    .map(Value::Int)
-            }
+            Task::Identity => unreachable!("its sequence is a constant"),
             Task::IsUnchanged(table) => {
                 let key = self.values(operands, frame).await?;
                 Box::pin(self.is_unchanged(table, &key, frame.as_of)).await.map(Value::Bool)
@@ -76,6 +75,7 @@ impl Executor<'_> {
                 let arguments = self.values(operands, frame).await?;
                 self.interrupts().run(|| function.call(self, &arguments))?
             }
+            Task::Builtin(Builtin::RandomUuid) => Ok(self.random_uuid()),
             Task::Builtin(builtin) => {
                 let arguments = self.values(operands, frame).await?;
                 self.builtin(*builtin, &arguments).await
@@ -111,12 +111,12 @@ impl Executor<'_> {
             Builtin::RandomUuid => self.random_uuid(),
             Builtin::Clock => Value::TimestampTz(self.drawing().read_clock().await?),
             Builtin::Sleep => Box::pin(self.sleep_for(&arguments[0])).await?,
-            Builtin::NextValue => {
-                Value::Int(self.drawing().next_value(text(0), Naming::Call).await?)
-            }
-            Builtin::StoredNextValue => {
-                Value::Int(self.drawing().next_value(text(0), Naming::Stored).await?)
-            }
+            Builtin::NextValue => Value::Int(
+                Box::pin(self.drawing().next_value(Name::Text(text(0)), Naming::Call)).await?,
+            ),
+            Builtin::StoredNextValue => Value::Int(
+                Box::pin(self.drawing().next_value(Name::Text(text(0)), Naming::Stored)).await?,
+            ),
             Builtin::CurrentValue => Value::Int(self.drawing().current_value(Some(text(0)))?),
             Builtin::LastValue => Value::Int(self.drawing().current_value(None)?),
             Builtin::SequencePlace => {

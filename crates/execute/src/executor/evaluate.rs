@@ -3,8 +3,8 @@
 use std::future::ready;
 
 use conclave_plan::memory::{GRAIN, size_of_values};
-use conclave_plan::plan::effort::{Effort, PART_FUEL};
-use conclave_plan::plan::{Evaluator, Expression, Halt, Slot, SortKey, Task};
+use conclave_plan::plan::effort::{Effort, PART_FUEL, is_long};
+use conclave_plan::plan::{Evaluator, Expression, Halt, Operation, Slot, SortKey, Task};
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_value::{SqlError, SqlState, Value, fuel, key};
 use futures::future::{BoxFuture, Either};
@@ -25,20 +25,87 @@ impl Executor<'_> {
         expression: &'s Expression,
         frame: &'s mut Frame,
     ) -> MostlyReady<'s, Value> {
+        if let Some(integer) = expression.integer(&frame.slots) {
+            return Either::Left(ready(Ok(Value::Int(integer))));
+        }
         match self.evaluate(expression, frame, &[]) {
-            Ok(value) if self.pacing.effort_since_weighing > GRAIN => {
-                Either::Right(Box::pin(async move {
-                    self.weigh(frame, value.memory_size()).await.map(|()| value)
-                }))
-            }
-            Ok(value) => Either::Left(ready(Ok(value))),
-            Err(Halt::Error(error)) => Either::Left(ready(Err(self.stop_for(error)))),
-            Err(Halt::Interrupted) => Either::Left(ready(Err(self.interrupts().stop()))),
-            Err(Halt::Needs(..)) => Either::Right(self.value_with_tasks(expression, frame)),
+            Ok(value) if !self.must_weigh() => Either::Left(ready(Ok(value))),
+            outcome => Either::Right(self.finish_boxed(outcome, expression, frame)),
         }
     }
 
+    /// Evaluates the expressions in order, and has `put` take each value to its place. Like [`Self::value`],
+    /// it makes a future only once one of them must wait.
+    #[inline(never)]
+    pub fn evaluate_each<'s, P: Send + 's>(
+        &'s mut self,
+        mut list: impl Iterator<Item = (P, &'s Expression)> + Send + 's,
+        frame: &'s mut Frame,
+        mut put: impl FnMut(&mut [Value], P, Value) + Send + 's,
+    ) -> MostlyReady<'s, ()> {
+        self.note_copied(list.size_hint().0.wrapping_mul(4 * PART_FUEL));
+        let (place, expression, outcome) = loop {
+            let Some((place, expression)) = list.next() else { return Either::Left(ready(Ok(()))) };
+            if let Some(integer) = expression.integer(&frame.slots) {
+                put(&mut frame.slots, place, Value::Int(integer));
+                continue;
+            }
+            let value = match expression.at_hand(&frame.slots) {
+                Some(value) => value.clone(),
+                None => match self.evaluate(expression, frame, &[]) {
+                    Ok(value) if !self.must_weigh() => value,
+                    outcome => break (place, expression, outcome),
+                },
+            };
+            put(&mut frame.slots, place, value);
+        };
+        Either::Right(Box::pin(async move {
+            let value = self.finish(outcome, expression, frame).await?;
+            put(&mut frame.slots, place, value);
+            for (place, expression) in list {
+                let value = self.value(expression, frame).await?;
+                put(&mut frame.slots, place, value);
+            }
+            Ok(())
+        }))
+    }
+
+    /// Evaluates each expression into its slot.
     #[inline]
+    pub(crate) fn assign<'s>(
+        &'s mut self,
+        list: impl Iterator<Item = (Slot, &'s Expression)> + Send + 's,
+        frame: &'s mut Frame,
+    ) -> MostlyReady<'s, ()> {
+        self.evaluate_each(
+            list,
+            frame,
+            #[inline(always)]
+            |slots, slot, value| slots[slot].set(value),
+        )
+    }
+
+    /// Evaluates the expressions in order, and gives each value to `take`.
+    #[inline]
+    pub fn evaluate_all<'s>(
+        &'s mut self,
+        list: impl Iterator<Item = &'s Expression> + Send + 's,
+        frame: &'s mut Frame,
+        mut take: impl FnMut(Value) + Send + 's,
+    ) -> MostlyReady<'s, ()> {
+        self.evaluate_each(
+            list.map(|it| ((), it)),
+            frame,
+            #[inline(always)]
+            move |_, (), value| take(value),
+        )
+    }
+
+    #[inline]
+    fn must_weigh(&self) -> bool {
+        self.pacing.effort_since_weighing > GRAIN
+    }
+
     fn evaluate<'e>(
         &mut self,
         expression: &'e Expression,
@@ -135,31 +202,45 @@ impl Executor<'_> {
         Ok(true)
     }
 
-    fn value_with_tasks<'s>(
+    #[inline(never)]
+    fn finish_boxed<'s>(
         &'s mut self,
+        outcome: Result<Value, Halt<'s>>,
         expression: &'s Expression,
         frame: &'s mut Frame,
     ) -> BoxFuture<'s, Flow<Value>> {
-        Box::pin(async move {
-            let mut performed: Vec<(&Task, Value)> = Vec::new();
-            loop {
-                if self.pacing.effort_since_weighing > GRAIN {
-                    let made_bytes = performed.last().map_or(0, |(_, value)| value.memory_size());
-                    self.weigh(frame, made_bytes).await?;
+        Box::pin(self.finish(outcome, expression, frame))
+    }
+
+    /// Goes on from the `outcome` of a first evaluation.
+    async fn finish<'e>(
+        &mut self,
+        mut outcome: Result<Value, Halt<'e>>,
+        expression: &'e Expression,
+        frame: &mut Frame,
+    ) -> Flow<Value> {
+        let mut performed: Vec<(&Task, Value)> = Vec::new();
+        loop {
+            let (task, value) = match outcome {
+                Ok(value) => (None, value),
+                Err(Halt::Error(error)) => return Err(self.stop_for(error)),
+                Err(Halt::Interrupted) => return Err(self.interrupts().stop()),
+                Err(Halt::Needs(task, operands)) => {
+                    (Some(task), self.perform(task, operands, frame).await?)
                 }
-                if performed.len() > TASKS_WITHOUT_PAUSE {
-                    self.pause().await?;
-                }
-                match self.evaluate(expression, frame, &performed) {
-                    Ok(value) => return Ok(value),
-                    Err(Halt::Error(error)) => return Err(self.stop_for(error)),
-                    Err(Halt::Interrupted) => return Err(self.interrupts().stop()),
-                    Err(Halt::Needs(task, operands)) => {
-                        performed.push((task, self.perform(task, operands, frame).await?));
-                    }
-                }
+            };
+            if self.must_weigh() {
+                Box::pin(self.weigh(frame, value.memory_size())).await?;
             }
-        })
+            // A long value has yet to be counted.
+            let is_whole = matches!(expression.operation, Operation::Task(_)) && !is_long(&value);
+            let Some(task) = task.filter(|_| !is_whole) else { return Ok(value) };
+            performed.push((task, value));
+            if performed.len() > TASKS_WITHOUT_PAUSE {
+                Box::pin(self.pause()).await?;
+            }
+            outcome = self.evaluate(expression, frame, &performed);
+        }
     }
 
     pub async fn values<'e>(

@@ -4,12 +4,11 @@
 //! arrange. If that runs out, it begins again under a watch, beside the worker threads.
 
 use std::cell::Cell;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 
-use conclave_plan::catalog::{Catalog, RoutineId};
+use conclave_plan::catalog::{Catalog, LentProgram, RoutineId};
 use conclave_plan::plan::Expression;
 use conclave_plan::plan::effort::COMPILING_FUEL;
-use conclave_plan::routine::Program;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, not_serving};
 use conclave_runtime::{Instant, Runtime};
 use conclave_value::{Value, fuel};
@@ -72,7 +71,7 @@ impl<'a> Executor<'a> {
 
     /// A routine's program, which may have to be compiled.
     #[inline]
-    pub(crate) fn program_in(&self, catalog: &Catalog, id: RoutineId) -> Flow<Arc<Program>> {
+    pub(crate) fn program_in(&self, catalog: &Catalog, id: RoutineId) -> Flow<LentProgram> {
         let find = || catalog.program(id);
         Ok(match self.interrupts() {
             // A hub that gave up as early as for other work would never get to run a long routine.
@@ -86,8 +85,8 @@ impl<'a> Executor<'a> {
     /// For one of many conversions of a row's values, with no place to pause between them.
     #[inline]
     pub fn convert(&mut self, conversion: &Expression, row: &[Value]) -> Flow<Value> {
-        if let Some(copy) = conversion.copy(row) {
-            return Ok(copy);
+        if let Some(value) = conversion.at_hand(row) {
+            return Ok(value.clone());
         }
         let made = self.interrupts().run(|| conversion.evaluate(row, &self.work.context))?;
         self.pacing.effort_since_pause += fuel::take();

@@ -147,23 +147,44 @@ pub struct Frame {
 }
 
 impl Frame {
+    #[inline]
     pub fn new(arguments: &[Value], slot_count: usize) -> Self {
-        let mut slots = Vec::with_capacity(slot_count);
-        slots.extend_from_slice(arguments);
-        slots.resize_with(slot_count, Value::default);
-        Self { slots, ..Self::default() }
+        let mut frame = Self { slots: Vec::with_capacity(slot_count), ..Self::default() };
+        frame.slots.extend_from_slice(&arguments[..arguments.len().min(slot_count)]);
+        frame.widen(slot_count);
+        frame
+    }
+
+    /// Adds nulls, until it has so many slots at least.
+    #[inline]
+    pub(crate) fn widen(&mut self, slot_count: usize) {
+        let missing = self.slots.len()..slot_count;
+        self.slots.extend(missing.map(|_| Value::Null));
     }
 
     /// For a value that did not come through [`Executor::value`], which sees to this itself.
+    #[inline]
     pub fn store(&mut self, slot: Slot, value: Value, engine: &Engine) -> Flow<()> {
         let is_large = value.memory_size() > GRAIN;
-        self.slots[slot] = value;
+        self.slots[slot].set(value);
         if is_large { self.pay(engine) } else { Ok(()) }
     }
 
     /// Charges a role for all its slots.
     pub fn pay(&mut self, engine: &Engine) -> Flow<()> {
         Ok(self.charge.resize_for_role(size_of_values(&self.slots), engine)?)
+    }
+
+    /// Drops what the last statement has kept.
+    #[inline]
+    fn forget_statement(&mut self) {
+        let Self { memos, fillings, preludes, shared, .. } = self;
+        if memos.len() | fillings.len() | preludes.len() != 0 || shared.is_some() {
+            memos.clear();
+            fillings.clear();
+            preludes.clear();
+            *shared = None;
+        }
     }
 
     pub(crate) fn shared(&mut self) -> Arc<Shared> {
@@ -185,7 +206,7 @@ impl Frame {
     }
 
     pub fn restore(&mut self, slots: impl IntoIterator<Item = Slot>, values: &[Value]) {
-        slots.into_iter().zip(values).for_each(|(slot, value)| self.slots[slot] = value.clone());
+        slots.into_iter().zip(values).for_each(|(slot, value)| self.slots[slot].clone_from(value));
     }
 }
 
@@ -222,6 +243,7 @@ impl<'a> Executor<'a> {
         }
     }
 
+    #[inline]
     pub fn catalog(&self) -> &Catalog {
         &self.work.attempt.catalog
     }
@@ -318,10 +340,7 @@ impl<'a> Executor<'a> {
             });
         }
         self.work.nesting = self.work.nesting.max(uses.nesting);
-        frame.memos.clear();
-        frame.fillings.clear();
-        frame.shared = None;
-        frame.preludes.clear();
+        frame.forget_statement();
         (frame.nesting, frame.reads_tables) = (uses.nesting, !uses.tables.is_empty());
         let readers = uses.routines.len() + usize::from(frame.reads_tables);
         frame.is_disturbed = readers > 1 && self.reach().may_write(&uses.routines);
@@ -342,6 +361,7 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
+    #[inline]
     pub async fn collect(
         &mut self,
         query: &Query,
@@ -356,16 +376,20 @@ impl<'a> Executor<'a> {
         Ok(rows.len() as u64)
     }
 
+    #[inline]
     pub async fn add_row(
         &mut self,
         outputs: &[Expression],
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
-        for output in outputs {
-            let value = self.value(output, frame).await?;
-            rows.add_value(value);
-        }
+        self.evaluate_all(
+            outputs.iter(),
+            frame,
+            #[inline(always)]
+            |value| rows.add_value(value),
+        )
+        .await?;
         Ok(rows.end_row(self.engine)?)
     }
 
@@ -395,6 +419,7 @@ impl<'a> Executor<'a> {
         Pool::new(self.engine, self.counting.0.as_ref().map(|it| it.analysis.spilled_bytes.clone()))
     }
 
+    #[inline]
     pub(crate) fn refuse_if_read_only(&self, what: &str) -> Flow<()> {
         if self.work.attempt.configuration.is_read_only {
             fail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {what} in a read-only transaction");

@@ -117,7 +117,17 @@ impl Reach<'_, '_> {
     }
 
     /// `is_sought` is also given the catalog, with the search path, under which the program runs.
+    #[inline]
     fn may_reach(
+        &self,
+        start: &Catalog,
+        routines: &[RoutineId],
+        is_sought: &dyn Fn(&Program, &Catalog) -> bool,
+    ) -> bool {
+        !routines.is_empty() && self.search(start, routines, is_sought)
+    }
+
+    fn search(
         &self,
         start: &Catalog,
         routines: &[RoutineId],

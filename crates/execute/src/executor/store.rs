@@ -9,17 +9,19 @@ use crate::Engine;
 /// Rows of one width.
 #[derive(Default)]
 pub struct RowStore {
-    values: SmallVec<[Value; 2]>,
+    values: SmallVec<[Value; 4]>,
     width: usize,
     count: usize,
     charge: Charge,
 }
 
 impl RowStore {
+    #[inline]
     pub fn len(&self) -> usize {
         self.count
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }
@@ -28,10 +30,12 @@ impl RowStore {
         self.charge.used()
     }
 
+    #[inline]
     pub fn get(&self, position: usize) -> Option<&[Value]> {
         (position < self.count).then(|| &self.values[position * self.width..][..self.width])
     }
 
+    #[inline]
     pub(crate) fn add_value(&mut self, value: Value) {
         self.values.push(value);
     }

@@ -198,6 +198,7 @@ impl Condition {
 }
 
 impl Work {
+    #[inline]
     pub fn is_draft(&self) -> bool {
         self.draft.is_some()
     }

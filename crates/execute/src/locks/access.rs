@@ -30,6 +30,7 @@ impl Patience {
 
 impl Executor<'_> {
     /// Looks a key up in one of the table's trees.
+    #[inline]
     pub async fn get(
         &mut self,
         table: &Table,
@@ -142,8 +143,9 @@ impl Executor<'_> {
 
     /// Must precede any change of the table's rows or definition.
     pub(crate) async fn await_access(&mut self, table: &Table) -> Flow<()> {
-        self.in_use.admit_writer(table)?;
-        self.work.expect_writes();
+        if self.has_access_at_once(table)? {
+            return Ok(());
+        }
         match self.others_hold_on(table) {
             Some(hold) => Box::pin(self.holding().wait_out(hold)).await,
             _ if self.work.is_draft() => {
@@ -162,6 +164,14 @@ impl Executor<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The same, if there can be nothing to wait for.
+    #[inline]
+    pub(crate) fn has_access_at_once(&mut self, table: &Table) -> Flow<bool> {
+        self.in_use.admit_writer(table)?;
+        self.work.expect_writes();
+        Ok(!self.catalog().has_holds() && !self.work.is_draft())
     }
 
     /// Must precede any reading of the table's rows.

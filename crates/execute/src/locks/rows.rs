@@ -30,7 +30,7 @@ impl Locking<'_, '_> {
     #[inline]
     pub fn note_table_lock(&mut self, table: &Table, mode: LockMode) {
         if self.executor.needs_locks(table) {
-            self.note_lock(Lock::table(table.storage_id()), mode);
+            self.executor.work.transaction.notes_mut().add_table(table.storage_id(), mode);
         }
     }
 
@@ -68,6 +68,7 @@ impl Locking<'_, '_> {
         }
     }
 
+    #[inline]
     fn is_beyond_row_locks(&self) -> bool {
         self.executor.work.is_draft()
             && self.executor.work.transaction.notes().len()
@@ -77,7 +78,7 @@ impl Locking<'_, '_> {
     /// For the row that a new child refers to. A bulk change only waits for its holders.
     pub fn note_parent(&mut self, parent: &Table, key: &[u8], is_bulk: bool) {
         if self.executor.needs_locks(parent) {
-            self.note_lock(Lock::table(parent.storage_id()), LockMode::RowShare);
+            self.note_table_lock(parent, LockMode::RowShare);
             let (lock, mode) = (Lock::row(parent.tree_for(key), key), LockMode::FOR_KEY_SHARE);
             let tenure = if is_bulk { Tenure::Momentary } else { Tenure::Lasting };
             match self.is_beyond_row_locks() {

@@ -19,12 +19,40 @@ impl Cursor {
         frame: &mut Frame,
     ) -> Flow<bool> {
         let has_row = match (&mut *self, node) {
+            (Self::Fresh, Node::Once) => {
+                *self = Self::Done;
+                true
+            }
+            (Self::Fresh | Self::At(_), Node::Prelude { position, slots }) => {
+                let number = self.position();
+                let has_row = executor.try_tick() && frame.read_returned(*position, number, slots);
+                if has_row {
+                    self.step();
+                }
+                has_row
+            }
             (Self::Fresh, _) => false,
             (Self::Scan(state), Node::Scan(scan)) => state.try_next(scan, executor, frame)?,
             _ => self.try_pull(node, executor, frame)?,
         };
         self.count(has_row, node, executor);
         Ok(has_row)
+    }
+
+    /// Whether it is plain to see that there are no more rows.
+    #[inline]
+    pub(super) fn has_ended(&self, node: &Node, frame: &Frame) -> bool {
+        match (self, node) {
+            (Self::Done, _) => true,
+            (Self::Scan(state), Node::Scan(_) | Node::Filter { .. } | Node::Project { .. }) => {
+                state.has_ended()
+            }
+            (Self::At(next), Node::Values { rows, .. }) => *next >= rows.len(),
+            (Self::At(next), Node::Prelude { position, .. }) => {
+                frame.preludes[*position].ends_before(*next)
+            }
+            _ => false,
+        }
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use conclave_plan::plan::Slot;
 use conclave_plan::stop::{Flow, Stop};
-use conclave_value::{SqlError, Value};
+use conclave_value::SqlError;
 use futures::future::BoxFuture;
 
 use crate::executor::{Executor, Frame, RowStore};
@@ -37,6 +37,10 @@ impl Returned {
         Self { rest: Some(producer), ..Self::default() }
     }
 
+    pub(super) fn ends_before(&self, number: usize) -> bool {
+        number >= self.rows.len() && self.rest.is_none() && self.failure.is_none()
+    }
+
     async fn fill(
         &mut self,
         count: usize,
@@ -58,6 +62,18 @@ impl Returned {
 }
 
 impl Frame {
+    /// Puts a row of a prelude into the slots, if that has returned it yet.
+    pub(super) fn read_returned(
+        &mut self,
+        position: usize,
+        number: usize,
+        slots: &Range<Slot>,
+    ) -> bool {
+        let Some(row) = self.preludes[position].rows.get(number) else { return false };
+        slots.clone().zip(row).for_each(|(slot, value)| self.slots[slot].clone_from(value));
+        true
+    }
+
     /// Runs one of the statement's preludes until it has returned so many rows, or has ended.
     pub(crate) async fn run_prelude(
         &mut self,
@@ -80,6 +96,5 @@ pub(super) async fn read_returned(
     frame: &mut Frame,
 ) -> Flow<bool> {
     frame.run_prelude(position, number + 1, executor).await?;
-    let row = frame.preludes[position].rows.get(number).map(<[Value]>::to_vec);
-    Ok(row.map(|row| frame.restore(slots.clone(), &row)).is_some())
+    Ok(frame.read_returned(position, number, slots))
 }

@@ -20,7 +20,7 @@ use super::join::{LoopState, next_of_loop};
 use super::parallel::Gather;
 use super::recursion::{RecursionState, next_of_recursion};
 use super::returned::read_returned;
-use super::scan::{ScanState, next_of_scan};
+use super::scan::{ScanState, find_point, locks_as_it_reads, next_of_scan};
 use super::sort::{Sorted, next_sorted};
 use super::spooled::{SpoolState, next_spooled};
 use super::window::{WindowState, next_of_window};
@@ -171,8 +171,10 @@ fn next_of_other<'s>(
         }),
         Node::Project { input, assignments, .. } => Box::pin(async move {
             let has_row = cursor.next(input, executor, frame).await?;
-            for (slot, value) in if has_row { &assignments[..] } else { &[] } {
-                frame.slots[*slot] = executor.value(value, frame).await?;
+            if has_row {
+                executor
+                    .assign(assignments.iter().map(|(slot, value)| (*slot, value)), frame)
+                    .await?;
             }
             Ok(has_row)
         }),
@@ -272,9 +274,7 @@ async fn next_of_values(
     let index = cursor.step();
     let Some(row) = rows.get(index) else { return Ok(false) };
     executor.work.tape.supplies.rows_ahead = (rows.len() - index) as u64;
-    for (slot, value) in slots.clone().zip(row) {
-        frame.slots[slot] = executor.value(value, frame).await?;
-    }
+    executor.assign(slots.clone().zip(row), frame).await?;
     Ok(true)
 }
 
@@ -401,7 +401,9 @@ impl Cursor {
         frame: &'s mut Frame,
     ) -> MostlyReady<'s, bool> {
         match self.try_next(node, executor, frame) {
-            Ok(false) => Either::Right(self.next_boxed(node, executor, frame)),
+            Ok(false) if !self.has_ended(node, frame) => {
+                Either::Right(self.next_boxed(node, executor, frame))
+            }
             outcome => Either::Left(ready(outcome)),
         }
     }
@@ -414,8 +416,12 @@ impl Cursor {
         frame: &'s mut Frame,
     ) -> BoxFuture<'s, Flow<bool>> {
         // The future of a scan is much the larger.
-        if let Node::Scan(_) | Node::Once = node {
-            return Box::pin(self.next_inline(node, executor, frame));
+        if let (Node::Scan(scan), Self::Fresh | Self::Scan(_)) = (node, &*self) {
+            return Box::pin(async {
+                let has_row = next_of_scan(executor, scan, self, frame).await?;
+                self.count(has_row, node, executor);
+                Ok(has_row)
+            });
         }
         Box::pin(async {
             let has_row = self.pull_other(node, executor, frame).await?;
@@ -437,13 +443,14 @@ impl Cursor {
                 *self = Self::Done;
                 true
             }
-            (Node::Scan(scan), Self::Fresh | Self::Scan(_)) => {
-                next_of_scan(executor, scan, self, frame).await?
+            (Node::Scan(scan), Self::Fresh)
+                if scan.is_point() && !locks_as_it_reads(executor, scan) =>
+            {
+                *self = Self::Done;
+                find_point(executor, scan, frame).await?
             }
-            _ => {
-                self.try_pull(node, executor, frame)?
-                    || self.pull_other(node, executor, frame).await?
-            }
+            (_, Self::Done) => false,
+            _ => return self.next(node, executor, frame).await,
         };
         self.count(has_row, node, executor);
         Ok(has_row)
@@ -492,9 +499,14 @@ impl Cursor {
         }
     }
 
-    /// The position of the next row of a list, which is then passed.
-    fn step(&mut self) -> usize {
-        let position = if let Self::At(position) = self { *position } else { 0 };
+    /// The position of the next row of a list.
+    pub(super) fn position(&self) -> usize {
+        if let Self::At(position) = self { *position } else { 0 }
+    }
+
+    /// The same, and that row is then passed.
+    pub(super) fn step(&mut self) -> usize {
+        let position = self.position();
         *self = Self::At(position + 1);
         position
     }

@@ -18,7 +18,7 @@ use super::decode::Decoder;
 use super::rows::{rows_needed, state};
 use super::subquery::members;
 use super::sweep::{Entries, KeyRange, Sweep};
-use crate::executor::{Executor, Frame, RowStore};
+use crate::executor::{Executor, Frame, MostlyReady, RowStore};
 
 /// All that a batch holds counts as read, so they start small and grow.
 const FIRST_BATCH: usize = 32;
@@ -119,6 +119,12 @@ impl ScanState {
         Ok(false)
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        self.stretches.is_empty()
+            && self.stored.is_none()
+            && self.batch.get(self.position).is_none()
+    }
+
     fn try_one_of_few(
         &mut self,
         scan: &Scan,
@@ -133,7 +139,7 @@ impl ScanState {
                 break;
             }
             self.position += 1;
-            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+            decode(scan, key, value, frame)?;
             if executor.all_hold_now(&scan.filter, frame)? {
                 return Ok(true);
             }
@@ -173,8 +179,7 @@ pub(super) async fn next_of_scan(
 ) -> Flow<bool> {
     if matches!(cursor, Cursor::Fresh) && scan.is_point() {
         *cursor = Cursor::Done;
-        if scan.skips_locked || (scan.early_lock.is_some() && executor.locking().locks_early(scan))
-        {
+        if locks_as_it_reads(executor, scan) {
             return Box::pin(find_point_to_lock(executor, scan, frame)).await;
         }
         return find_point(executor, scan, frame).await;
@@ -188,7 +193,7 @@ pub(super) async fn next_of_scan(
         let is_ready = scan.access.path == Path::Primary && state.stored.is_none();
         if is_ready && let Some((key, value)) = state.batch.get(state.position) {
             state.position += 1;
-            scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+            decode(scan, key, value, frame)?;
         } else if !Box::pin(advance(executor, scan, state, frame)).await? {
             return Ok(false);
         }
@@ -203,14 +208,23 @@ fn is_plain(scan: &Scan) -> bool {
 }
 
 #[inline]
-async fn find_point(executor: &mut Executor<'_>, scan: &Scan, frame: &mut Frame) -> Flow<bool> {
+pub(super) fn locks_as_it_reads(executor: &mut Executor<'_>, scan: &Scan) -> bool {
+    scan.skips_locked || (scan.early_lock.is_some() && executor.locking().locks_early(scan))
+}
+
+#[inline]
+pub(super) async fn find_point(
+    executor: &mut Executor<'_>,
+    scan: &Scan,
+    frame: &mut Frame,
+) -> Flow<bool> {
     let mut key = take(&mut executor.work.key);
     key.clear();
     encode_point(executor, scan, frame, &mut key).await?;
     // No primary key holds a null, so looking one up finds nothing, as it should.
     let is_found = read_row(executor, scan, &key, frame).await?;
     executor.work.key = key;
-    Ok(is_found && executor.all_hold(&scan.filter, frame).await?)
+    Ok(is_found && (scan.filter.is_empty() || executor.all_hold(&scan.filter, frame).await?))
 }
 
 async fn find_point_to_lock(
@@ -238,19 +252,30 @@ async fn find_point_to_lock(
 }
 
 #[inline]
-async fn encode_point(
-    executor: &mut Executor<'_>,
-    scan: &Scan,
-    frame: &mut Frame,
-    key: &mut Vec<u8>,
-) -> Flow<()> {
-    for choices in &scan.access.equal {
-        let Choices::One(value) = choices else { unreachable!("a point has one key") };
-        key::encode(&executor.value(value, frame).await?, key);
-    }
-    Ok(())
+fn encode_point<'s>(
+    executor: &'s mut Executor<'_>,
+    scan: &'s Scan,
+    frame: &'s mut Frame,
+    key: &'s mut Vec<u8>,
+) -> MostlyReady<'s, ()> {
+    let values = scan.access.equal.iter().map(|choices| match choices {
+        Choices::One(value) => value,
+        _ => unreachable!("a point has one key"),
+    });
+    executor.evaluate_all(
+        values,
+        frame,
+        #[inline(always)]
+        |value| key::encode(&value, key),
+    )
 }
 
+#[inline(never)]
+fn decode(scan: &Scan, key: &[u8], value: &[u8], frame: &mut Frame) -> conclave_value::Result<()> {
+    scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])
+}
+
+#[inline]
 async fn read_row(
     executor: &mut Executor<'_>,
     scan: &Scan,
@@ -262,7 +287,7 @@ async fn read_row(
     else {
         return Ok(false);
     };
-    scan.table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+    decode(scan, key, value, frame)?;
     Ok(true)
 }
 
@@ -601,7 +626,7 @@ async fn follow(
 ) -> Flow<bool> {
     let table = &scan.table;
     let Path::Index(index) = scan.access.path else {
-        table.decode(key, value, |at| scan.wanted[at], &mut frame.slots[scan.row()])?;
+        decode(scan, key, value, frame)?;
         return Ok(true);
     };
     let index = &table.indexes[index];
@@ -614,7 +639,8 @@ async fn follow(
 }
 
 fn extended(prefix: &[u8], value: &Value) -> Vec<u8> {
-    let mut key = prefix.to_vec();
+    let mut key = Vec::with_capacity(prefix.len() + 16);
+    key.extend_from_slice(prefix);
     key::encode(value, &mut key);
     key
 }

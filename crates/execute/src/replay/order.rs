@@ -45,22 +45,25 @@ impl Order {
     }
 }
 
+fn digest_of(table: &Table, row: &[Value]) -> u64 {
+    // An opaque key differs from run to run, and nothing depends on it.
+    let values = row.iter().take(table.columns.len()).enumerate();
+    let values = Vec::from_iter(values.filter(|(_, value)| !value.is_null()));
+    let mut hasher = Hasher::default();
+    hasher.add(&codec::encode(&values));
+    u128::from_le_bytes(hasher.finish()) as u64
+}
+
 impl Work {
     /// Must follow each row that is written, with its new values or else its old ones.
+    #[inline]
     pub(crate) fn note_row(&mut self, table: &Table, row: &[Value]) {
         self.attempt.effects.sightings.note_row(row);
         let may_be_checked = self.request.is_interactive || self.answers.is_replaying();
         let writes = &mut self.attempt.effects.order.writes;
         // How a change of schema writes its rows depends on whether the run is a draft.
-        *writes =
-            writes.filter(|_| may_be_checked && !self.attempt.catalog.is_private).map(|sum| {
-                // An opaque key differs from run to run, and nothing depends on it.
-                let values = row.iter().take(table.columns.len()).enumerate();
-                let values = Vec::from_iter(values.filter(|(_, value)| !value.is_null()));
-                let mut hasher = Hasher::default();
-                hasher.add(&codec::encode(&values));
-                sum.wrapping_add(u128::from_le_bytes(hasher.finish()) as u64)
-            });
+        let sum = writes.filter(|_| may_be_checked && !self.attempt.catalog.is_private);
+        *writes = sum.map(|sum| sum.wrapping_add(digest_of(table, row)));
     }
 
     /// The same for rows that are written in bulk.

@@ -8,7 +8,7 @@ use conclave_plan::stop::Flow;
 use conclave_value::{SqlError, Value};
 use futures::future::BoxFuture;
 
-use super::run::{call, run_block};
+use super::call::{call, run_block};
 use crate::change::Changer;
 use crate::define::Definer;
 use crate::executor::{Analysis, Executor, Frame, RowStore};
@@ -25,15 +25,16 @@ pub async fn run(
     executor.enter(&plan.uses, frame)?;
     match &plan.body {
         Body::Modify(modify)
-            if plan.preludes.is_empty()
-                && modify.source.is_single()
-                && modify.table.triggers.is_empty() =>
+            if plan.preludes.is_empty() && modify.is_single && modify.table.triggers.is_empty() =>
         {
             Changer::new(executor).modify_one(modify, frame, rows).await
         }
         Body::Call(it) => {
             call(executor, (it.routine, it.collation), &it.arguments, frame, rows).await?;
             Ok(Outcome::of("CALL"))
+        }
+        Body::Query(query) if plan.preludes.is_empty() => {
+            Ok(Outcome::counted("SELECT", executor.collect(query, frame, rows, enough).await?))
         }
         _ => run_other(executor, plan, frame, rows, enough).await,
     }
@@ -48,9 +49,6 @@ fn run_other<'s>(
     enough: usize,
 ) -> BoxFuture<'s, Flow<Outcome>> {
     match &plan.body {
-        Body::Query(query) if plan.preludes.is_empty() => Box::pin(async move {
-            Ok(Outcome::counted("SELECT", executor.collect(query, frame, rows, enough).await?))
-        }),
         Body::Query(_) | Body::Modify(_) => {
             Box::pin(
                 async move { Changer::new(executor).modify_many(plan, frame, rows, enough).await },

@@ -23,11 +23,14 @@ pub(super) struct CallersPath {
 
 impl CallersPath {
     /// In a routine with its owner's rights, `$user` is the owner, and never the caller.
+    #[inline]
     pub fn replace(executor: &mut Executor, source: &Source) -> Flow<Option<Box<Self>>> {
+        let has_own = source.routine.search_path.is_some() || source.routine.security_definer;
+        if has_own { Self::replace_by_own(executor, source) } else { Ok(None) }
+    }
+
+    fn replace_by_own(executor: &mut Executor, source: &Source) -> Flow<Option<Box<Self>>> {
         let routine = &source.routine;
-        if routine.search_path.is_none() && !routine.security_definer {
-            return Ok(None);
-        }
         let user = user_schema(executor, source)?.map(str::to_owned);
         let work = &mut *executor.work;
         if routine.search_path.is_none()

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use conclave_plan::memory::Charge;
+use conclave_plan::plan::Slot;
 use conclave_plan::routine::variables::Record;
 use conclave_plan::routine::{Findings, Program};
 use conclave_plan::stop::{Flow, unsupported};
@@ -17,25 +18,33 @@ pub(super) struct Reshaping {
     charge: Charge,
 }
 
+/// The slots and shapes of those that an instruction reads.
+fn unexpected_records(
+    program: &Program,
+    position: usize,
+    frame: &Frame,
+) -> impl Iterator<Item = (Slot, i64)> {
+    program.records[position].iter().filter_map(|&(slot, expected)| {
+        Some((slot, frame.slots[slot].as_int().filter(|&it| it != 0 && it != expected)?))
+    })
+}
+
+pub(super) fn has_expected_records(program: &Program, position: usize, frame: &Frame) -> bool {
+    unexpected_records(program, position, frame).next().is_none()
+}
+
 impl Reshaping {
-    /// The program for the records in the frame, if the instruction at `position` expects others.
+    /// The program for the records in the frame, where the instruction at `position` expects others.
     pub fn fit(
         &mut self,
         executor: &mut Executor,
         (program, position): (&Program, usize),
         frame: &Frame,
     ) -> Flow<Option<Arc<Program>>> {
-        let mut is_other = false;
-        for &(slot, expected) in &program.records[position] {
-            let shape = frame.slots[slot].as_int().filter(|&it| it != 0 && it != expected);
-            let Some(shape) = shape else { continue };
+        for (slot, shape) in unexpected_records(program, position, frame) {
             let found = self.findings.entry(position).or_default();
             found.retain(|record| record.slot != slot);
             found.push(Record { slot, fields: program.source.shapes.fields(shape), shape });
-            is_other = true;
-        }
-        if !is_other {
-            return Ok(None);
         }
         let new = recompile(program, executor, position, &self.findings)?;
         executor.note_copied(new.memory_bytes);

@@ -4,65 +4,76 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use conclave_plan::bind::bind;
-use conclave_plan::catalog::{NEW_OID, Routine, RoutineId};
+use conclave_plan::catalog::{NEW_OID, Routine};
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::effort::PART_FUEL;
-use conclave_plan::plan::{Body, Call, Expression, Moment, Plan, Slot};
+use conclave_plan::plan::{Body, Expression, Moment, Plan, Slot};
 use conclave_plan::protocol::{Field, Outcome, Severity};
 use conclave_plan::routine::{
-    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Source, Target,
-    Targets, compile,
+    Dynamic, DynamicMode, Instruction, Program, Protection, Raise, Readings, Target, Targets,
+    compile,
 };
 use conclave_plan::stop::{Abort, Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::{Condition, ErrorField, RaiseLevel};
-use conclave_value::{Collation, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
-use futures::future::BoxFuture;
+use conclave_value::{Record, SqlError, SqlState, VALUE_SIZE_MAX, Value, fuel};
 
 use super::dispatch;
 use super::loops::Loop;
-use super::path::CallersPath;
-use super::reshape::{Reshaping, recompile};
+use super::reshape::{Reshaping, has_expected_records, recompile};
 use crate::Engine;
-use crate::executor::{Executor, Frame, Principal, RowStore};
+use crate::executor::{Executor, Frame, RowStore};
 use crate::work::Mark;
 
 /// In the units of a plan's nesting. It keeps recursion well within a thread's stack.
 const DEPTH_MAX: usize = 1500;
 const CALL_DEPTH: usize = 8;
+/// What an instruction counts for that is passed without a tick.
+const SHORTCUT_BYTES: usize = 128;
 /// What a conversion that has failed counts for, since it leaves no value to tell how far it got.
 const FAILED_CONVERSION_BYTES: usize = 64 << 10;
 
 /// What one running routine has, besides its frame.
 #[derive(Default)]
-struct Activation {
+pub(super) struct Activation {
     position: usize,
     /// Those over rows that are around `position`, the innermost last.
     loops: Vec<Loop>,
     /// The blocks with handlers that were entered, the innermost last. Some may have been left.
     guards: Vec<(Protection, Mark)>,
+    /// Its caller can ask for one row at a time.
+    pub may_pause: bool,
+    /// So it stops after each.
+    pub pauses: bool,
+    /// What it is to go on in, if that has been compiled for this call alone.
+    pub own_program: Option<Arc<Program>>,
+    rare: Option<Box<Rare>>,
+}
+
+/// What few calls need.
+#[derive(Default)]
+struct Rare {
     caught: Vec<(Slot, SqlError)>,
     reshaping: Reshaping,
     /// Those of a `DO`, or of a routine in SQL, which PostgreSQL plans anew each time.
     readings: Readings,
-    /// Its caller can ask for one row at a time.
-    may_pause: bool,
-    /// So it stops after each.
-    pauses: bool,
-    /// The program that it has paused in, which goes on whatever has changed meanwhile.
-    paused_in: Option<Arc<Program>>,
     charge: Charge,
 }
 
 impl Activation {
+    fn rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
+
     /// Charges a role for its marks and its errors. A handler could do nothing about a refusal.
     fn weigh(&mut self, engine: &Engine) -> Flow<()> {
         if engine.role().is_none() {
             return Ok(());
         }
         let marks = self.guards.iter().map(|(_, mark)| mark.memory_bytes(None));
+        let Rare { caught, charge, .. } = &mut **self.rare.get_or_insert_default();
         // The message is in `SQLERRM` too.
-        let errors = self.caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
-        self.charge
+        let errors = caught.iter().map(|(_, it)| it.memory_size() + it.message.len());
+        charge
             .resize(marks.chain(errors).sum(), engine)
             .map_err(|error| Stop::Abort(Abort::Lost(error)))
     }
@@ -79,7 +90,8 @@ impl Activation {
     }
 
     fn error(&self, state: Slot) -> &SqlError {
-        &self.caught.iter().find(|(own, _)| *own == state).expect("it was caught").1
+        let mut caught = self.rare.iter().flat_map(|it| &it.caught);
+        &caught.find(|(own, _)| *own == state).expect("it was caught").1
     }
 }
 
@@ -102,204 +114,60 @@ fn field_of(error: &SqlError, field: ErrorField) -> Option<&str> {
     }
 }
 
-/// Calls a routine with arguments from the caller's frame, and adds its result to `rows`. A function
-/// that gives no set may add nothing, which stands for a null.
-pub fn call<'s>(
-    executor: &'s mut Executor<'_>,
-    (id, collation): (RoutineId, Collation),
-    arguments: &'s [Expression],
-    caller: &'s mut Frame,
-    rows: &'s mut RowStore,
-) -> BoxFuture<'s, Flow<()>> {
-    Box::pin(async move {
-        let Some((program, mut frame)) = prepare(executor, id, arguments, caller).await? else {
-            return Ok(());
-        };
-        let state = (&mut frame, &mut Activation::default());
-        enter(executor, (id, collation), &program, state, caller, rows).await
-    })
-}
-
-/// A function that has more rows to give.
-pub struct Paused {
-    callee: (RoutineId, Collation),
-    program: Arc<Program>,
-    frame: Frame,
-    activation: Activation,
-    /// Those of the transaction when it began.
-    rollbacks: u64,
-}
-
-/// The same as [`call`], but a function in SQL that is called by a select list adds only its first row,
-/// if anything could tell that the others had been worked out.
-pub fn call_for_rows<'s>(
-    executor: &'s mut Executor<'_>,
-    call: &'s Call,
-    caller: &'s mut Frame,
-    rows: &'s mut RowStore,
-) -> BoxFuture<'s, Flow<Option<Box<Paused>>>> {
-    Box::pin(async move {
-        let prepared = prepare(executor, call.routine, &call.arguments, caller).await?;
-        let Some((program, frame)) = prepared else { return Ok(None) };
-        let may_pause = call.is_selected && program.source.routine.may_pause();
-        let activation = Activation { may_pause, ..Activation::default() };
-        let (callee, rollbacks) =
-            ((call.routine, call.collation), executor.work.attempt.effects.rollbacks);
-        let paused = Box::new(Paused { callee, program, frame, activation, rollbacks });
-        paused.resume(executor, caller, rows).await
-    })
-}
-
-impl Paused {
-    /// Adds its next row to `rows`, which is empty. Returns itself unless it has ended.
-    pub fn resume<'s>(
-        mut self: Box<Self>,
-        executor: &'s mut Executor<'_>,
-        caller: &'s Frame,
-        rows: &'s mut RowStore,
-    ) -> BoxFuture<'s, Flow<Option<Box<Self>>>> {
-        Box::pin(async move {
-            let Self { callee, program, frame, activation, rollbacks } = &mut *self;
-            // The point as of which it reads may be gone.
-            if *rollbacks != executor.work.attempt.effects.rollbacks {
-                unsupported!("reading on in the rows of this function after ROLLBACK TO");
-            }
-            enter(executor, *callee, program, (frame, activation), caller, rows).await?;
-            Ok((activation.pauses && !rows.is_empty()).then_some(self))
-        })
-    }
-}
-
-/// Returns a frame with the arguments, unless the routine is strict and one of them is null.
-async fn prepare(
-    executor: &mut Executor<'_>,
-    id: RoutineId,
-    arguments: &[Expression],
-    caller: &mut Frame,
-) -> Flow<Option<(Arc<Program>, Frame)>> {
-    let (mut program, changes) =
-        (executor.program_in(executor.catalog(), id)?, executor.work.attempt.catalog_changes);
-    let mut frame = Frame::new(&[], program.slot_count);
-    for (slot, argument) in arguments.iter().enumerate() {
-        frame.slots[slot] = match argument.copy(&caller.slots) {
-            Some(copy) => copy,
-            None => executor.value(argument, caller).await?,
-        };
-    }
-    if changes != executor.work.attempt.catalog_changes {
-        program = executor.program_in(executor.catalog(), id)?;
-    }
-    let routine = &program.source.routine;
-    let is_skipped =
-        routine.strict && routine.arguments().any(|(slot, _)| frame.slots[slot].is_null());
-    Ok((!is_skipped).then_some((program, frame)))
-}
-
-/// Runs a routine with its own rights and path, until it ends or pauses.
-async fn enter(
-    executor: &mut Executor<'_>,
-    (id, collation): (RoutineId, Collation),
-    program: &Arc<Program>,
-    (frame, activation): (&mut Frame, &mut Activation),
-    caller: &Frame,
-    rows: &mut RowStore,
-) -> Flow<()> {
-    let routine = &program.source.routine;
-    let path = CallersPath::replace(executor, &program.source)?;
-    let before = (executor.open_statements, executor.as_of, executor.runs_alone);
-    executor.runs_alone &= routine.is_procedure
-        && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
-    executor.as_of = caller.as_of.filter(|_| !routine.volatile);
-    // It must not see what a volatile function that it calls has changed.
-    if !routine.volatile
-        && executor.as_of.is_none()
-        && !program.callees.is_empty()
-        && executor.reach().may_write(&[id])
-    {
-        executor.as_of = Some(executor.work.transaction.savepoint());
-    }
-    let owner = routine.security_definer.then(|| program.source.owner.as_deref());
-    let _excuse = owner.and_then(|owner| executor.holding().excuse_call(routine.oid, owner));
-    let own = routine.security_definer.then(|| Principal::Owner(program.source.owner.clone()));
-    let outer = own.map(|own| replace(&mut executor.authority.principal, own));
-    executor.open_statements += usize::from(caller.reads_tables);
-    let program = match activation.paused_in.take() {
-        Some(program) => Ok(program),
-        None if path.is_some() && !program.is_for(executor.catalog()) => {
-            compiled_for_path(executor, &program.source)
-        }
-        None => Ok(program.clone()),
-    };
-    let is_ascii = collation.is_ascii(&executor.work.context);
-    let was_ascii = replace(&mut executor.work.context.is_called_with_name, is_ascii);
-    let result = match program {
-        Ok(program) => {
-            let mut interpreter = Interpreter { executor, activation };
-            interpreter.interpret(program, caller.nesting, frame, rows).await
-        }
-        Err(stop) => Err(stop),
-    };
-    executor.work.context.is_called_with_name = was_ascii;
-    path.inspect(|path| path.restore(executor.work));
-    (executor.open_statements, executor.as_of, executor.runs_alone) = before;
-    if let Some(outer) = outer {
-        executor.authority.principal = outer;
-    }
-    result
-}
-
-#[cold]
-fn compiled_for_path(executor: &Executor, source: &Arc<Source>) -> Flow<Arc<Program>> {
-    executor.interrupts().run(|| Arc::new(Program::by_path_of(executor.catalog(), source)))
-}
-
-pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
-    let program = executor.interrupts().run(|| Program::of_source(executor.catalog(), source))?;
-    let mut charge = Charge::default();
-    charge.resize_for_role(
-        program.memory_bytes + program.slot_count * size_of::<Value>(),
-        executor.engine,
-    )?;
-    let was_ascii = std::mem::take(&mut executor.work.context.is_called_with_name);
-    let result = Interpreter { executor, activation: &mut Activation::default() }
-        .interpret(program, 0, &mut Frame::default(), &mut RowStore::default())
-        .await;
-    executor.work.context.is_called_with_name = was_ascii;
-    result.map(|()| Outcome::of("DO"))
-}
-
 fn store(executor: &mut Executor, targets: &Targets, row: &[Value], frame: &mut Frame) -> Flow<()> {
     executor.note_copied(4 * PART_FUEL * targets.len());
-    for Target { slot, field, value } in targets {
-        let (value, old) = (executor.convert(value, row)?, &frame.slots[*slot]);
-        executor.note_copied(value.handling_size());
-        let value = match *field {
-            None => value,
-            Some((base, position)) => {
-                let fields = base.fields().unwrap_or_default();
-                fuel::note(4 * PART_FUEL * fields.len());
-                executor.check_interrupts()?;
-                let mut values =
-                    old.items().map_or_else(|| vec![Value::Null; fields.len()], <[_]>::to_vec);
-                values[position] = value;
-                Value::record(fields.iter().map(|(name, _)| name.clone()).collect(), values)?
-            }
-        };
-        frame.store(*slot, value, executor.engine)?;
+    for target @ Target { slot, field, value } in targets {
+        match (field, value.integer(row)) {
+            (None, Some(integer)) => frame.slots[*slot].set(Value::Int(integer)),
+            _ => store_any(executor, target, row, frame)?,
+        }
     }
     Ok(())
 }
 
+fn store_any(
+    executor: &mut Executor,
+    target: &Target,
+    row: &[Value],
+    frame: &mut Frame,
+) -> Flow<()> {
+    let mut value = executor.convert(&target.value, row)?;
+    executor.note_copied(value.handling_size());
+    if let Some((base, position)) = target.field {
+        let fields = base.fields().unwrap_or_default();
+        fuel::note(4 * PART_FUEL * fields.len());
+        executor.check_interrupts()?;
+        let old = frame.slots[target.slot].items();
+        let mut values = old.map_or_else(|| vec![Value::Null; fields.len()], <[_]>::to_vec);
+        values[position] = value;
+        value = Value::record(Record::names(fields.iter().map(|(name, _)| name.as_str())), values)?;
+    }
+    frame.store(target.slot, value, executor.engine)
+}
+
+/// Sets `FOUND` and the count of rows.
+#[inline]
+fn note_outcome(program: &Program, plan: &Plan, Outcome { count, .. }: Outcome, frame: &mut Frame) {
+    if let (Some(count), true) =
+        (count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
+    {
+        frame.slots[program.found].set(Value::Bool(count > 0));
+    }
+    if !matches!(plan.body, Body::Call(_) | Body::Block(_)) {
+        frame.slots[program.found + 1].set(Value::Int(count.unwrap_or(0) as i64));
+    }
+}
+
 /// Runs one call of a routine.
-struct Interpreter<'e, 'a> {
-    executor: &'e mut Executor<'a>,
-    activation: &'e mut Activation,
+pub(super) struct Interpreter<'e, 'a> {
+    pub executor: &'e mut Executor<'a>,
+    pub activation: &'e mut Activation,
 }
 
 impl Interpreter<'_, '_> {
-    async fn interpret(
+    pub async fn interpret(
         &mut self,
-        mut program: Arc<Program>,
+        shared: &Program,
         nesting: usize,
         frame: &mut Frame,
         rows: &mut RowStore,
@@ -310,48 +178,94 @@ impl Interpreter<'_, '_> {
             fail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         let mut catalog_changes = self.executor.work.attempt.catalog_changes;
-        frame.slots.resize(program.slot_count, Value::Null);
-        while self.activation.position < program.instructions.len()
-            && (!self.activation.pauses || rows.is_empty())
-        {
+        let mut own = self.activation.own_program.take();
+        let mut program = own.as_deref().unwrap_or(shared);
+        frame.widen(program.slot_count);
+        while !self.activation.pauses || rows.is_empty() {
+            let Some(position) = self.take_shortcuts(program, frame) else { break };
             self.executor.depth = depth;
-            self.executor.tick().await?;
-            let position = self.activation.position;
-            self.activation.position += 1;
-            if !program.records[position].is_empty()
-                && let Some(new) =
-                    self.activation.reshaping.fit(self.executor, (&program, position), frame)?
-            {
-                program = new;
-                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+            if !self.executor.try_tick() {
+                self.executor.tick().await?;
             }
-            while self.activation.loops.pop_if(|it| !it.turns.contains(&position)).is_some() {}
+            self.activation.position = position + 1;
+            let is_bare = program.is_bare[position];
+            if !is_bare
+                && !has_expected_records(program, position, frame)
+                && let Some(new) = self.activation.rare().reshaping.fit(
+                    self.executor,
+                    (program, position),
+                    frame,
+                )?
+            {
+                program = own.insert(new);
+                frame.widen(program.slot_count);
+            }
+            while self.activation.loops.last().is_some_and(|it| !it.turns.contains(&position)) {
+                self.activation.loops.pop();
+            }
             let runs_alone = self.executor.runs_alone;
-            self.executor.runs_alone = runs_alone && !self.activation.confines(&program, position);
-            let outcome = self.execute(&program, position, frame, rows).await;
+            self.executor.runs_alone = runs_alone && !self.activation.confines(program, position);
+            let mut outcome = self.execute(program, position, frame, rows).await;
             self.executor.runs_alone = runs_alone;
-            // It may have changed the time zone between two readings of a literal.
-            match outcome.and_then(|()| self.check_literal_times(&program, position)) {
-                Ok(()) => {}
-                Err(Stop::Error(mut error)) => {
-                    self.executor.redact(&mut error);
-                    rows.drop_unfinished();
-                    self.catch(error, &program, position, frame)?;
-                }
-                Err(stop) => return Err(stop),
+            if !is_bare && outcome.is_ok() {
+                // It may have changed the time zone between two readings of a literal.
+                outcome = self.check_literal_times(program, position);
+            }
+            if let Err(stop) = outcome {
+                let Stop::Error(mut error) = stop else { return Err(stop) };
+                self.executor.redact(&mut error);
+                rows.drop_unfinished();
+                self.catch(error, program, position, frame)?;
             }
             if replace(&mut catalog_changes, self.executor.work.attempt.catalog_changes)
                 != catalog_changes
                 && !program.is_for(self.executor.catalog())
             {
-                let Activation { position, reshaping, .. } = &*self.activation;
-                program = recompile(&program, self.executor, *position, &reshaping.findings)?;
-                frame.slots.resize(program.slot_count.max(frame.slots.len()), Value::Null);
+                let (position, rare) = (self.activation.position, self.activation.rare());
+                let new = recompile(program, self.executor, position, &rare.reshaping.findings)?;
+                program = own.insert(new);
+                frame.widen(program.slot_count);
             }
         }
-        self.activation.paused_in = self.activation.pauses.then_some(program);
+        self.activation.own_program = own;
         self.executor.depth = outer_depth;
         Ok(())
+    }
+
+    /// Runs assignments and forward jumps for as long as their values are at hand, or have a shortcut. Returns the
+    /// position of the next instruction, if there is one.
+    #[inline(never)]
+    fn take_shortcuts(&mut self, program: &Program, frame: &mut Frame) -> Option<usize> {
+        let mut position = self.activation.position;
+        while let Some(instruction) = program.instructions.get(position)
+            && program.is_bare[position]
+        {
+            let slots = &mut frame.slots;
+            position = match instruction {
+                Instruction::Assign(slot, value) => {
+                    let value = match value.at_hand(slots) {
+                        Some(Value::Null) => Value::Null,
+                        Some(value) => value.clone(),
+                        None if let Some(integer) = value.integer(slots) => Value::Int(integer),
+                        None => break,
+                    };
+                    slots[*slot].set(value);
+                    position + 1
+                }
+                &Instruction::Jump(target) if target > position => target,
+                Instruction::JumpUnless(condition, target) if *target > position => {
+                    match condition.truth(slots) {
+                        Some(true) => position + 1,
+                        Some(false) => *target,
+                        None => break,
+                    }
+                }
+                _ => break,
+            };
+        }
+        let passed = position - replace(&mut self.activation.position, position);
+        self.executor.note_copied(passed * SHORTCUT_BYTES);
+        Some(position).filter(|&it| it < program.instructions.len())
     }
 
     /// Readies the frame for an instruction's expressions.
@@ -367,6 +281,7 @@ impl Interpreter<'_, '_> {
         Ok(())
     }
 
+    #[inline]
     async fn execute(
         &mut self,
         program: &Program,
@@ -374,7 +289,9 @@ impl Interpreter<'_, '_> {
         frame: &mut Frame,
         rows: &mut RowStore,
     ) -> Flow<()> {
-        self.begin(program, position, frame)?;
+        if !program.is_bare[position] {
+            self.begin(program, position, frame)?;
+        }
         match &program.instructions[position] {
             Instruction::Assign(slot, value) => {
                 frame.slots[*slot] = self.executor.value(value, frame).await?
@@ -390,21 +307,9 @@ impl Interpreter<'_, '_> {
                 let enough = if into.is_some() { 1 + usize::from(*strict) } else { usize::MAX };
                 let outcome =
                     dispatch::run(self.executor, plan, frame, &mut result, enough).await?;
-                if let (Some(count), true) =
-                    (outcome.count, plan.fields.is_some() || matches!(plan.body, Body::Modify(_)))
-                {
-                    frame.slots[program.found] = Value::Bool(count > 0);
-                }
-                if !matches!(plan.body, Body::Call(_) | Body::Block(_)) {
-                    frame.slots[program.found + 1] = Value::Int(outcome.count.unwrap_or(0) as i64);
-                }
+                note_outcome(program, plan, outcome, frame);
                 if let Some(targets) = into {
-                    let is_change = matches!(plan.body, Body::Modify(_));
-                    if result.len() > 1 && (*strict || is_change && !program.source.routine.is_sql)
-                    {
-                        fail!(TOO_MANY_ROWS, "query returned more than one row");
-                    }
-                    self.take_result(plan, &result, targets, *strict, frame)?;
+                    self.take_result((program, plan), &result, targets, *strict, frame)?;
                 }
             }
             Instruction::Open { plan, returned } => {
@@ -452,7 +357,7 @@ impl Interpreter<'_, '_> {
     ) -> Flow<()> {
         let context = &self.executor.work.context;
         match place.0.oid == NEW_OID || place.0.is_sql {
-            true => self.activation.readings.require_same(place, literals, context),
+            true => self.activation.rare().readings.require_same(place, literals, context),
             false => {
                 self.executor.identity()?.readings.lock().require_same(place, literals, context)
             }
@@ -613,12 +518,16 @@ impl Interpreter<'_, '_> {
 
     fn take_result(
         &mut self,
-        plan: &Plan,
+        (program, plan): (&Program, &Plan),
         result: &RowStore,
         targets: &Targets,
         strict: bool,
         frame: &mut Frame,
     ) -> Flow<()> {
+        let is_change = || matches!(plan.body, Body::Modify(_));
+        if result.len() > 1 && (strict || is_change() && !program.source.routine.is_sql) {
+            fail!(TOO_MANY_ROWS, "query returned more than one row");
+        }
         match result.get(0) {
             Some(row) => store(self.executor, targets, row, frame),
             None if strict => fail!(NO_DATA_FOUND, "query returned no rows"),
@@ -661,8 +570,8 @@ impl Interpreter<'_, '_> {
                 self.activation.position = *start;
                 frame.slots[guard.state] = Value::text(error.state.as_str());
                 frame.slots[guard.state + 1] = Value::text(error.message.as_str());
-                self.activation.caught.retain(|(own, _)| *own != guard.state);
-                self.activation.caught.push((guard.state, error));
+                self.activation.rare().caught.retain(|(own, _)| *own != guard.state);
+                self.activation.rare().caught.push((guard.state, error));
                 return self.activation.weigh(self.executor.engine);
             }
         }

@@ -11,7 +11,7 @@ use conclave_plan::catalog::Sequence;
 use conclave_plan::stop::{Flow, Retry, Stop};
 use conclave_runtime::Bug;
 use conclave_sequences::{Block, Pause, Version};
-use conclave_transaction::{Lock, LockMode, TreeId};
+use conclave_transaction::{LockMode, TreeId};
 
 use super::{definition_of, stop_for};
 use crate::replay::tape::{Position, Source};
@@ -110,7 +110,7 @@ impl Drawing<'_, '_> {
 
     /// No value is shown or committed while another transaction is altering the sequence.
     pub(super) fn note_use_of(&mut self, sequence: &Sequence) {
-        self.executor.locking().note_lock(Lock::table(sequence.tree), LockMode::RowExclusive);
+        self.executor.work.transaction.notes_mut().add_table(sequence.tree, LockMode::RowExclusive);
     }
 
     /// Whether the run is still repeating what has had an effect outside: an answer, or a `setval` of the sequence.

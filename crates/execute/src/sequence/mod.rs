@@ -51,6 +51,14 @@ pub(crate) enum Naming {
     Identity,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Name<'n> {
+    /// As a client writes it.
+    Text(&'n str),
+    /// As the catalog keeps it.
+    Key(&'n str),
+}
+
 impl Drawn {
     fn note(&mut self, id: SequenceId, value: i64) {
         match self.values.iter_mut().find(|(own, _)| *own == id) {
@@ -113,13 +121,16 @@ pub struct Drawing<'e, 'a> {
 impl Drawing<'_, '_> {
     /// The role needs one of the `privileges`.
     pub(crate) fn sequence(&self, text: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
+        self.sequence_by_key(&self.executor.catalog().resolve_text(text), privileges)
+    }
+
+    fn sequence_by_key(&self, key: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
         let catalog = self.executor.catalog();
-        let key = catalog.resolve_text(text);
         // All threads share the reference count, so the catalog's own object is the one to be checked.
-        let object = catalog.relation(&key)?;
+        let object = catalog.relation(key)?;
         let sequence = match object {
             Object::Sequence(sequence) => sequence,
-            _ => catalog.sequence(&key)?,
+            _ => catalog.sequence(key)?,
         };
         self.authorize_any(object, privileges).map(|()| sequence.clone())
     }
@@ -129,10 +140,13 @@ impl Drawing<'_, '_> {
         privileges.iter().map(allows).reduce(Result::or).unwrap_or(Ok(()))
     }
 
-    pub(crate) async fn next_value(&mut self, name: &str, naming: Naming) -> Flow<i64> {
+    pub(crate) async fn next_value(&mut self, name: Name<'_>, naming: Naming) -> Flow<i64> {
         let privileges: &[_] =
             if naming == Naming::Identity { &[] } else { &[Privilege::Usage, Privilege::Update] };
-        let sequence = self.sequence(name, privileges)?;
+        let sequence = match name {
+            Name::Text(text) => self.sequence(text, privileges)?,
+            Name::Key(key) => self.sequence_by_key(key, privileges)?,
+        };
         self.executor.refuse_if_read_only("nextval()")?;
         self.executor.work.note_sequence_in_draft(sequence.tree);
         let value = match self.executor.work.attempt.drawn.own.get_mut(&sequence.tree) {

@@ -59,7 +59,11 @@ impl Sighting {
 }
 
 impl Sightings {
+    #[inline]
     pub fn note_row(&mut self, row: &[Value]) {
+        if self.0.is_empty() {
+            return;
+        }
         let is_in_row =
             |it: &Sighting| row.iter().any(|value| value.as_int() == Some(it.place.last));
         self.0.retain(|it| !(it.is_draw() && is_in_row(it)));

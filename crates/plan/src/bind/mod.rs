@@ -139,7 +139,8 @@ pub fn bind_filling(
     let mut binder = Binder { slot_count, uses, ..Binder::new(catalog, Vec::new()) };
     let (columns, Query { node, outputs }) =
         (Vec::from_iter(0..table.columns.len()), query.clone());
-    let modify = binder.insertion(table, &columns, (node, outputs))?;
+    let mut modify = binder.insertion(table, &columns, (node, outputs))?;
+    modify.is_single = modify.source.is_single();
     let mut filling = Plan::new(Body::Modify(Box::new(modify)), None);
     filling.parameters.clone_from(&plan.parameters);
     (filling.slot_count, filling.uses) = binder.finish();

@@ -50,6 +50,7 @@ impl Binder<'_> {
         }
         self.prune(&mut modify.source);
         modify.source = self.optimize(modify.source, None, &[])?;
+        modify.is_single = modify.source.is_single_after(&self.preludes);
         if !matches!(modify.action, Action::Insert { .. }) {
             modify.carried.extend(modify.source.slots());
         }
@@ -92,9 +93,10 @@ impl Binder<'_> {
     }
 
     pub fn default_of(&mut self, column: &Column) -> Result<Expression> {
+        // The sequence's name, and its key in the catalog, which spares each draw from resolving that.
         let name_of = |sequence: &String| {
-            let name = Value::text(spell_fully(sequence));
-            vec![Expression::constant(name, Type::Text)]
+            let texts = [Value::text(spell_fully(sequence)), Value::text(sequence.as_str())];
+            texts.map(|text| Expression::constant(text, Type::Text)).into()
         };
         let value = match &column.default {
             // Its domain has no more say.
@@ -193,6 +195,7 @@ impl Binder<'_> {
             carried,
             returning: Vec::new(),
             is_postponed: false,
+            is_single: false,
         })
     }
 
@@ -407,6 +410,7 @@ impl Binder<'_> {
             carried: if new == old { Vec::new() } else { new.clone().collect() },
             returning: Vec::new(),
             is_postponed: false,
+            is_single: false,
         };
         let fields = self.returning(change.returning, names_after, &mut modify)?;
         self.note_reads(&table, first_reference, old.start..new.end);

@@ -21,7 +21,7 @@ mod versions;
 use std::sync::Arc;
 
 pub use absences::{ABSENCES_MAX, Absence};
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwapOption, Guard};
 pub use basis::Basis;
 use conclave_types::number_type;
 use conclave_value::Result;
@@ -129,6 +129,18 @@ enum Subject {
 struct Compiled {
     subject: Subject,
     programs: [ArcSwapOption<Program>; 2],
+}
+
+/// Keeps a program alive, nearly always without touching the reference count that all threads share.
+pub struct LentProgram(Guard<Option<Arc<Program>>>);
+
+impl std::ops::Deref for LentProgram {
+    type Target = Program;
+
+    #[inline]
+    fn deref(&self) -> &Program {
+        self.0.as_deref().expect("only a program is lent")
+    }
 }
 
 /// A foreign key, seen from the table that it refers to.
@@ -507,7 +519,7 @@ impl Catalog {
     }
 
     /// The routine's compiled form, which is made when it is first wanted.
-    pub fn program(&self, id: RoutineId) -> Result<Arc<Program>> {
+    pub fn program(&self, id: RoutineId) -> Result<LentProgram> {
         let Some(compiled) = self.by_id(|it| it.routines.get(&id)) else {
             fail!(UNDEFINED_FUNCTION, "a routine was dropped by the statement that calls it");
         };
@@ -515,10 +527,17 @@ impl Catalog {
             Subject::Routine(routine) => &routine.name,
             Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.name,
         });
-        let mut kept = compiled.programs.iter().filter_map(ArcSwapOption::load_full);
-        if let Some(program) = kept.find(|program| program.basis.holds_in(self)) {
-            return Ok(program);
+        for kept in &compiled.programs {
+            let kept = kept.load();
+            if kept.as_ref().is_some_and(|program| program.basis.holds_in(self)) {
+                return Ok(LentProgram(kept));
+            }
         }
+        self.compile(compiled).map(|program| LentProgram(Guard::from_inner(Some(program))))
+    }
+
+    #[cold]
+    fn compile(&self, compiled: &Compiled) -> Result<Arc<Program>> {
         let program = match &compiled.subject {
             Subject::Routine(routine) => Program::of_routine(self, routine),
             Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),

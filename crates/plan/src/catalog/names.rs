@@ -64,6 +64,7 @@ pub fn parse_search_path(text: &str, temporary: Option<&str>, user: Option<&str>
 }
 
 /// Whether this is the name of some session's temporary schema.
+#[inline]
 pub fn is_temporary(schema: &str) -> bool {
     schema.starts_with(TEMPORARY_PREFIX)
 }

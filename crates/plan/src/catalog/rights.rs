@@ -30,8 +30,12 @@ pub enum Rights<'c> {
 
 impl Catalog {
     /// Without a role, they are the administrator's.
+    #[inline]
     pub fn rights_of(&self, role: Option<&RoleId>) -> Rights<'_> {
-        let Some(id) = role else { return Rights::All };
+        role.map_or(Rights::All, |id| self.rights_of_role(id))
+    }
+
+    fn rights_of_role(&self, id: &RoleId) -> Rights<'_> {
         match self.role(&id.name).filter(|role| id.oid.is_none_or(|oid| oid == role.oid)) {
             Some(role) => Rights::of(role),
             None => Rights::None,
@@ -59,6 +63,7 @@ impl<'c> Rights<'c> {
         if role.is_superuser { Self::All } else { Self::Of(role) }
     }
 
+    #[inline]
     pub fn are_limited(self) -> bool {
         !matches!(self, Self::All)
     }
@@ -80,7 +85,8 @@ impl<'c> Rights<'c> {
         object.grants().is_none_or(|grants| self.allow(grants, privilege))
     }
 
-    pub(crate) fn cover_all(self, needs: &[Need]) -> bool {
+    #[inline]
+    pub fn cover_all(self, needs: &[Need]) -> bool {
         match self {
             Self::None => false,
             Self::Of(_) => needs.iter().all(|(object, privilege)| self.cover(object, *privilege)),

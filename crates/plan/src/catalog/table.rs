@@ -96,15 +96,15 @@ impl Column {
     }
 
     /// Fails unless the value has the column's type, and is in its range.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&self, value: &Value) -> Result<()> {
+        value.conform_to(&self.declared).map_err(|state| self.refusal(state))
+    }
+
+    #[cold]
+    fn refusal(&self, state: conclave_value::SqlState) -> SqlError {
         let Self { name, declared, .. } = self;
-        value.conform_to(*declared).map_err(|state| {
-            SqlError::new(
-                state,
-                format!("a value for column \"{name}\" is not one of type {declared}"),
-            )
-        })
+        SqlError::new(state, format!("a value for column \"{name}\" is not one of type {declared}"))
     }
 
     pub fn formula(&self) -> Option<&Formula> {
@@ -226,6 +226,17 @@ enum StoredAction {
     SetDefault,
 }
 
+/// A row that has passed [`Table::check_types`].
+#[derive(Clone, Copy)]
+pub struct TypedRow<'r>(&'r [Value]);
+
+impl<'r> TypedRow<'r> {
+    #[inline]
+    pub fn values(self) -> &'r [Value] {
+        self.0
+    }
+}
+
 /// The primary key, or one of the indexes.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 pub enum Path {
@@ -233,6 +244,7 @@ pub enum Path {
     Index(usize),
 }
 
+#[inline]
 pub fn encode_columns(columns: &[usize], row: &[Value], output: &mut Vec<u8>) {
     output.clear();
     for &column in columns {
@@ -271,11 +283,12 @@ impl Table {
     pub const NO_TREE: TreeId = TreeId::ROOT;
 
     /// How many values a row has in memory.
+    #[inline]
     pub fn width(&self) -> usize {
         self.columns.len() + usize::from(self.key.is_empty())
     }
 
-    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> + Clone {
         self.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped)
     }
 
@@ -447,6 +460,7 @@ impl Table {
         self.unique_paths().find(|&path| self.columns_of(path) == columns)
     }
 
+    #[inline]
     pub fn is_unique(&self, path: Path) -> bool {
         match path {
             Path::Primary => !self.key.is_empty(),
@@ -468,6 +482,7 @@ impl Table {
     }
 
     /// For a scan, or for many keys at once.
+    #[inline]
     pub fn tree_of(&self, path: Path) -> TreeId {
         match path {
             Path::Primary => self.tree,
@@ -475,6 +490,7 @@ impl Table {
         }
     }
 
+    #[inline]
     pub fn columns_of(&self, path: Path) -> &[usize] {
         match path {
             Path::Primary => &self.key,
@@ -570,19 +586,21 @@ impl Table {
         }
     }
 
-    #[inline]
-    pub fn check_types(&self, row: &[Value]) -> Result<()> {
-        self.live_columns().try_for_each(|(position, column)| column.admit(&row[position]))
+    pub fn check_types<'r>(&self, row: &'r [Value]) -> Result<TypedRow<'r>> {
+        for (column, value) in self.columns.iter().zip(&row[..self.columns.len()]) {
+            if !column.is_dropped {
+                column.admit(value)?;
+            }
+        }
+        Ok(TypedRow(row))
     }
 
-    /// Every row that is stored passes through here, so this checks its key's types too (invariant 10).
-    pub fn encode_value(&self, values: &[Value], output: &mut Vec<u8>) -> Result<()> {
-        self.check_types(values)?;
+    /// Every row that is stored passes through here, so its key's types have been checked too (invariant 10).
+    pub fn encode_value(&self, TypedRow(values): TypedRow, output: &mut Vec<u8>) {
         output.clear();
         for &column in &self.stored {
             row::encode(&values[column], output);
         }
-        Ok(())
     }
 
     /// Fills in at least those values of the row that are `wanted`.
@@ -598,12 +616,16 @@ impl Table {
         }
         if self.key.iter().any(|&column| wanted(column)) {
             for &column in &self.key {
-                values[column] = key::decode(self.columns[column].declared.base, &mut key)?;
+                key::decode_into(
+                    self.columns[column].declared.base,
+                    &mut key,
+                    &mut values[column],
+                )?;
             }
         }
         for &column in &self.stored {
             match (wanted(column), value.is_empty()) {
-                (true, false) => values[column] = row::decode(&mut value)?,
+                (true, false) => row::decode_into(&mut value, &mut values[column])?,
                 (true, true) => values[column] = self.columns[column].missing.clone(),
                 (false, false) => row::skip(&mut value)?,
                 (false, true) => {}
@@ -667,8 +689,10 @@ impl Table {
         self.named_in(error)
     }
 
+    #[inline]
     pub fn is_temporary(&self) -> bool {
-        super::is_temporary(super::schema_name(&self.name))
+        // A name begins with its schema, so the first test spares nearly all the second.
+        super::is_temporary(&self.name) && super::is_temporary(super::schema_name(&self.name))
     }
 
     pub fn describe_stored_key(&self, path: Path, mut key: &[u8], context: &Context) -> String {
@@ -697,6 +721,7 @@ impl Index {
         !self.expressions.is_empty() && self.remarks.len() > self.expressions.len()
     }
 
+    #[inline]
     pub fn is_plain(&self) -> bool {
         self.expressions.is_empty() && self.predicate.is_none()
     }

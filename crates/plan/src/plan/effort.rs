@@ -55,7 +55,7 @@ impl Effort {
         self.bytes.get()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn count(&self, value: &Value) -> Result<()> {
         if is_long(value) { self.add(length(value)) } else { Ok(()) }
     }
@@ -87,12 +87,15 @@ impl Effort {
 
     /// Matching may try all of the pattern at every place in the text, up to a limit of its own. A
     /// search of an array reads what is sought once for each element.
-    #[inline]
-    pub(crate) fn count_matching(
-        &self,
-        function: &Function,
-        [text, pattern]: &[Value; 2],
-    ) -> Result<()> {
+    #[inline(always)]
+    pub(crate) fn count_matching(&self, function: &Function, pair: &[Value; 2]) -> Result<()> {
+        match is_long(&pair[0]) || matches!(pair[0], Value::Array(_)) {
+            true => self.count_long_matching(function, pair),
+            false => Ok(()),
+        }
+    }
+
+    fn count_long_matching(&self, function: &Function, [text, pattern]: &[Value; 2]) -> Result<()> {
         if is_long(text) && function.name().contains('~') {
             return self.add((length(text) * length(pattern)).min(4 * VALUE_SIZE_MAX));
         }
@@ -139,12 +142,15 @@ fn hidden_bytes(function: &Function, first: &Value, second: Option<&Value>) -> u
     }
 }
 
-#[inline]
-pub(super) fn is_long(value: &Value) -> bool {
-    length(value) >= LONG_BYTES
+#[inline(always)]
+pub fn is_long(value: &Value) -> bool {
+    match value {
+        Value::Bool(_) | Value::Int(_) => false,
+        Value::Text(text) => text.len() >= LONG_BYTES,
+        _ => length(value) >= LONG_BYTES,
+    }
 }
 
-#[inline]
 fn length(value: &Value) -> usize {
     match value {
         Value::Text(text) | Value::Char(text) => text.len(),

@@ -10,6 +10,7 @@ mod advisory;
 mod decorrelate;
 pub mod effort;
 mod estimate;
+mod evaluate;
 mod explain;
 mod expression;
 mod fold;
@@ -31,6 +32,7 @@ use conclave_syntax::ast;
 use conclave_value::copy::CopyOptions;
 use conclave_value::{Collation, Type};
 pub use estimate::Sizes;
+pub use evaluate::{Evaluator, Halt};
 pub use explain::{Actuals, address};
 pub use expression::*;
 pub use moment::Moment;
@@ -266,6 +268,8 @@ pub struct Modify {
     pub returning: Vec<Expression>,
     /// It is in a `WITH` clause and nothing reads its rows, so it runs after the main statement.
     pub is_postponed: bool,
+    /// Its source gives one row at most.
+    pub is_single: bool,
 }
 
 #[derive(Serialize)]
@@ -343,6 +347,7 @@ impl Plan {
     }
 
     /// Whether this catalog is known to give the same plan.
+    #[inline]
     pub fn is_for(&self, catalog: &Catalog) -> bool {
         self.basis.holds_in(catalog)
     }

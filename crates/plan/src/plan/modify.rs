@@ -8,6 +8,7 @@ use crate::protocol::Outcome;
 
 impl Modify {
     /// Whether its source may find a row more than once.
+    #[inline]
     pub fn is_joined(&self) -> bool {
         matches!(
             self.action,
@@ -15,6 +16,7 @@ impl Modify {
         )
     }
 
+    #[inline]
     pub fn outcome(&self, count: u64) -> Outcome {
         let verb = match (&self.action, &self.source) {
             (_, Node::CopyIn(_)) => "COPY",
@@ -54,6 +56,7 @@ impl Modify {
         self.returning.iter().chain(filter).chain(assigned.map(|(_, value)| value))
     }
 
+    #[inline]
     pub fn is_upsert(&self) -> bool {
         matches!(
             &self.action,
@@ -67,14 +70,17 @@ impl Modify {
             > 1
     }
 
+    #[inline]
     pub fn before_image<'f>(&self, slots: &'f [Value]) -> &'f [Value] {
         &slots[self.old..][..self.table.width()]
     }
 
+    #[inline]
     pub fn new_row<'f>(&self, slots: &'f [Value]) -> &'f [Value] {
         &slots[self.new..][..self.table.width()]
     }
 
+    #[inline]
     pub fn is_insert(&self) -> bool {
         matches!(self.action, Action::Insert { .. })
     }

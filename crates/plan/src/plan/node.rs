@@ -400,21 +400,25 @@ impl Scan {
         }
     }
 
+    #[inline]
     pub fn row(&self) -> Range<Slot> {
         self.base..self.base + self.table.width()
     }
 
     /// Whether each choice of values is the whole of a unique key.
+    #[inline]
     pub fn has_whole_keys(&self) -> bool {
         let path = self.access.path;
         self.access.equal.len() == self.table.columns_of(path).len() && self.table.is_unique(path)
     }
 
     /// Whether it reads one row by its primary key.
+    #[inline]
     pub fn is_point(&self) -> bool {
         self.access.path == Path::Primary && self.is_single()
     }
 
+    #[inline]
     pub fn is_single(&self) -> bool {
         let is_one = |choices| matches!(choices, &Choices::One(_));
         self.has_whole_keys() && self.access.equal.iter().all(is_one)
@@ -534,10 +538,20 @@ impl Node {
 
     /// Whether it gives one row at most.
     pub fn is_single(&self) -> bool {
+        self.is_single_after(&[])
+    }
+
+    /// The same, knowing the changes in its statement's `WITH` clause.
+    pub(crate) fn is_single_after(&self, preludes: &[Arc<super::Modify>]) -> bool {
         match self {
             Self::Once => true,
+            Self::Prelude { position, .. } => {
+                preludes.get(*position).is_some_and(|it| it.is_single)
+            }
             Self::Scan(scan) => scan.is_single(),
-            Self::Filter { input, .. } | Self::Project { input, .. } => input.is_single(),
+            Self::Filter { input, .. } | Self::Project { input, .. } => {
+                input.is_single_after(preludes)
+            }
             _ => false,
         }
     }

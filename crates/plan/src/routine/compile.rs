@@ -68,6 +68,7 @@ pub(super) fn compile(
         instructions: Vec::new(),
         uses: Vec::new(),
         records: Vec::new(),
+        is_bare: Vec::new(),
         involves_session: false,
         minds_order: false,
         reads_clock: false,
@@ -140,6 +141,8 @@ impl Compiler<'_> {
             program.memory_bytes += plan.memory_bytes;
             program.is_dynamic |= plan.modifications().any(|it| it.table.has_enabled_triggers());
         }
+        let reads_records = !self.variables.reads.get_mut().is_empty();
+        program.is_bare.push(moments.is_empty() && uses.is_empty() && !reads_records);
         if !moments.is_empty() {
             program.moments.insert(program.instructions.len(), moments);
         }

@@ -53,6 +53,8 @@ pub struct Program {
     pub records: Vec<Vec<(Slot, i64)>>,
     /// For each instruction that has any, the literal times that PostgreSQL would read only once.
     pub moments: BTreeMap<usize, Vec<Expression>>,
+    /// For each instruction, whether it has none of those three.
+    pub is_bare: Vec<bool>,
     pub slot_count: usize,
     /// A guess.
     pub memory_bytes: usize,

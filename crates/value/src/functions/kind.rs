@@ -34,7 +34,7 @@ kinds! {
     Json: Json(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Json, text.as_ref());
     Jsonb: Jsonb(text) => &str = text, impl AsRef<str> => crate::json::parse(Type::Jsonb, text.as_ref());
     AnyArray: Array(array) => &crate::Array = array, crate::Array => array.checked();
-    Text: Text(text) => &str = text, impl AsRef<str> => checked_size(text.as_ref().len()).map(|_| Value::text(text.as_ref()));
+    Text: Text(text) => &str = text, impl AsRef<str> + Into<crate::Text> => checked_size(text.as_ref().len()).map(|_| Value::text(text));
     Bytea: Bytes(bytes) => &[u8] = bytes, impl AsRef<[u8]> => checked_size(bytes.as_ref().len()).map(|_| Value::Bytes(Blob::from(bytes.as_ref())));
     Date: Date(date) => i32 = *date, i32 => Ok(Value::Date(date));
     Timestamp: Timestamp(at) => i64 = *at, i64 => Ok(Value::Timestamp(at));

@@ -69,6 +69,8 @@ pub struct Function {
 #[derive(Debug)]
 enum Body {
     Compare(Comparison),
+    /// Of one or two integers, to an integer. It is quick.
+    Integer(fn(i64, i64) -> Result<i64>),
     Strict(fn(&[Value], &Context) -> Result<Value>),
     /// Takes nulls.
     Lenient(fn(&[Value], &Context) -> Result<Value>),
@@ -155,6 +157,7 @@ impl Function {
         Self::new(names, parameters, Type::Unknown, Body::Missing)
     }
 
+    #[inline]
     pub fn name(&self) -> &'static str {
         self.names[0]
     }
@@ -180,8 +183,16 @@ impl Function {
                 Ok(Value::Bool(comparison.holds(left.cmp(right))))
             }
             (Body::Strict(body), _) => body(arguments, context),
+            (Body::Integer(body), &[Value::Int(a)]) => body(a, 0).map(Value::Int),
+            (Body::Integer(body), &[Value::Int(a), Value::Int(b)]) => body(a, b).map(Value::Int),
             _ => Err(mismatch()),
         }
+    }
+
+    /// Its body, if that is arithmetic on integers. One with a single parameter ignores the second.
+    #[inline]
+    pub fn on_integers(&self) -> Option<fn(i64, i64) -> Result<i64>> {
+        if let Body::Integer(body) = self.body { Some(body) } else { None }
     }
 
     /// False if the result may depend on the [`Context`], and so must not be kept in a plan.
@@ -190,6 +201,7 @@ impl Function {
     }
 
     /// Set if this compares two values of one type in the order of `Value::cmp` and of keys.
+    #[inline]
     pub fn comparison(&self) -> Option<Comparison> {
         if let Body::Compare(comparison) = self.body { Some(comparison) } else { None }
     }

@@ -4,6 +4,7 @@ use num_integer::Integer;
 
 use super::*;
 use crate::Numeric;
+use crate::cast::narrowed;
 use crate::numeric::Rounding;
 
 pub(super) static TABLES: &[&[Function]] = &[INT2, INT4, INT8, BITS, NUMERIC, FLOAT, REAL, MISSING];
@@ -19,10 +20,20 @@ static REAL: &[Function] = overloads! {
     "abs" | "@"(a: Float4) -> Float4 = a.abs();
 };
 
+/// Like `overloads`, for bodies that take and give plain integers.
+macro_rules! arithmetic {
+    ($($($name:literal)|+ ($($argument:ident: $kind:ident),*) -> $result:ident = $body:expr;)*) => {
+        &[$(Function::new(&[$($name),+], &[$(Type::$kind),*], Type::$result, Body::Integer(|a, b| {
+            let [$($argument,)* ..] = [a, b];
+            narrowed(Type::$result, i128::from($body).try_into().ok())
+        }))),*]
+    };
+}
+
 /// Integers are computed in 128 bits, which nothing overflows, and then checked against their type.
 macro_rules! integer_overloads {
     ($width:ident) => {
-        overloads! {
+        arithmetic! {
             "+"(a: $width, b: $width) -> $width = wide(a) + wide(b);
             "-"(a: $width, b: $width) -> $width = wide(a) - wide(b);
             "*"(a: $width, b: $width) -> $width = wide(a) * wide(b);

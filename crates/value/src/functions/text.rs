@@ -16,7 +16,7 @@ const LOOKUP: usize = 8;
 pub(super) static TABLES: &[&[Function]] = &[TEXT, BYTES, OTHERS];
 
 static TEXT: &[Function] = overloads! {
-    "||"(a: Text, b: Text) -> Text = [a, b].concat();
+    "||"(a: Text, b: Text) -> Text = concatenate(a, b);
     "length" | "char_length" | "character_length"(text: Text) -> Int4 = text.chars().count();
     "length" | "char_length" | "character_length"(text: Char) -> Int4 = unpadded(text).chars().count();
     "octet_length"(text: Text) -> Int4 = text.len();
@@ -216,11 +216,20 @@ fn member_of(set: &str) -> impl Fn(char) -> bool {
     move |character| fuel::note(LOOKUP) && members.contains(&character)
 }
 
-fn pad(text: &str, length: i64, fill: &str, on_left: bool) -> Result<String> {
+fn pad(text: &str, length: i64, fill: &str, on_left: bool) -> Result<crate::Text> {
     let length = checked_size(length.max(0) as usize)?;
-    let kept = characters(text, 0..length);
-    let padding: String = fill.chars().cycle().take(length - kept.chars().count()).collect();
-    Ok(if on_left { padding + kept } else { [kept, &padding].concat() })
+    let kept = if text.len() <= length { text } else { characters(text, 0..length) };
+    let (missing, period) = (length - kept.chars().count(), fill.chars().count().max(1));
+    checked_size(missing / period * fill.len())?;
+    let padding = fill.repeat(missing / period) + characters(fill, 0..missing % period);
+    Ok(if on_left { concatenate(&padding, kept) } else { concatenate(kept, &padding) })
+}
+
+fn concatenate(a: &str, b: &str) -> crate::Text {
+    let mut text = crate::Text::with_capacity(a.len() + b.len());
+    text.push_str(a);
+    text.push_str(b);
+    text
 }
 
 fn repeat(text: &str, times: usize) -> Result<String> {

@@ -1,10 +1,9 @@
 //! Decimal arithmetic. Results are exact or correctly rounded, at the scales PostgreSQL 15 chooses.
 
-use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{Signed, ToPrimitive, Zero};
 
-use super::{Numeric, SCALE_MAX, overflow, power_of_ten};
+use super::{Numeric, SCALE_MAX, overflow, power_of_ten, small_power_of_ten};
 use crate::{Result, SqlError, SqlState};
 
 /// An inexact result gets at least this many significant digits, and at most this scale.
@@ -21,15 +20,17 @@ pub(crate) enum Rounding {
     Up,
 }
 
-fn divide(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
-    match rounding {
-        Rounding::TowardZero => dividend / divisor,
-        Rounding::Down => dividend.div_floor(divisor),
-        Rounding::Up => Integer::div_ceil(dividend, divisor),
-        Rounding::HalfAwayFromZero => {
-            (dividend * 2 + dividend.signum() * divisor.abs()) / (divisor * 2)
-        }
-    }
+/// The divisor must not be the least of its type, nor the quotient overflow.
+fn divide<T: Integer + Signed>(dividend: &T, divisor: &T, rounding: Rounding) -> T {
+    let (quotient, rest) = dividend.div_rem(divisor);
+    let away = rest.signum() * divisor.signum();
+    let goes_away = match rounding {
+        Rounding::TowardZero => false,
+        Rounding::Down => away.is_negative(),
+        Rounding::Up => away.is_positive(),
+        Rounding::HalfAwayFromZero => rest.abs() >= divisor.abs() - rest.abs(),
+    };
+    if goes_away { quotient + away } else { quotient }
 }
 
 impl Numeric {
@@ -53,7 +54,10 @@ impl Numeric {
     }
 
     pub fn subtract(&self, other: &Self) -> Result<Self> {
-        self.add(&other.negate()?)
+        match self.aligned(other) {
+            Some((a, b, scale)) => Ok(Self::new(a - b, scale)),
+            None => self.add_any(&other.negate()?),
+        }
     }
 
     pub fn negate(&self) -> Result<Self> {
@@ -104,6 +108,11 @@ impl Numeric {
             return Err(SqlError::division_by_zero());
         }
         let common = self.scale().max(divisor.scale());
+        if let (Some(a), Some(b), ..=SCALE_MAX) =
+            (self.small_at(common + scale), divisor.small_at(common), scale)
+        {
+            return Ok(Self::new(divide(&a, &b, rounding), scale as u16));
+        }
         let quotient =
             divide(&self.coefficient_at(common + scale), &divisor.coefficient_at(common), rounding);
         Self::from_big(quotient, scale)
@@ -125,16 +134,34 @@ impl Numeric {
                 None => Self::from_big(self.coefficient_at(scale as u32), scale as u32),
             };
         }
+        if let (Some(small), Ok(scale)) = (self.small_coefficient(), u16::try_from(scale))
+            && let Some(unit) = small_power_of_ten(self.scale() - u32::from(scale))
+        {
+            return Ok(Self::new(divide(&small, &unit, rounding).into(), scale));
+        }
         // A small number with a small result must take no time. To drop more digits than it has changes nothing.
         let coefficient = self.coefficient();
         let dropped = ((i64::from(self.scale()) - scale) as u64).min(coefficient.bits() / 3 + 2);
-        let kept = divide(&coefficient, &power_of_ten(dropped as u32), rounding);
+        let kept = divide(&*coefficient, &power_of_ten(dropped as u32), rounding);
         let zeros = if kept.is_zero() { 0 } else { (-scale).max(0) as u32 };
         Self::from_big(kept * power_of_ten(zeros), scale.max(0) as u32)
     }
 
+    /// Whether it is plain to see that [`Self::fit`] would change nothing.
+    #[inline]
+    pub(crate) fn surely_fits(&self, precision: u16, scale: i16) -> bool {
+        let is_short = |small: i64| {
+            small_power_of_ten(precision.into()).is_none_or(|it| small.unsigned_abs() < it as u64)
+        };
+        i64::from(self.scale()) == i64::from(scale)
+            && self.small_coefficient().is_some_and(is_short)
+    }
+
     /// Makes this a `numeric(precision, scale)`.
     pub(crate) fn fit(&self, precision: u16, scale: i16) -> Result<Self> {
+        if self.surely_fits(precision, scale) {
+            return Ok(self.clone());
+        }
         let rounded = self.round(scale.into(), Rounding::HalfAwayFromZero)?;
         let integer_digits = i64::from(precision) - i64::from(scale);
         let length = match rounded.small_coefficient() {

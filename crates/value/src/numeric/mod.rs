@@ -72,6 +72,7 @@ impl Numeric {
         Ok(Self(Form::Wide(Arc::new(coefficient), scale as u16)))
     }
 
+    #[inline]
     pub fn is_nan(&self) -> bool {
         matches!(self.0, Form::NaN)
     }
@@ -88,6 +89,7 @@ impl Numeric {
         }
     }
 
+    #[inline]
     pub fn scale(&self) -> u32 {
         match self.0 {
             Form::Small(_, scale) | Form::Wide(_, scale) => scale.into(),
@@ -95,6 +97,7 @@ impl Numeric {
         }
     }
 
+    #[inline]
     pub(crate) fn heap_size(&self) -> usize {
         if let Form::Wide(coefficient, _) = &self.0 {
             coefficient.bits() as usize / 8 + 64
@@ -103,6 +106,7 @@ impl Numeric {
         }
     }
 
+    #[inline]
     pub(crate) fn small_coefficient(&self) -> Option<i64> {
         if let Form::Small(coefficient, _) = self.0 { Some(coefficient) } else { None }
     }
@@ -123,8 +127,9 @@ impl Numeric {
     }
 
     /// The same without allocation, if it fits with room for one addition.
+    #[inline]
     fn small_at(&self, scale: u32) -> Option<i128> {
-        let factor = 10i64.checked_pow(scale - self.scale())?;
+        let factor = small_power_of_ten(scale - self.scale())?;
         Some(i128::from(self.small_coefficient()?) * i128::from(factor))
     }
 
@@ -186,6 +191,19 @@ impl Numeric {
 /// The work on a wide number grows with the square of its length.
 fn note_digits(count: usize) {
     fuel::note(count + count * count / 4096);
+}
+
+#[inline]
+fn small_power_of_ten(exponent: u32) -> Option<i64> {
+    const POWERS: [i64; 19] = {
+        let (mut powers, mut at) = ([1; 19], 1);
+        while at < powers.len() {
+            powers[at] = 10 * powers[at - 1];
+            at += 1;
+        }
+        powers
+    };
+    POWERS.get(exponent as usize).copied()
 }
 
 fn power_of_ten(exponent: u32) -> BigInt {

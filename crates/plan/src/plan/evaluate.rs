@@ -1,0 +1,319 @@
+//! Evaluates expressions.
+//!
+//! Evaluation never waits. What might (a subquery, a routine, a sequence) is a [`Task`]: on meeting
+//! one the evaluator halts, the executor performs it and notes its result, and evaluation starts
+//! over. The common expression therefore costs no future, and `CASE` stays lazy.
+//!
+//! Small expressions of integers have a shortcut, which makes no [`Value`] and counts no effort. It calls the
+//! same functions, and leaves nulls, errors and all else to the [`Evaluator`].
+
+use conclave_value::{Context, Function, SqlError, Type, Value, fuel};
+use smallvec::SmallVec;
+
+use super::effort::{Effort, PART_FUEL, is_long};
+use super::{Expression, Operation, Task};
+
+/// Nothing interrupts a shortcut, so it goes no deeper than this.
+const SHORTCUT_DEPTH: u32 = 3;
+
+impl Expression {
+    /// Evaluates an expression that has no tasks.
+    #[inline]
+    pub fn evaluate(&self, slots: &[Value], context: &Context) -> Result<Value, SqlError> {
+        let evaluator = Evaluator { slots, context, performed: &[], effort: Effort::default() };
+        evaluator.evaluate(self).map_err(|halt| match halt {
+            Halt::Error(error) => error,
+            _ => SqlError::unsupported("a subquery or a volatile function here"),
+        })
+    }
+
+    /// Its value, if that is at hand.
+    #[inline(always)]
+    fn peek<'v>(&'v self, slots: &'v [Value]) -> Option<&'v Value> {
+        match &self.operation {
+            Operation::Slot(slot) => Some(&slots[*slot]),
+            Operation::Constant(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// The same, if it is too short to count as effort.
+    #[inline(always)]
+    pub fn at_hand<'v>(&'v self, slots: &'v [Value]) -> Option<&'v Value> {
+        self.peek(slots).filter(|value| !is_long(value))
+    }
+
+    /// Its value, if the shortcut finds an integer.
+    #[inline(always)]
+    pub fn integer(&self, slots: &[Value]) -> Option<i64> {
+        self.integer_within(slots, SHORTCUT_DEPTH)
+    }
+
+    #[inline(always)]
+    fn integer_within(&self, slots: &[Value], depth: u32) -> Option<i64> {
+        match self.operation {
+            Operation::Slot(slot) => slots[slot].as_int(),
+            _ => self.compute_integer(slots, depth),
+        }
+    }
+
+    fn compute_integer(&self, slots: &[Value], depth: u32) -> Option<i64> {
+        let operand = |it: &Self| it.integer_within(slots, depth.checked_sub(1)?);
+        match (&self.operation, &self.operands[..]) {
+            (Operation::Constant(value), _) => value.as_int(),
+            (Operation::Function(it), [a]) => it.on_integers()?(operand(a)?, 0).ok(),
+            (Operation::Function(it), [a, b]) => it.on_integers()?(operand(a)?, operand(b)?).ok(),
+            (Operation::Field(position), [row]) => {
+                row.peek(slots)?.items()?.get(*position)?.as_int()
+            }
+            _ => None,
+        }
+    }
+
+    /// Its value, if the shortcut finds a truth.
+    pub fn truth(&self, slots: &[Value]) -> Option<bool> {
+        match (&self.operation, &self.operands[..]) {
+            (Operation::Function(it), [a, b]) => {
+                Some(it.comparison()?.holds(a.integer(slots)?.cmp(&b.integer(slots)?)))
+            }
+            (Operation::Not, [operand]) => Some(!operand.peek(slots)?.as_bool()?),
+            _ => self.peek(slots)?.as_bool(),
+        }
+    }
+}
+
+pub enum Halt<'e> {
+    Error(SqlError),
+    /// The task must be performed, on these operands.
+    Needs(&'e Task, &'e [Expression]),
+    /// Its executor has stopped it.
+    Interrupted,
+}
+
+impl From<SqlError> for Halt<'_> {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+pub struct Evaluator<'a> {
+    pub slots: &'a [Value],
+    pub context: &'a Context,
+    pub performed: &'a [(&'a Task, Value)],
+    pub effort: Effort,
+}
+
+impl Evaluator<'_> {
+    #[inline(always)]
+    pub fn evaluate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        let Some(value) = expression.peek(self.slots) else { return self.compute(expression) };
+        self.effort.count(value)?;
+        Ok(value.clone())
+    }
+
+    fn compute<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        fuel::burn(PART_FUEL * expression.operands.len())?;
+        let value = match expression.operation {
+            Operation::Function(function) => {
+                if function.on_integers().is_some()
+                    && let Some(integer) = expression.integer(self.slots)
+                {
+                    return Ok(Value::Int(integer));
+                } else if function.comparison().is_some()
+                    && let Some(truth) = expression.truth(self.slots)
+                {
+                    return Ok(Value::Bool(truth));
+                }
+                self.call(function, &expression.operands)?
+            }
+            _ => self.operate(expression)?,
+        };
+        self.effort.count(&value)?;
+        Ok(value)
+    }
+
+    #[inline(always)]
+    fn call<'e>(&self, function: &Function, operands: &'e [Expression]) -> Result<Value, Halt<'e>> {
+        let apply = |arguments: &[Value]| {
+            self.effort.count_series(function, arguments)?;
+            function.call(arguments, self.context)
+        };
+        Ok(match operands {
+            [] => apply(&[])?,
+            [only] => apply(&[self.evaluate(only)?])?,
+            [left, right] => {
+                let arguments = [self.evaluate(left)?, self.evaluate(right)?];
+                self.effort.count_matching(function, &arguments)?;
+                apply(&arguments)?
+            }
+            _ => {
+                let mut arguments = SmallVec::<[Value; 4]>::new();
+                for operand in operands {
+                    arguments.push(self.evaluate(operand)?);
+                }
+                apply(&arguments)?
+            }
+        })
+    }
+
+    #[inline(never)]
+    fn operate<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        let operands = expression.operands.as_slice();
+        let operand = |position: usize| self.evaluate(&operands[position]);
+        Ok(match &expression.operation {
+            Operation::Slot(_) | Operation::Constant(_) | Operation::Function(_) => {
+                unreachable!("its caller knows these")
+            }
+            Operation::Field(position) if let Some(row) = operands[0].peek(self.slots) => {
+                field_of(row, *position)
+            }
+            Operation::Cast(cast) => cast.apply(operand(0)?, self.context)?,
+            Operation::And => self.connect(operands, false)?,
+            Operation::Or => self.connect(operands, true)?,
+            Operation::Not => {
+                operand(0)?.as_bool().map_or(Value::Null, |truth| Value::Bool(!truth))
+            }
+            Operation::IsNull => Value::Bool(operand(0)?.is_null()),
+            Operation::IsTruth(truth) => Value::Bool(operand(0)?.as_bool() == *truth),
+            Operation::IsDistinct => Value::Bool(operand(0)? != operand(1)?),
+            Operation::In => self.search(operand(0)?, &operands[1..])?,
+            Operation::Case => {
+                let (branches, otherwise) = operands.as_chunks();
+                for [condition, result] in branches {
+                    if self.evaluate(condition)?.is_true() {
+                        return self.evaluate(result);
+                    }
+                }
+                self.evaluate(&otherwise[0])?
+            }
+            Operation::Coalesce => {
+                let mut values = (0..operands.len()).map(operand);
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
+            }
+            Operation::Greatest => self.extreme(operands, |value, best| value > best)?,
+            Operation::Least => self.extreme(operands, |value, best| value < best)?,
+            Operation::Array
+            | Operation::Row(_)
+            | Operation::Field(_)
+            | Operation::Check(_)
+            | Operation::CheckFields(_)
+            | Operation::DropFields
+            | Operation::Quantified(..) => self.compute_with_parts(expression)?,
+            Operation::Fail(error) => return Err(error.clone().into()),
+            Operation::Task(task) => {
+                let found = self.performed.iter().find(|(done, _)| std::ptr::eq(*done, &**task));
+                found.ok_or(Halt::Needs(task, operands))?.1.clone()
+            }
+        })
+    }
+
+    #[inline(never)]
+    fn compute_with_parts<'e>(&self, expression: &'e Expression) -> Result<Value, Halt<'e>> {
+        let operands = expression.operands.iter().map(|operand| self.evaluate(operand));
+        let operands: Vec<_> = operands.collect::<Result<_, _>>()?;
+        Ok(match (&expression.operation, &operands[..]) {
+            (Operation::Array, _) => Value::array(operands)?,
+            (Operation::Row(names), _) => Value::record(names.clone(), operands)?,
+            (Operation::Check(domain), [value]) => {
+                domain.check(value, self.context).map(|()| value.clone())?
+            }
+            (Operation::CheckFields(checks), [value]) => {
+                let elements = expression.base().element().and(value.items());
+                let rows = elements.unwrap_or(std::slice::from_ref(value));
+                for fields in rows.iter().filter_map(Value::items) {
+                    for (position, domain) in checks {
+                        domain
+                            .check(fields.get(*position).unwrap_or(&Value::Null), self.context)?;
+                    }
+                }
+                value.clone()
+            }
+            (Operation::DropFields, [value]) => {
+                drop_fields(value, expression.operands[0].base(), expression.base())?
+            }
+            (Operation::Field(position), [row]) => field_of(row, *position),
+            (Operation::Quantified(test, all), [left, array])
+                if let Some(items) = array.items() =>
+            {
+                let mut result = Value::Bool(*all);
+                for item in items {
+                    fuel::burn(1)?;
+                    let pair = [left.clone(), item.clone()];
+                    self.effort.count(left).and(self.effort.count_matching(test, &pair))?;
+                    match test.call(&pair, self.context)?.as_bool() {
+                        Some(holds) if holds != *all => return Ok(Value::Bool(holds)),
+                        Some(_) => {}
+                        None => result = Value::Null,
+                    }
+                }
+                result
+            }
+            _ => Value::Null,
+        })
+    }
+
+    /// `AND`, which false decides, or `OR`, which true decides.
+    fn connect<'e>(&self, operands: &'e [Expression], decisive: bool) -> Result<Value, Halt<'e>> {
+        let mut result = Value::Bool(!decisive);
+        for operand in operands {
+            match self.evaluate(operand)?.as_bool() {
+                Some(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+                Some(_) => {}
+                None => result = Value::Null,
+            }
+        }
+        Ok(result)
+    }
+
+    fn search<'e>(&self, sought: Value, list: &'e [Expression]) -> Result<Value, Halt<'e>> {
+        let mut result = Value::Bool(false);
+        for item in list {
+            let item = self.evaluate(item)?;
+            self.effort.count_comparison(&sought)?;
+            if item.is_null() || sought.is_null() {
+                result = Value::Null;
+            } else if item == sought {
+                return Ok(Value::Bool(true));
+            }
+        }
+        Ok(result)
+    }
+
+    fn extreme<'e>(
+        &self,
+        operands: &'e [Expression],
+        beats: fn(&Value, &Value) -> bool,
+    ) -> Result<Value, Halt<'e>> {
+        let mut best = Value::Null;
+        for operand in operands {
+            let value = self.evaluate(operand)?;
+            self.effort.count_comparison(&best)?;
+            if !value.is_null() && (best.is_null() || beats(&value, &best)) {
+                best = value;
+            }
+        }
+        Ok(best)
+    }
+}
+
+fn field_of(row: &Value, position: usize) -> Value {
+    row.items().and_then(|fields| fields.get(position)).cloned().unwrap_or_default()
+}
+
+fn drop_fields(value: &Value, from: Type, to: Type) -> Result<Value, SqlError> {
+    let Some(items) = value.items().filter(|_| !from.is_same_version(to)) else {
+        return Ok(value.clone());
+    };
+    if let Some((from, to)) = from.element().zip(to.element()) {
+        let items = items.iter().map(|item| drop_fields(item, from, to));
+        return Value::array(items.collect::<Result<Vec<_>, _>>()?);
+    }
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for ((name, old), item) in from.fields().unwrap_or_default().iter().zip(items) {
+        if let Some((_, new)) = to.fields().unwrap_or_default().iter().find(|it| it.0 == *name) {
+            names.push(name.clone());
+            values.push(drop_fields(item, old.base, new.base)?);
+        }
+    }
+    Value::record(names.into(), values)
+}
