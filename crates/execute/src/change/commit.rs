@@ -18,6 +18,7 @@ use conclave_types::codec;
 use super::Changer;
 use crate::activity::Stage;
 use crate::executor::Executor;
+use crate::large::draft::Draft;
 use crate::large::newcomers::{altered_names, note_names, remarks};
 use crate::locks::hold::removal_of_all;
 
@@ -257,10 +258,11 @@ impl Settled {
             return Ok(false);
         }
         let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
-        let floor = &mut executor.work.draft().oid_floor;
+        let Draft { oid_floor: floor, oid_defeats, .. } = executor.work.draft();
         let has_oids = coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
         if !has_oids {
-            *floor = catalog.oid_floor_after(&self.base);
+            *floor = catalog.oid_floor_after(&self.base, *oid_defeats);
+            *oid_defeats += 1;
         }
         let is_held =
             |&target| own.iter().any(|it| it.target == target && it.excludes >= self.excludes);

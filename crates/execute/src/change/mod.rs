@@ -5,6 +5,7 @@ mod interleave;
 mod load;
 mod modify;
 mod parents;
+mod partners;
 mod patch;
 mod rebuild;
 mod reference;

@@ -194,10 +194,11 @@ impl Changer<'_, '_> {
         {
             return Box::pin(self.apply_each(modify, frame, returned)).await;
         }
-        let condition =
-            self.executor.work.is_draft().then(|| self.condition_of(plan, modify, frame));
-        let Some(condition) = condition.flatten() else {
+        if !self.executor.work.is_draft() {
             return self.change_staged(plan, modify, frame, returned).await;
+        }
+        let Some(condition) = self.condition_of(plan, modify, frame) else {
+            return Box::pin(self.change_beside_partners((plan, modify), frame, returned)).await;
         };
         self.executor.work.transaction.excuse(&Vec::from_iter(modify.table.trees()));
         let outcome = Box::pin(self.change_staged(plan, modify, frame, returned)).await;
@@ -214,7 +215,7 @@ impl Changer<'_, '_> {
                 || (has_two_parties && self.executor.reach().may_mind_order(&uses.routines)))
     }
 
-    async fn change_staged(
+    pub(super) async fn change_staged(
         &mut self,
         plan: &Plan,
         modify: &Modify,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Path, Table, encode_columns};
-use conclave_plan::plan::{Choices, Modify, Node, Plan, Scan};
+use conclave_plan::plan::{Choices, Expression, Modify, Node, Plan, Scan, Slot};
 use conclave_plan::stop::{Flow, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{Changed, Changes, Error, Round, Rows};
@@ -65,6 +65,7 @@ impl Changer<'_, '_> {
                         decode_all(table, before)?.into_iter().chain(decode_all(table, after)?);
                     !rows.any(|row| condition.may_pass(table, row, (&mut slots, context)))
                 }
+                Concern::Partnership(it) => self.lack_partners(it, &changed, round).await?,
                 Concern::Checks if runtime.planted(Bug::ConstraintIgnoresLateRows) => true,
                 Concern::Checks => {
                     let context = &self.executor.work.context;
@@ -117,33 +118,48 @@ impl Changer<'_, '_> {
             if let Node::Adaptive(it) = &modify.source { &it.by_rules } else { &modify.source };
         let Node::Scan(scan) = source else { return None };
         if !Arc::ptr_eq(&scan.table, &modify.table)
-            || modify.is_insert()
-            || !modify.table.triggers.is_empty()
-            || !uses_once(plan, &modify.table)
-            || !plan.uses.routines.is_empty()
-            || modify.changes_a_unique_key()
+            || !is_watchable(plan, modify)
             || scan.filter.iter().any(|it| it.has_task())
         {
             return None;
         }
-        let is_needed = |slot| {
-            !scan.row().contains(&slot) && scan.filter.iter().any(|it| it.reads_any(&[slot]))
-        };
-        let keep =
-            |(slot, value): (_, &Value)| if is_needed(slot) { value.clone() } else { Value::Null };
         let condition = Condition {
             path: scan.access.path,
             prefixes: prefixes(scan, frame, &self.executor.work.context)?,
             filter: scan.filter.clone(),
-            slots: frame.slots.iter().enumerate().map(keep).collect(),
+            slots: slots_read_by(&scan.filter, frame, |slot| !scan.row().contains(&slot)),
             base: scan.base,
         };
         self.executor.has_room_to_watch(&condition).then_some(condition)
     }
 }
 
-fn uses_once(plan: &Plan, table: &Table) -> bool {
-    plan.uses.tables.iter().filter(|it| it.storage_id() == table.storage_id()).count() == 1
+/// Whether the statement reads its table only to find the rows that it changes.
+pub(super) fn is_watchable(plan: &Plan, modify: &Modify) -> bool {
+    let uses = plan.uses.tables.iter().filter(|it| it.storage_id() == modify.table.storage_id());
+    !modify.is_insert()
+        && modify.table.triggers.is_empty()
+        && uses.count() == 1
+        && plan.uses.routines.is_empty()
+        && !modify.changes_a_unique_key()
+}
+
+/// The frame, with nulls but for the values from outside the rows that `conditions` read.
+pub(super) fn slots_read_by(
+    conditions: &[Expression],
+    frame: &Frame,
+    is_outside: impl Fn(Slot) -> bool,
+) -> Vec<Value> {
+    let is_needed = |slot| is_outside(slot) && conditions.iter().any(|it| it.reads_any(&[slot]));
+    let keep =
+        |(slot, value): (_, &Value)| if is_needed(slot) { value.clone() } else { Value::Null };
+    frame.slots.iter().enumerate().map(keep).collect()
+}
+
+/// A row on which a condition fails would have failed the statement, so it counts too.
+pub(super) fn may_all_hold(conditions: &[Expression], slots: &[Value], context: &Context) -> bool {
+    let mut verdicts = conditions.iter().map(|it| it.evaluate(slots, context));
+    verdicts.find(|it| !it.as_ref().is_ok_and(Value::is_true)).is_none_or(|it| it.is_err())
 }
 
 /// The scan's bounds are in its filter too, but its equalities are not.
@@ -170,7 +186,6 @@ fn prefixes(scan: &Scan, frame: &Frame, context: &Context) -> Option<Vec<Vec<u8>
 }
 
 impl Condition {
-    /// A row on which the condition fails would have failed the statement, so it counts too.
     fn may_pass(
         &self,
         table: &Table,
@@ -184,8 +199,7 @@ impl Condition {
             return false;
         }
         slots[self.base..].iter_mut().zip(row).for_each(|(slot, value)| *slot = value);
-        let mut verdicts = self.filter.iter().map(|it| it.evaluate(slots, context));
-        verdicts.find(|it| !it.as_ref().is_ok_and(Value::is_true)).is_none_or(|it| it.is_err())
+        may_all_hold(&self.filter, slots, context)
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use conclave_plan::catalog::{Catalog, ForeignKey, NEW_OID, ObjectKey, Oid, Path, Rights, Table};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::memory::size_of_values;
-use conclave_plan::plan::{Builtin, Expression, Operation, Slot, Task};
+use conclave_plan::plan::{Builtin, Expression, Operation, Pairing, Slot, Task};
 use conclave_plan::stop::{Abort, Flow, Retry, Stop, not_serializable};
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
@@ -52,6 +52,8 @@ pub struct Draft {
     pub newcomers: Newcomers,
     /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
     pub oid_floor: Oid,
+    /// How often they have not.
+    pub oid_defeats: u32,
 
     // The rest belongs to one run.
     /// The catalog of its first snapshot.
@@ -100,6 +102,7 @@ impl Draft {
     pub(crate) fn watched_bytes(&self) -> usize {
         let bytes = |watch: &Watch| match &watch.concern {
             Concern::Condition(condition) => condition.memory_bytes(),
+            Concern::Partnership(it) => it.own.memory_bytes(),
             _ => size_of::<Watch>(),
         };
         self.watches.iter().map(bytes).sum()
@@ -142,6 +145,8 @@ pub struct Circumstances {
 pub enum Concern {
     /// No row that passes this, or used to, may change.
     Condition(Box<Condition>),
+    /// No row that has a partner, or had one, may change.
+    Partnership(Box<Partnership>),
     /// Rows must pass the table's checks.
     Checks,
     /// Rows must have a parent. If `is_new` is false, only the draft can have taken it away.
@@ -188,6 +193,14 @@ pub struct Condition {
     pub filter: Vec<Expression>,
     pub slots: Vec<Value>,
     pub base: Slot,
+}
+
+pub struct Partnership {
+    pub pairing: Pairing,
+    /// What a row must meet whatever its partner.
+    pub own: Condition,
+    /// Otherwise each that is looked for counts as read.
+    pub are_partners_watched: bool,
 }
 
 impl Condition {
@@ -341,10 +354,18 @@ impl Work {
     }
 
     pub(crate) async fn begin_draft(&mut self) -> Flow<()> {
-        let Draft { attempts, holds_first, reads_others, oid_floor, .. } = *self.draft();
+        let Draft { attempts, holds_first, reads_others, oid_floor, oid_defeats, .. } =
+            *self.draft();
         let newcomers = std::mem::take(&mut self.draft().newcomers);
-        *self.draft() =
-            Draft { attempts, holds_first, reads_others, newcomers, oid_floor, ..Draft::default() };
+        *self.draft() = Draft {
+            attempts,
+            holds_first,
+            reads_others,
+            newcomers,
+            oid_floor,
+            oid_defeats,
+            ..Draft::default()
+        };
         Ok(self.transaction.begin_draft(!holds_first).await?)
     }
 

@@ -15,6 +15,8 @@ use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Topic
 const OID_GAP_FACTOR: Oid = 8;
 const OID_GAP_MIN: Oid = 64 * OID_STRIDE;
 const OID_GAP_MAX: Oid = (1 << 18) * OID_STRIDE;
+/// About as many as one change of the catalog takes, on average.
+const OIDS_PER_CHANGE: Oid = 2 * OID_STRIDE;
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -102,9 +104,14 @@ impl Catalog {
     }
 
     /// One that others are unlikely to reach in another run as long as that which began at `base`.
-    pub fn oid_floor_after(&self, base: &Self) -> Oid {
+    /// Other drafts' gaps count only after several `defeats`, or each rival's would be wider than the last.
+    pub fn oid_floor_after(&self, base: &Self, defeats: u32) -> Oid {
         let [then, now] = [base, self].map(|it| it.contents.last_oid.max(Self::LAST_SYSTEM_OID));
-        let gap = now.saturating_sub(then).saturating_mul(OID_GAP_FACTOR);
+        let changes = Oid::try_from(self.version.0 - base.version.0).unwrap_or(Oid::MAX);
+        let given = changes
+            .saturating_mul(OIDS_PER_CHANGE)
+            .saturating_mul(OID_GAP_FACTOR.saturating_pow(defeats));
+        let gap = now.saturating_sub(then).min(given).saturating_mul(OID_GAP_FACTOR);
         now + gap.clamp(OID_GAP_MIN, OID_GAP_MAX)
     }
 

@@ -87,6 +87,23 @@ impl<'e> Candidate<'e> {
     }
 }
 
+/// For `IN` or `EXISTS`: some rows, and the conditions that one of them must meet for it to be true.
+pub(super) fn as_semi_join(condition: &Expression) -> Option<(Node, Vec<Expression>)> {
+    let one = std::cell::Cell::new(1);
+    let candidate =
+        Candidate::of(condition, Planner { joins_left: Some(&one), ..Planner::BY_RULES })?;
+    let Subquery { kind, query, is_array: false, .. } = candidate.subquery else { return None };
+    let mut conditions = match kind {
+        SubqueryKind::Exists => Vec::new(),
+        _ => candidate.equalities(&query.outputs)?,
+    };
+    let Node::Filter { input, conditions: own } = candidate.logical else {
+        return Some((candidate.logical.clone(), conditions));
+    };
+    conditions.extend(own.iter().cloned());
+    Some((Node::clone(input), conditions))
+}
+
 impl Planner<'_> {
     pub(super) fn decorrelate(self, node: &mut Node) {
         if !self.is_steady {

@@ -191,6 +191,11 @@ impl Transaction {
         self.draft().footprint.lock().add_whole(tree);
     }
 
+    /// Counts it against the draft if the row `key` changes, comes or goes.
+    pub fn rely_on_key(&mut self, tree: TreeId, key: &[u8]) {
+        self.draft().footprint.lock().add(tree, &KeyRange::only(key), false);
+    }
+
     /// Counts it against the draft if any row of `tree` is deleted.
     pub fn rely_on_rows_of(&mut self, tree: TreeId) {
         self.draft().footprint.lock().rely_on_rows_of(tree);

@@ -11,7 +11,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 use futures::future::try_join_all;
 
 use super::Applied;
-use crate::scan::end_of_batch;
+use crate::scan::{end_of_batch, rows_in_batch};
 use crate::snapshot::Snapshot;
 use crate::{Database, Error, RESERVED, Result, RowAge, Rows, Transaction};
 
@@ -50,6 +50,24 @@ impl Round {
     pub fn changes(&self, tree: TreeId, horizon: Option<RowAge>) -> Changes {
         let rest = KeyRange::new(&[], &[RESERVED]);
         Changes { round: self.clone(), tree, horizon, rest, untaken: None }
+    }
+
+    /// Takes some of the ascending `keys`, and gives the rows that they have at the end of the round.
+    pub async fn look_up_some(
+        &self,
+        (tree, horizon): (TreeId, Option<RowAge>),
+        keys: &mut &[&[u8]],
+    ) -> Result<Rows> {
+        let sought = &keys[..keys.len().min(KEYS_PER_LOOK_UP * LOOK_UPS_AT_ONCE)];
+        let stored = self
+            .to
+            .look_up_all(&self.database, (tree, Fetch::Borrow), sought)
+            .await?
+            .kept_from(horizon);
+        let (count, edge) = (rows_in_batch(&stored), end_of_batch(&stored));
+        *keys =
+            &keys[edge.map_or(sought.len(), |edge| sought.partition_point(|key| **key < *edge))..];
+        self.to.with_overflows(&self.database, tree, &stored, count).await
     }
 }
 

@@ -6,6 +6,7 @@ mod holds;
 mod late_rows;
 mod memory;
 mod newcomers;
+mod partners;
 mod progress;
 mod rebuilds;
 mod reruns;

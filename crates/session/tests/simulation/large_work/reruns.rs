@@ -218,3 +218,22 @@ fn a_lone_client_may_lock_after_a_million_random_numbers() {
     const SUM: &str = "SELECT sum(random()) FROM generate_series(1, 1000000)";
     simulate(0..1, |world| answers_and_then_commits(world, SUM, "LOCK log"));
 }
+
+/// Each loser used to leave a gap eight times as wide as the winner's, until a few thousand took all identifiers.
+#[test]
+fn rival_drafts_do_not_use_up_the_identifiers() {
+    simulate(0..2, |world| async move {
+        let cluster = start(&world).await;
+        let migrate = async |node: u16| {
+            let (mut own, table) = (connect(&cluster, node).await, format!("t{node}"));
+            own.run(&format!("CREATE TABLE {table} (id int); {}", fill(&table, "g", 1, 200))).await;
+            for _ in 0..25 {
+                own.run(&format!("ALTER TABLE {table} DROP IF EXISTS n, ADD n serial")).await;
+            }
+            own.run("SELECT max(oid::bigint) FROM pg_class").await.parse::<u32>().unwrap()
+        };
+        let (one, other) = futures::future::join(migrate(1), migrate(2)).await;
+        assert!(one.max(other) < 1 << 20, "the identifiers have come to {one} and {other}");
+    })
+    .assert_reached(&["sql: the catalog changed under a draft"]);
+}
