@@ -6,14 +6,19 @@
 //! still beside a failure is added up, and has the same limit however many waits or failures share it.
 //!
 //! A timer for each request would cost more than looking at all of them a few times a second. The
-//! same look counts those that are blocked, for the operator.
+//! same look counts those that are blocked, for the operator. Most requests end before their first look, and until then
+//! they write nothing that other sessions share.
 
+use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Database;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 
 const PULSE_PERIOD: Duration = Duration::from_millis(100);
 
@@ -43,6 +48,9 @@ pub struct Deadline {
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
     long_calls: OnceLock<Arc<AtomicUsize>>,
+    /// Counts the pulses, each of which wakes the request that has yet to see one.
+    pulses: AtomicU64,
+    newcomer: AtomicWaker,
 }
 
 /// Lets whoever runs a session hold its requests back.
@@ -164,7 +172,14 @@ impl Standstill {
 
 /// What the requests of one incarnation watch.
 #[derive(Clone, Default)]
-pub struct Pulse(Watched<Beat>);
+pub struct Pulse(Watched<Beat>, Arc<Sessions>);
+
+#[derive(Default)]
+struct Sessions {
+    deadlines: Mutex<Vec<Weak<Deadline>>>,
+    /// Even a new request is given up.
+    is_hopeless: AtomicBool,
+}
 
 #[derive(Default)]
 struct Beat {
@@ -203,11 +218,46 @@ impl Pulse {
         self.0.read(|beat| beat.last_blocked)
     }
 
+    /// Must precede the first verdict on a session's requests.
+    pub fn watch(&self, deadline: &Arc<Deadline>) {
+        self.1.deadlines.lock().push(Arc::downgrade(deadline));
+    }
+
     pub async fn verdict(&self, deadline: Option<&Deadline>) -> Verdict {
+        let mut pulses = 0;
+        if let Some(deadline) = deadline {
+            let before = deadline.pulses.load(Ordering::Acquire);
+            scopeguard::defer!(drop(deadline.newcomer.take()));
+            let first_pulse = poll_fn(|context| {
+                deadline.newcomer.register(context.waker());
+                let pulses = deadline.pulses.load(Ordering::Acquire) - before;
+                let is_over = pulses > 0 || self.1.is_hopeless.load(Ordering::Acquire);
+                if is_over { Poll::Ready(pulses) } else { Poll::Pending }
+            });
+            pulses = first_pulse.await;
+        }
+        Box::pin(self.follow(deadline, pulses)).await
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Beat)) {
+        self.0.update(|beat| {
+            change(beat);
+            self.1.is_hopeless.store(beat.is_cut_off || beat.is_evicted, Ordering::Release);
+        });
+        let wake = |deadline: Arc<Deadline>| {
+            deadline.pulses.fetch_add(1, Ordering::Release);
+            deadline.newcomer.wake();
+        };
+        self.1.deadlines.lock().retain(|deadline| deadline.upgrade().map(wake).is_some());
+    }
+
+    /// For a request that has waited through so many `pulses`.
+    async fn follow(&self, deadline: Option<&Deadline>, pulses: u64) -> Verdict {
         let (mut waiting_since, mut first_beat, mut standstill) =
             (None, None, Standstill::default());
         let judge = |beat: &Beat| {
-            let is_new = *first_beat.get_or_insert(beat.number) < beat.number;
+            let is_new =
+                *first_beat.get_or_insert(beat.number.saturating_sub(pulses)) < beat.number;
             let blocked = deadline.filter(|_| is_new).map(|it| standstill.follow(beat, it));
             waiting_since = waiting_since.or(Some(beat.number));
             waiting_since.take_if(|_| deadline.is_none_or(Deadline::is_long_by_nature));
@@ -239,7 +289,7 @@ impl Beating {
             let sees_a_failure = database.forest().pages().sees_a_failure();
             // A longer one is a pause of this process, which has blocked nobody for want of an answer.
             let period = (now - std::mem::replace(&mut beat_at, now)).min(STANDSTILL);
-            self.0.0.update(|beat| {
+            self.0.update(|beat| {
                 beat.number += 1;
                 (beat.sees_a_failure, beat.limit, beat.period) = (sees_a_failure, limit, period);
                 beat.last_blocked = std::mem::take(beat.blocked.get_mut());
@@ -252,6 +302,6 @@ impl Beating {
 
 impl Drop for Beating {
     fn drop(&mut self) {
-        self.0.0.update(|beat| beat.is_evicted = true);
+        self.0.update(|beat| beat.is_evicted = true);
     }
 }

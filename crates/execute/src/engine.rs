@@ -344,6 +344,11 @@ impl Engine {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    /// Must precede a session's first request here.
+    pub fn watch(&self, deadline: &Arc<Deadline>) {
+        self.0.pulse.watch(deadline);
+    }
+
     /// Runs `work`, but not past its deadline or the end of this incarnation. Its tasks die with
     /// it, so whatever `work` waits for may never come; a moment is left for a layer that can still
     /// give a reason.

@@ -204,6 +204,7 @@ impl Session {
             self.forfeit_belongings();
             self.identity.listing = Some(Listing::new(engine, &self.identity.activity));
             self.clock = Some(engine.runtime().clone());
+            engine.watch(&self.identity.deadline);
         }
         self.identity.pid()
     }
