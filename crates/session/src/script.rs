@@ -32,6 +32,8 @@ use crate::step::{Step, Surroundings};
 
 /// A role's turns for quicker runs compete with others' as any load does.
 const SLOW_ATTEMPT: Duration = Duration::from_millis(50);
+/// A transaction with fewer gets through by chance soon enough, and needs no lane.
+const WIDE_STATEMENTS: usize = 10;
 
 pub(super) struct Script {
     pub work: Work,
@@ -369,6 +371,9 @@ impl Script {
     ) -> Flow<Ended> {
         let mut start = self.first_to_run(engine);
         let mut was_too_old = false;
+        if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
+            Box::pin(self.work.transaction.follow_into_lane()).await;
+        }
         loop {
             let began = origin.as_ref().and(engine.role()).map(|_| engine.runtime().now());
             let outcome = self.attempt_at_level(engine, origin.as_mut(), start, access_set).await;
@@ -470,8 +475,23 @@ impl Script {
             let mut executor =
                 Executor::new(engine, &mut self.work, Some(origin.reborrow()), routine::call);
             executor.holding().rest_before_turn(run_time).await?;
+        } else if self.is_wide() && self.work.transaction.has_writes() {
+            self.phase = Phase::Running;
+            self.work.transaction.enter_lane().await;
+            return Ok(self.work.spare_other_tables());
         }
         Ok(false)
+    }
+
+    /// Whether it has many statements, and nobody can be waiting for it.
+    #[inline]
+    fn is_wide(&self) -> bool {
+        self.steps.len() >= WIDE_STATEMENTS
+            && self.first == 0
+            && !self.work.request.is_interactive
+            && self.work.locks.locker().is_none()
+            && !self.work.is_draft()
+            && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
     }
 
     /// A short request that loses for long is blocked by a failure, and must not stop all others.

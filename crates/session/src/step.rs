@@ -211,6 +211,12 @@ impl Step {
         matches!(self, Self::Parse(_) | Self::Bind(_) | Self::Close | Self::Describe(..))
     }
 
+    /// Whether it is known to change nothing.
+    pub fn only_reads(&self) -> bool {
+        let Self::Execute(run) = self else { return true };
+        run.prepared.statement.planned().is_none() || run.prepared.statement.is_unchanging_query()
+    }
+
     /// Whether going back to a savepoint before it leaves no trace of it.
     pub fn can_be_undone(&self) -> bool {
         use TransactionControl::{Commit, Savepoint};

@@ -14,9 +14,12 @@ use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::HashSet;
 use parking_lot::Mutex;
 
+use crate::transaction::lane::Lane;
+
 pub(crate) struct Turns {
     runtime: Runtime,
     taken: Arc<Taken>,
+    pub lane: Lane,
 }
 
 #[derive(Default)]
@@ -45,7 +48,7 @@ pub(crate) struct Turn {
 
 impl Turns {
     pub fn new(runtime: Runtime) -> Self {
-        Self { runtime, taken: Arc::default() }
+        Self { runtime, taken: Arc::default(), lane: Lane::default() }
     }
 
     pub fn take(&self, age: Age, pages: HashSet<PageId>, limit: Duration) -> Turn {

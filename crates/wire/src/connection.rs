@@ -16,7 +16,9 @@ use crate::socket::{End, HEADER_BYTES, Message, Socket};
 /// The room for requests that an idle connection keeps.
 const BATCH_REQUESTS_IDLE: usize = 32;
 /// Bounds a batch of tiny messages, whose requests are much larger than their bytes.
-const BATCH_REQUESTS_MAX: usize = 8192;
+const BATCH_REQUESTS_MAX: usize = 32_768;
+/// A batch may be so many times as long as a message that is not yet large.
+const BATCH_MESSAGES_MAX: usize = 8;
 /// To receive more takes far longer than a payment does, however soon it is answered.
 const LARGE_BATCH_BYTES: usize = 16 << 10;
 
@@ -175,7 +177,7 @@ impl Connection {
             bytes += HEADER_BYTES + body.len();
             let next = decode::add_to_batch(tag, body, &mut self.batch)?;
             if next != Next::ReadMore
-                || bytes > self.registration.shared.settings.batch_bytes_max
+                || bytes > BATCH_MESSAGES_MAX * self.registration.shared.settings.batch_bytes_max
                 || self.batch.len() >= BATCH_REQUESTS_MAX
             {
                 return Ok((next, bytes));

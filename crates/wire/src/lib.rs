@@ -58,7 +58,7 @@ pub struct Settings {
     /// requests in it would reset the connection, and might keep the reason from the client.
     pub farewell: Duration,
     pub message_bytes_max: usize,
-    /// A pipeline longer than this is run in parts, as an interactive transaction.
+    /// A longer message is large. A batch of eight times as much is run in parts, as an interactive transaction.
     pub batch_bytes_max: usize,
     /// For all the messages of one user above `batch_bytes_max` that are being received or run.
     pub large_messages_bytes_max: usize,

@@ -56,7 +56,9 @@ impl<'a> Executor<'a> {
     pub async fn give_way_between_steps(&mut self) -> Flow<()> {
         const STEP_FUEL: usize = 256;
         self.pacing.effort_since_pause += fuel::take() + STEP_FUEL;
-        if self.pacing.effort_since_pause <= EFFORT_PER_PAUSE {
+        if self.is_forwarded() && self.count_step_on_hub() {
+            return Box::pin(self.pause_on_hub()).await;
+        } else if self.pacing.effort_since_pause <= EFFORT_PER_PAUSE {
             return Ok(());
         }
         self.pacing.effort_since_pause = 0;

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::stop::{Abort, Flow, Stop, error, not_serving};
+use conclave_plan::stop::{Abort, Flow, Retry, Stop, error, not_serving};
 use conclave_profile::Wait;
 use conclave_runtime::Instant;
 use conclave_value::{SqlError, fuel};
@@ -24,6 +24,8 @@ const TICKS_OF_SHORT_REQUEST: u32 = 128;
 pub(crate) const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Nothing can cancel forwarded work, so it goes back to its origin after this long.
+const LONGEST_ON_HUB: Duration = Duration::from_secs(1);
 /// Copying so many bytes takes as long as a tick may.
 const BYTES_PER_TICK: usize = 1024;
 
@@ -104,7 +106,28 @@ impl<'a> Executor<'a> {
         self.look_around().await
     }
 
-    /// The same, for one that only waits.
+    /// Returns whether it is halfway to a pause.
+    #[inline]
+    pub(super) fn count_step_on_hub(&mut self) -> bool {
+        const TICKS_PER_STEP: u32 = 4;
+        self.pacing.ticks += TICKS_PER_STEP;
+        self.pacing.ticks >= TICKS_PER_PAUSE / 2
+            || self.pacing.effort_since_pause > EFFORT_PER_PAUSE / 2
+    }
+
+    /// Between two steps. A hub declines a statement that is long, but takes thousands of short ones.
+    pub(super) async fn pause_on_hub(&mut self) -> Flow<()> {
+        let now = self.engine.runtime().now();
+        if now - *self.pacing.checked_at.get_or_insert(now) > LONGEST_ON_HUB {
+            return Err(Stop::Retry(Retry::Declined));
+        }
+        (self.pacing.ticks, self.pacing.effort_since_pause) = (0, 0);
+        self.work.weigh(self.engine, self.work.nesting)?;
+        self.engine.runtime().yield_now().await;
+        Ok(())
+    }
+
+    /// A pause for one that only waits.
     async fn look_around(&mut self) -> Flow<()> {
         self.pacing.effort_since_pause = 0;
         if self.is_worker() {

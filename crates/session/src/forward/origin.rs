@@ -25,6 +25,8 @@ use crate::step::Step;
 const SCHEMAS_MAX: usize = 8;
 /// Larger work gains little from a hub, and would keep it from the small.
 pub(crate) const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// A request may have so many more, since a batch of many small calls needs the hub as much as one does.
+const BYTES_PER_STEP: usize = 64;
 /// How many hubs may die under one transaction before its origin runs it.
 pub(crate) const HUBS_MAX: usize = 3;
 /// How many may die under a role's before it fails. A hub that panics or aborts names the request that is to
@@ -134,7 +136,7 @@ impl Script {
                 (time_left_for_hub(identity, engine)?, deadlines.patience(engine)),
                 with_texts,
             );
-            if request.len() > REQUEST_BYTES_MAX {
+            if request.len() > REQUEST_BYTES_MAX + BYTES_PER_STEP * self.steps.len() {
                 return Ok(None);
             }
             let reply = match self.send(engine, identity, hub, &request, deadlines).await {

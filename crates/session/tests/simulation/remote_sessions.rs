@@ -16,7 +16,13 @@ pub const MOVED: &str = "sql: an interactive transaction moved to the hub";
 /// Keeps the table's one leaf busy from the first two instances, without changing an answer.
 /// The third is the hub, unless it hands the role on.
 pub async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
-    let cluster = start_with(world, 3, conclave_transaction::Settings::small()).await;
+    heat(world, start_with(world, 3, conclave_transaction::Settings::small()).await).await
+}
+
+pub async fn heat(
+    world: &World,
+    cluster: Cluster<Engine>,
+) -> (Cluster<Engine>, Connection, Connection) {
     let (mut a, b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
     a.run(
         "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0)); CREATE SEQUENCE s;

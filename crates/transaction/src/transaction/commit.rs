@@ -150,6 +150,7 @@ impl Transaction {
     pub fn let_go(&mut self) {
         self.claim.release();
         self.turn = None;
+        self.lane = None;
     }
 
     /// Offers the proposal to the committer, and waits out each obstacle that it meets.
@@ -171,7 +172,7 @@ impl Transaction {
         let (is_large, mut turn) = (this.attempt.proposal.is_large(), None);
         // One that has met a conflict would only meet more.
         if is_large && this.conflicting_since.is_none() && !this.attempt.proposal.is_urgent() {
-            this.let_go();
+            this.claim.release();
             let _waiting = this.stopwatch.wait(Wait::HubQueue);
             let (committer, inserts) = (this.database.committer(), is_batch && goal == Goal::Apply);
             turn = Box::pin(committer.await_large_turn(&mut this.attempt.proposal, inserts)).await;

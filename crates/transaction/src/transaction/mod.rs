@@ -3,6 +3,7 @@
 
 mod anchor;
 mod commit;
+pub(crate) mod lane;
 mod locking;
 mod prefetch;
 mod premise;
@@ -49,6 +50,7 @@ pub struct Transaction {
     pub(crate) attempt: Attempt,
     pub(crate) memory: Share,
     pub(crate) turn: Option<Turn>,
+    lane: Option<lane::InLane>,
     pub(crate) locking: Locking,
     pub(crate) standing: Standing,
     pub(crate) will_write: bool,
@@ -152,6 +154,7 @@ impl Transaction {
             attempt: Attempt::default(),
             memory: Share::default(),
             turn: None,
+            lane: None,
             locking: Locking::default(),
             standing: Standing::default(),
             will_write: false,
@@ -179,6 +182,7 @@ impl Transaction {
             attempt,
             memory,
             turn,
+            lane,
             locking,
             standing,
             will_write,
@@ -198,7 +202,7 @@ impl Transaction {
         attempt.clear();
         findings.0.clear();
         (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
-        (*memory, *turn, *locking, *standing, *shortfall, *anchor) = Default::default();
+        (*memory, *turn, *lane, *locking, *standing, *shortfall, *anchor) = Default::default();
         (*will_write, *has_assumed_wrongly, *horizons, *stopwatch) = Default::default();
         (*conflicts, *reads_lost, *conflicting_since) = Default::default();
     }

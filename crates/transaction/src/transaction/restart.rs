@@ -41,9 +41,9 @@ impl Attempt {
 }
 
 impl Transaction {
-    /// Whether it has met a conflict before this one, so that [`Self::restart`] will take measures.
+    /// Whether it has met a conflict before this one or is in the lane, so that [`Self::restart`] will take measures.
     pub fn keeps_losing(&self) -> bool {
-        self.conflicts > 0 && !self.is_on_snapshot()
+        (self.conflicts > 0 || self.lane.is_some()) && !self.is_on_snapshot()
     }
 
     /// Whether it has kept losing for so long that the layer above must keep its rivals away.
@@ -97,7 +97,7 @@ impl Transaction {
         }
         let long = failed.snapshot.is_some() || self.is_long(failed);
         let wide = failed.proposal.reads.len() > WIDE_READS;
-        if self.conflicts == 1 && !long {
+        if self.conflicts == 1 && !long && self.lane.is_none() {
             self.attempt.clear();
             return Ok(());
         }
@@ -137,7 +137,7 @@ impl Transaction {
                 }
                 outcome => outcome?,
             }
-            if self.reads_lost >= READS_LOST_BEFORE_TURN {
+            if self.reads_lost >= READS_LOST_BEFORE_TURN || self.lane.is_some() {
                 self.turn = Some(self.database.0.turns.take(
                     self.age,
                     leaves().map(|(_, page)| page).collect(),

@@ -1,0 +1,89 @@
+//! Many calls under one `Sync`, on rows that all want.
+
+use std::time::Duration;
+
+use conclave_routing::Router;
+use conclave_session::{Engine, Request};
+use conclave_simulator::{World, simulate};
+use conclave_transaction::Settings;
+use conclave_transaction::testing::{self, Cluster};
+use futures::future::{join, join_all};
+
+use crate::connect;
+use crate::connection::{Connection, extended};
+use crate::remote_sessions::heat;
+
+/// With the real limits, since a hub declines long answers.
+async fn hot_table(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+    world.configure(|it| it.buggify = false);
+    let open = async |runtime, database| {
+        conclave_session::start(runtime, Router::small(&database), Default::default())
+    };
+    let settings = Settings { transaction_memory_bytes: 128 << 20, ..Settings::small() };
+    let cluster = testing::start(world, 3, settings, open).await;
+    cluster.whole().await;
+    heat(world, cluster).await
+}
+
+/// The others' single calls are on the last of these rows.
+fn batch(calls: usize) -> impl Iterator<Item = Request> {
+    let rows = [1, 2, 3, 9].into_iter().cycle().take(calls);
+    rows.flat_map(|id| extended("UPDATE t SET n = n + 1 WHERE id = $1", &[id], 0))
+        .chain([Request::Sync])
+}
+
+#[test]
+fn batches_on_hot_rows_run_one_at_a_time() {
+    simulate(0..3, |world| async move {
+        const BATCHES: u16 = 24;
+        let (cluster, mut a, _) = hot_table(&world).await;
+        let conflicts = || {
+            let lives = (1..=3).filter_map(|node| cluster.life(node));
+            lives.map(|life| life.layers.database().counts().conflicts).sum::<u64>()
+        };
+        let before = conflicts();
+        join_all((0..BATCHES).map(async |client| {
+            connect(&cluster, 1 + client % 3).await.send(batch(2000)).await.unwrap();
+        }))
+        .await;
+        assert_eq!(a.run("SELECT n FROM t WHERE id < 3").await, "12000 12000");
+        assert!(
+            conflicts() - before <= 3 * u64::from(BATCHES),
+            "{} runs were lost",
+            conflicts() - before
+        );
+    })
+    .assert_reached(&["transaction: entered the lane"]);
+}
+
+#[test]
+fn a_hub_takes_eight_thousand_calls() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = hot_table(&world).await;
+        let forwarded =
+            |it: &Connection| it.engine.as_ref().unwrap().router().statistics().forwarded;
+        let before = forwarded(&a);
+        a.send(batch(8000)).await.unwrap();
+        assert!(forwarded(&a) >= before + 8000);
+        assert_eq!(world.probe_count("sql: a hub declined a transaction"), 0);
+        assert_eq!(a.run("SELECT n FROM t WHERE id = 1").await, "2000");
+    });
+}
+
+#[test]
+fn a_batch_that_waits_for_a_lock_leaves_the_lane() {
+    simulate(0..3, |world| async move {
+        let (cluster, mut holder, _) = hot_table(&world).await;
+        holder.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 2").await;
+        let batches = join_all((0..6).map(async |client| {
+            connect(&cluster, 1 + client % 3).await.send(batch(2000)).await.unwrap();
+        }));
+        let release = async {
+            world.sleep(Duration::from_secs(1)).await;
+            holder.run("COMMIT").await;
+        };
+        join(batches, release).await;
+        assert_eq!(holder.run("SELECT n FROM t WHERE id = 2").await, "3001");
+        assert_eq!(world.probe_count("transaction: gave up waiting for the lane"), 0);
+    });
+}

@@ -1,0 +1,89 @@
+//! The *lane*, in which wide transactions that have met a conflict run one at a time.
+//!
+//! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the lane
+//! takes a turn at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
+//! validated, or has to wait for a lock.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU64};
+use std::time::Duration;
+
+use conclave_profile::Wait;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Transaction;
+
+/// Nobody waits behind one that is slower than this,
+const STANDSTILL: Duration = Duration::from_millis(250);
+/// nor for longer than so many times that.
+const LOOKS_MAX: usize = 12;
+
+/// For each that has lost outside the lane, so many enter it without trying. The next shows whether that is still needed.
+const FOLLOWERS: i32 = 15;
+/// So many fewer do for each of those that loses all the same, since it has had no turn.
+const FOLLOWERS_PER_LOSS: i32 = 4;
+
+pub(crate) struct Lane {
+    place: Arc<Semaphore>,
+    entries: AtomicU64,
+    followers: AtomicI32,
+}
+
+pub(crate) type InLane = OwnedSemaphorePermit;
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self { place: Arc::new(Semaphore::new(1)), entries: 0.into(), followers: 0.into() }
+    }
+}
+
+impl Lane {
+    fn add_followers(&self, count: i32) {
+        let add = |sum: i32| Some((sum + count).clamp(-4 * FOLLOWERS, 4 * FOLLOWERS));
+        _ = self.followers.fetch_update(Relaxed, Relaxed, add);
+    }
+}
+
+impl Transaction {
+    /// For a wide writer that has yet to run. It enters the lane if its like have lately lost outside it.
+    pub async fn follow_into_lane(&mut self) {
+        let lane = &self.database.0.turns.lane;
+        let take_one = |count: i32| (count > 0).then_some(count - 1);
+        if lane.followers.fetch_update(Relaxed, Relaxed, take_one).is_ok()
+            && lane.place.available_permits() == 0
+        {
+            self.await_lane().await;
+        }
+    }
+
+    /// For a wide writer that has met a conflict, before its [`Self::restart`].
+    pub async fn enter_lane(&mut self) {
+        let lane = &self.database.0.turns.lane;
+        if self.lane.is_none() {
+            lane.add_followers(FOLLOWERS);
+            self.let_go();
+            self.await_lane().await;
+        } else if self.conflicts == 0 {
+            lane.add_followers(-FOLLOWERS_PER_LOSS);
+        }
+    }
+
+    async fn await_lane(&mut self) {
+        let (runtime, lane) = (&self.database.0.runtime, &self.database.0.turns.lane);
+        let (mut place, _waiting) =
+            (pin!(lane.place.clone().acquire_owned()), self.stopwatch.wait(Wait::Conflict));
+        for _ in 0..LOOKS_MAX {
+            let before = lane.entries.load(Relaxed);
+            if let Ok(place) = runtime.timeout(STANDSTILL, &mut place).await {
+                lane.entries.fetch_add(1, Relaxed);
+                self.lane = place.ok();
+                return runtime.probe("transaction: entered the lane");
+            } else if lane.entries.load(Relaxed) == before {
+                break;
+            }
+        }
+        runtime.probe("transaction: gave up waiting for the lane");
+    }
+}
