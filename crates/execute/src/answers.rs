@@ -82,6 +82,12 @@ impl Answers {
         Self { given, is_replaying: given.is_some(), ..Self::default() }
     }
 
+    /// For the next transaction.
+    pub(crate) fn clear(&mut self) {
+        self.given = None;
+        self.restart();
+    }
+
     pub fn given(&self) -> Option<Digest> {
         self.given
     }

@@ -173,10 +173,15 @@ impl Premise for SchemaPremise {
 }
 
 impl Engine {
+    /// That of [`Self::latest_catalog`].
+    pub fn latest_version(&self) -> SchemaVersion {
+        self.catalogs().latest.load().version
+    }
+
     /// For a committed `version` that another instance has told of. Nobody waits for its catalog.
     #[inline]
     pub fn hear_of_schema(&self, version: SchemaVersion) {
-        if version > self.catalogs().latest.load().version {
+        if version > self.latest_version() {
             self.catalogs().join_load(self);
         }
     }

@@ -97,6 +97,50 @@ impl Work {
         work
     }
 
+    /// Makes it what [`Self::new`] would, in the same memory. Its transaction must be renewed too.
+    pub fn renew(&mut self, catalog: &Arc<Catalog>, configuration: &Arc<Configuration>, now: i64) {
+        let Self {
+            request,
+            strategy,
+            attempt,
+            locks,
+            answers,
+            tape,
+            context,
+            initial,
+            step_bytes,
+            nesting,
+            charge,
+            draft,
+            transaction: _,
+            key: _,
+            value: _,
+        } = self;
+        if !Arc::ptr_eq(initial, configuration) {
+            *initial = configuration.clone();
+        }
+        *attempt = Attempt::new(catalog.clone(), configuration.clone());
+        *context = configuration.context_at(now);
+        *tape = Tape::default();
+        *locks = TransactionLocks::default();
+        (*request, *strategy, *step_bytes, *nesting, *charge, *draft) = Default::default();
+        answers.clear();
+        self.follow_path();
+    }
+
+    /// For one that has ended, and is kept for [`Self::renew`].
+    pub fn rest(&mut self) {
+        (self.tape, self.charge) = Default::default();
+        self.locks = TransactionLocks::default();
+        self.transaction.time_with(Default::default());
+        self.transaction.rewind();
+    }
+
+    /// Whether it has grown too large to be kept for another transaction.
+    pub fn has_grown(&self) -> bool {
+        self.answers.memory_bytes() + self.value.capacity() + self.key.capacity() > GRAIN
+    }
+
     /// Gives the catalog the session's database and search path.
     #[inline]
     fn follow_path(&mut self) {

@@ -42,7 +42,9 @@ mod settings;
 #[cfg(feature = "testing")]
 mod testing;
 
-pub use forward::{Chain, Forwarded, Outcome, Pressure, Refusal, RequestId, Terms};
+pub use forward::{
+    Chain, Forwarded, GROUP_CALLS, Outcome, Pauses, Pressure, Refusal, RequestId, Terms, Worker,
+};
 pub use proposal::{Proposed, ProposedLocks, Verdict};
 pub use router::{Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

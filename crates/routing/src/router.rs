@@ -6,23 +6,22 @@ use bytes::Bytes;
 use conclave_profile::{Profiler, Stopwatch, Wait};
 use conclave_transaction::{AccessSet, Counts, Database, Error, Result, Transaction, TreeId};
 use conclave_types::Member;
-use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::forward::replies::Replies;
 use crate::forward::{Forwarder, Kind};
 use crate::placement::Placement;
 use crate::proposal::ProposalQueue;
-use crate::{Chain, Forwarded, Outcome, Pressure, Refusal, RequestId, Settings, Terms};
+use crate::{Chain, Outcome, Pressure, Refusal, RequestId, Settings, Terms};
 
 /// A cheap handle.
 #[derive(Clone)]
 pub struct Router {
-    database: Database,
+    pub(crate) database: Database,
     profiler: Arc<Profiler>,
     placement: Arc<Placement>,
-    forwarder: Arc<Forwarder>,
-    replies: Arc<Replies>,
+    pub(crate) forwarder: Arc<Forwarder>,
+    pub(crate) replies: Arc<Replies>,
     pub(crate) proposals: Arc<ProposalQueue>,
 }
 
@@ -218,29 +217,13 @@ impl Router {
         }
     }
 
-    /// Sets what runs the requests of other instances. The handler uses [`Self::begin_forwarded`],
-    /// commits only by [`Self::commit_forwarded`] or a [`Chain`], and does not route again.
-    /// It returns the reply, unless that commit has taken charge of it.
-    /// Until it is set, this instance gets no replies to its own requests either.
-    pub fn serve_forwarded(
-        &self,
-        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
-    ) {
-        let router = self.clone();
-        self.forwarder.serve(move |forwarded| match forwarded.kind {
-            Kind::Work => handler(forwarded),
-            // In a task of its own, so that the small transactions of this worker do not wait for it.
-            Kind::Proposal => {
-                let Forwarded { id, request, .. } = forwarded;
-                let taking = id.answer_for(router.clone().take_proposal(id, request));
-                let task = router.database.runtime().spawn_owned(taking);
-                Box::pin(async { task.await.ok().flatten() })
-            }
-        });
-    }
-
     pub fn begin_forwarded(&self, id: RequestId) -> Transaction {
         self.database.begin_for(id.origin, id.age)
+    }
+
+    /// The same, in the memory of a transaction that has ended.
+    pub fn renew_forwarded(&self, transaction: &mut Transaction, id: RequestId) {
+        transaction.renew(Some(id.origin), id.age);
     }
 
     /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns

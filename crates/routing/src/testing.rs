@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use conclave_profile::Profiler;
 use conclave_transaction::Database;
+use futures::future::BoxFuture;
 
-use crate::{Router, Settings};
+use crate::{Chain, Forwarded, Pauses, Router, Settings, Worker};
 
 impl Settings {
     /// Makes the rare paths common with little traffic.
@@ -19,7 +20,27 @@ impl Settings {
     }
 }
 
+/// A worker that keeps nothing.
+struct Handler<F>(F);
+
+type Reply = BoxFuture<'static, Option<Vec<u8>>>;
+
+impl<F: Fn(Forwarded) -> Reply + Send + 'static> Worker for Handler<F> {
+    fn prepare<'a>(&mut self, _: impl Iterator<Item = &'a Forwarded>) {}
+
+    async fn run(&mut self, request: &Forwarded, _: &Pauses) -> Option<Chain> {
+        self.0(request.clone()).await.map(|reply| request.reply(&reply))
+    }
+
+    fn rest(&mut self) {}
+}
+
 impl Router {
+    /// Has `handler` run each request. It returns the reply, unless a commit has taken charge of that.
+    pub fn serve_forwarded(&self, handler: impl Fn(Forwarded) -> Reply + Clone + Send + 'static) {
+        self.start_workers(move || Handler(handler.clone()));
+    }
+
     /// With [`Settings::small`].
     pub fn small(database: &Database) -> Self {
         Self::start(database, &Profiler::new(database.runtime()), Settings::small())

@@ -144,6 +144,14 @@ impl Script {
         }
     }
 
+    /// Begins a whole transaction of these steps, in exchange for its own. Its work must be renewed too.
+    pub fn renew(&mut self, new: &mut Vec<Step>) {
+        let Self { block, steps, first, closes, patience, guarded, phase, work: _, site: _ } = self;
+        std::mem::swap(steps, new);
+        (*block, *first, *patience, *guarded) = Default::default();
+        (*closes, *phase) = (true, Phase::Behind);
+    }
+
     /// Only the last of the steps may end the transaction.
     pub fn extend(&mut self, steps: impl Iterator<Item = Step>, closes: bool) {
         (self.first, self.closes) = (self.steps.len(), closes);

@@ -143,7 +143,7 @@ pub(super) enum Arguments {
     Expressions(Vec<ast::Expr>),
     /// A `PREPARE` has none, but this is the statement that it names.
     Naming(Arc<Prepared>),
-    /// They are of the right types already.
+    /// They are of the right types already. Once they are bound, they need not be here too.
     Values(Vec<Value>),
 }
 
@@ -473,6 +473,20 @@ impl Execute {
         }
     }
 
+    /// Gives it other arguments, and returns a spare list in their place. They are just what the `plan` takes, if
+    /// there is one.
+    #[inline]
+    pub fn exchange_values(&mut self, values: &mut Vec<Value>, plan: Option<&Arc<Plan>>) {
+        self.arguments =
+            Arguments::Values(if plan.is_none() { std::mem::take(values) } else { Vec::new() });
+        match (&mut self.bound, plan) {
+            (Some((last, bound)), Some(plan)) if Arc::ptr_eq(last, plan) => {
+                std::mem::swap(bound, values)
+            }
+            (bound, _) => *bound = plan.map(|plan| (plan.clone(), std::mem::take(values))),
+        }
+    }
+
     /// Makes `bound` fit this catalog and context.
     pub fn bind(&mut self, around: Surroundings) -> Flow<(&Arc<Plan>, &[Value])> {
         let Surroundings { catalog, context, interrupts, .. } = around;
@@ -481,6 +495,11 @@ impl Execute {
             && self.prepared.statement.template.read_at.is_none();
         let is_current = |(plan, _): &(Arc<Plan>, _)| may_keep && plan.is_for(catalog);
         if !self.bound.as_ref().is_some_and(is_current) {
+            if let (Arguments::Values(values), Some((_, bound))) =
+                (&mut self.arguments, &self.bound)
+            {
+                values.clone_from(bound);
+            }
             if let Some(fixed) = interrupts.run(|| self.prepared.as_read(catalog, context))? {
                 self.prepared = fixed;
             }
@@ -505,6 +524,7 @@ impl Execute {
             let text = client_text(text)?;
             let mut parsed = around.interrupts.run(|| conclave_syntax::parse_paced(text))??;
             let parsed = parsed.swap_remove(*position);
+            self.bound = None;
             (self.prepared, self.arguments) =
                 (Prepared::new(Statement::of(parsed, Vec::new())), Arguments::Values(Vec::new()));
         }

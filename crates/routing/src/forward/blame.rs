@@ -22,13 +22,22 @@ impl RequestId {
     /// Runs `work`, and blames a panic or an abort in it on this call. The handler itself is run so.
     pub async fn answer_for<F: Future>(self, work: F) -> F::Output {
         let mut work = pin!(work);
-        poll_fn(|context| {
-            let outer = RUNNING.replace(Some(self));
-            let polled = work.as_mut().poll(context);
-            RUNNING.set(outer);
-            polled
-        })
-        .await
+        poll_fn(|context| self.blamed_for(|| work.as_mut().poll(context))).await
+    }
+
+    /// The same for work that does not wait.
+    #[inline]
+    pub fn blamed_for<T>(self, work: impl FnOnce() -> T) -> T {
+        let outer = RUNNING.replace(Some(self));
+        let output = work();
+        RUNNING.set(outer);
+        output
+    }
+
+    /// Names the call at this place of the same chain.
+    #[must_use]
+    pub fn of_call(self, call: u32) -> Self {
+        Self { call, ..self }
     }
 }
 

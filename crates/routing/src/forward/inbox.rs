@@ -1,43 +1,48 @@
-//! Running the transactions that other instances have sent here.
+//! The requests that wait here, and the *seats* of the workers that take them.
 //!
-//! They come hundreds at a time. A task for each would overflow the scheduler's queues, which are
-//! then no longer first in, first out. So they wait in one queue, and some workers each take a few
-//! at a time and see them through to their commits.
-//!
-//! This instance's own clients have a task each, and would crowd those few workers out. So while
-//! the queue is long, their transactions wait in it too.
+//! Only a worker with a seat takes requests, so the seats bound how many run at once, and all the rest wait in the fair
+//! queue. Local transactions that have a task of their own would crowd the workers out. So while the queue is long,
+//! they wait in it too.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use conclave_runtime::{Bug, Instant, Runtime};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
 use super::Forwarded;
 use super::queue::{FairQueue, LONGEST_WAIT, Refusal, Terms};
-
-/// How many a worker starts before it looks at its other work, and lets other tasks run.
-const BATCH_MAX: usize = 8;
-
-/// More would commit more on cold rows, but only get in each other's way on hot ones.
-const WORKERS_MAX: usize = 12;
+use super::width::Width;
 
 /// A queue that is no longer than this may be passed.
 pub(super) const SHORT_QUEUE: usize = 64;
 
-/// See [`Bug::SlowHub`].
-const SLOW_CALL: Duration = Duration::from_millis(5);
-
 pub(crate) struct Inbox {
     runtime: Runtime,
-    waiting: Mutex<FairQueue<Entry>>,
+    state: Shared,
     is_long: AtomicBool,
-    arrival: Notify,
+    /// Gives a seat to a worker that has yet to be started.
+    pub(super) vacancy: Notify,
+}
+
+#[repr(align(128))] // Keeps it off the cache lines that are only read.
+struct Shared(Mutex<State>);
+
+struct State {
+    queue: FairQueue<Entry>,
+    /// These were taken by a worker that has since had to wait. They go first.
+    returned: VecDeque<Forwarded>,
+    width: Width,
+    seated: usize,
+    /// A worker has been given a seat, and has yet to take requests.
+    is_one_called: bool,
+    /// The last is called first, as its memory is the warmest. Dropping one ends it.
+    idle: Vec<oneshot::Sender<()>>,
+    /// So many of those have not been called since [`Inbox::dismiss_spare_workers`].
+    spare: usize,
 }
 
 enum Entry {
@@ -46,21 +51,21 @@ enum Entry {
     Place(oneshot::Sender<Refusal>),
 }
 
-impl Inbox {
-    pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let (waiting, is_long, arrival) = Default::default();
-        Arc::new(Self { runtime: runtime.clone(), waiting, is_long, arrival })
-    }
+/// What a worker has when it comes for requests.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Seat {
+    JustGiven,
+    Kept,
+    GivenUp,
+}
 
-    /// Starts the workers, which `run` each request and pass what comes of it to `finish`.
-    pub fn start<F: Future<Output: Send> + Send + 'static>(
-        self: &Arc<Self>,
-        run: impl Fn(Forwarded) -> F + Clone + Send + Sync + 'static,
-        finish: impl Fn(F::Output) + Clone + Send + 'static,
-    ) {
-        for _ in 0..self.runtime.parallelism().min(WORKERS_MAX) {
-            self.runtime.spawn(self.clone().work(run.clone(), finish.clone()));
-        }
+impl Inbox {
+    pub fn new(runtime: &Runtime) -> Self {
+        let (queue, returned, idle, is_long, vacancy) = Default::default();
+        let width = Width::new(runtime.parallelism());
+        let state =
+            State { queue, returned, width, seated: 0, is_one_called: false, idle, spare: 0 };
+        Self { runtime: runtime.clone(), state: Shared(Mutex::new(state)), is_long, vacancy }
     }
 
     /// Returns the length of the queue.
@@ -73,13 +78,27 @@ impl Inbox {
         if self.runtime.planted(Bug::QueueIgnoresRoles) {
             terms.role = 0;
         }
-        let mut waiting = self.waiting.lock();
-        waiting.push(entry, terms, bytes, now);
-        let length = waiting.len();
-        self.is_long.store(length > SHORT_QUEUE, Relaxed);
-        drop(waiting);
-        if length == 1 {
-            self.arrival.notify_one();
+        let mut state = self.state.0.lock();
+        state.queue.push(entry, terms, bytes, now);
+        self.review(state)
+    }
+
+    /// Must end every change of the state. Workers are called one by one, so no more are woken than are needed.
+    /// Returns the length of the queue.
+    fn review(&self, mut state: MutexGuard<State>) -> usize {
+        let length = state.queue.len() + state.returned.len();
+        if self.is_long() != (length > SHORT_QUEUE) {
+            self.is_long.store(length > SHORT_QUEUE, Relaxed);
+        }
+        if length > 0 && !state.is_one_called && state.seated < state.width.get() {
+            (state.seated, state.is_one_called) = (state.seated + 1, true);
+            let worker = state.idle.pop();
+            state.spare = state.spare.min(state.idle.len());
+            drop(state);
+            match worker {
+                Some(worker) => _ = worker.send(()),
+                None => self.vacancy.notify_one(),
+            }
         }
         length
     }
@@ -99,69 +118,72 @@ impl Inbox {
         }
     }
 
-    /// Whoever leaves some behind calls another worker, so no more are woken than are needed. Returns how many
-    /// calls are to be run.
-    fn take(&self, batch: &mut Vec<Forwarded>) -> u32 {
-        let limit = if self.runtime.planted(Bug::SlowHub) { 1 } else { BATCH_MAX };
-        let (now, mut waiting, mut taken) = (self.runtime.now(), self.waiting.lock(), 0);
+    /// Adds requests to `group` until it has `enough` calls, and returns how many it has. Otherwise the worker has no
+    /// seat, and must wait for its next. `conflicts` counts the runs that this instance has thrown away.
+    pub(super) fn take(
+        &self,
+        seat: Seat,
+        (group, enough): (&mut VecDeque<Forwarded>, u32),
+        conflicts: impl FnOnce() -> u64,
+    ) -> Result<u32, oneshot::Receiver<()>> {
+        let (now, mut places) = (self.runtime.now(), SmallVec::<[_; 4]>::new());
+        let mut state = self.state.0.lock();
+        state.is_one_called &= seat != Seat::JustGiven;
+        state.seated += usize::from(seat == Seat::GivenUp);
+        if state.seated > state.width.get() || state.queue.len() + state.returned.len() == 0 {
+            let (call, called) = oneshot::channel();
+            state.seated -= 1;
+            state.idle.push(call);
+            return Err(called);
+        }
         if !self.runtime.planted(Bug::QueueIgnoresDeadlines) {
-            waiting.expire(now);
+            state.queue.expire(now);
         }
-        let entries = smallvec::SmallVec::<[_; BATCH_MAX]>::from_iter(
-            std::iter::from_fn(|| waiting.pop()).take(limit),
-        );
-        let length = waiting.len();
-        self.is_long.store(length > SHORT_QUEUE, Relaxed);
-        drop(waiting);
-        if length > 0 {
-            self.arrival.notify_one();
-        }
-        for (entry, calls) in entries {
-            match calls {
-                Ok(calls) => taken += calls,
-                Err(Refusal::TimedOut) => {
-                    self.runtime.probe("forward: a request timed out in the queue")
-                }
-                Err(Refusal::Overloaded) => {
-                    self.runtime.probe("forward: an overloaded hub refused a request")
-                }
+        let count = state.returned.len().min(enough as usize);
+        group.extend(state.returned.drain(..count));
+        let (mut calls, mut refusals) = (count as u32, 0);
+        while calls + refusals < enough
+            && let Some((entry, verdict)) = state.queue.pop()
+        {
+            match verdict {
+                Ok(more) => calls += more,
+                Err(_) => refusals += 1,
             }
             match entry {
                 Entry::Request(request) => {
-                    batch.push(Forwarded { refusal: calls.err(), ..request })
+                    group.push_back(Forwarded { refusal: verdict.err(), ..request })
                 }
-                Entry::Place(place) => _ = calls.map_err(|refusal| place.send(refusal)),
+                Entry::Place(place) => places.push((place, verdict.err())),
             }
         }
-        taken
+        state.width.count(calls, conflicts);
+        self.review(state);
+        for refusal in
+            group.iter().map(|it| it.refusal).chain(places.iter().map(|it| it.1)).flatten()
+        {
+            self.runtime.probe(match refusal {
+                Refusal::TimedOut => "forward: a request timed out in the queue",
+                Refusal::Overloaded => "forward: an overloaded hub refused a request",
+            });
+        }
+        places.into_iter().for_each(|(place, refusal)| _ = refusal.map(|it| place.send(it)));
+        Ok(calls)
     }
 
-    async fn work<F: Future>(
-        self: Arc<Self>,
-        run: impl Fn(Forwarded) -> F,
-        finish: impl Fn(F::Output),
-    ) {
-        let (mut running, mut batch) = (FuturesUnordered::new(), Vec::new());
-        loop {
-            let calls = self.take(&mut batch);
-            if batch.is_empty() && calls == 0 {
-                tokio::select! {
-                    biased;
-                    Some(outcome) = running.next() => finish(outcome),
-                    () = self.arrival.notified() => continue,
-                }
-            }
-            // One at a time, so that each is given the memory that the last has just warmed.
-            for request in batch.drain(..).map(Some).chain([None]) {
-                running.extend(request.map(&run));
-                while let Some(Some(outcome)) = running.next().now_or_never() {
-                    finish(outcome);
-                }
-            }
-            if self.runtime.planted(Bug::SlowHub) {
-                self.runtime.sleep(SLOW_CALL * calls).await;
-            }
-            self.runtime.yield_now().await;
-        }
+    /// For a worker that has to wait. Others take the `rest` of its group.
+    pub(super) fn give_up_seat(&self, rest: &mut VecDeque<Forwarded>) {
+        let mut state = self.state.0.lock();
+        rest.drain(..).rev().for_each(|request| state.returned.push_front(request));
+        state.seated -= 1;
+        self.review(state);
+    }
+
+    /// Ends those that have been idle ever since this was last called.
+    pub(super) fn dismiss_spare_workers(&self) {
+        let mut state = self.state.0.lock();
+        let State { idle, spare, .. } = &mut *state;
+        let _dismissed = Vec::from_iter(idle.drain(..*spare));
+        *spare = idle.len();
+        drop(state);
     }
 }

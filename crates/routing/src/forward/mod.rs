@@ -12,6 +12,8 @@ mod note;
 mod pressure;
 mod queue;
 pub(crate) mod replies;
+mod width;
+mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +26,6 @@ use conclave_profile::{Profiler, Stopwatch};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::Error;
 use conclave_types::{HashMap, HashSet, Member, codec};
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -38,6 +38,7 @@ use self::note::Note;
 pub use self::pressure::Pressure;
 use self::pressure::{BACKLOG, Gauge, LATE_REPLY};
 pub use self::queue::{Refusal, Terms};
+pub use self::workers::{GROUP_CALLS, Pauses, Worker};
 
 /// Names one piece of forwarded work.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +58,8 @@ pub(crate) enum Kind {
     Proposal,
 }
 
-/// A transaction that another instance has sent here.
+/// A request that has been sent here.
+#[derive(Clone)]
 pub struct Forwarded {
     pub origin: Member,
     pub id: RequestId,
@@ -68,6 +70,15 @@ pub struct Forwarded {
     pub refusal: Option<Refusal>,
     /// For [`conclave_transaction::Transaction::time_with`].
     pub stopwatch: Stopwatch,
+}
+
+impl Forwarded {
+    /// For a request that has had no effect, or is still open.
+    pub fn reply(&self, answer: &[u8]) -> Chain {
+        let mut chain = Chain::new(self.id, false, Stopwatch::default());
+        chain.add_answer(answer);
+        chain
+    }
 }
 
 /// Followed by the bytes of the request or the reply. Both carry the clock, so that a connection's
@@ -93,7 +104,7 @@ pub(crate) struct Forwarder {
     profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
-    pub inbox: Arc<Inbox>,
+    pub inbox: Inbox,
     pub pressure: Gauge,
 }
 
@@ -221,22 +232,7 @@ impl Forwarder {
         self.state.lock().note_reached(hub, position);
     }
 
-    pub fn serve(
-        self: &Arc<Self>,
-        handler: impl Fn(Forwarded) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync + 'static,
-    ) {
-        let (handler, replier) = (Arc::new(handler), self.clone());
-        self.inbox.start(
-            move |forwarded: Forwarded| {
-                let (id, stopwatch) = (forwarded.id, forwarded.stopwatch.clone());
-                id.answer_for(stopwatch.time(handler(forwarded))).map(move |reply| (id, reply))
-            },
-            move |(id, reply)| {
-                if let Some(reply) = reply {
-                    replier.send_reply(id, &reply);
-                }
-            },
-        );
+    fn serve(self: &Arc<Self>) {
         let weak = Arc::downgrade(self);
         self.membership.mesh().serve(Channel::Forward, move |from, message| {
             let Some(forwarder) = weak.upgrade() else { return };
@@ -278,12 +274,6 @@ impl Forwarder {
             let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };
             self.pressure.note(pressure, self.runtime.now());
         }
-    }
-
-    fn send_reply(&self, id: RequestId, reply: &[u8]) {
-        let mut answers = Answers::default();
-        answers.push(reply);
-        self.send_answers(id, answers, false);
     }
 
     fn send_answers(

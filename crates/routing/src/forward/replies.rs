@@ -37,11 +37,10 @@ struct Debts {
 }
 
 impl Debts {
-    fn owe(&self, chain: Chain, wait: Wait) {
-        chain.stopwatch.leave_waiting(wait);
+    fn owe(&self, chains: impl IntoIterator<Item = Chain>, wait: Wait) {
         let mut owed = self.owed.lock();
-        owed.push(chain);
-        let is_first = owed.len() == 1;
+        let is_first = owed.is_empty();
+        owed.extend(chains.into_iter().inspect(|chain| chain.stopwatch.leave_waiting(wait)));
         drop(owed);
         if is_first {
             self.arrival.notify_one();
@@ -71,11 +70,22 @@ impl Replies {
     /// Sends the chain's answers once they may leave.
     pub fn owe(&self, chain: Chain) {
         if !chain.commits.is_empty() {
-            self.of_commits.owe(chain, Wait::Redo);
+            self.of_commits.owe([chain], Wait::Redo);
         } else if !chain.reads.is_empty() {
-            self.of_reads.owe(chain, Wait::Membership);
+            self.of_reads.owe([chain], Wait::Membership);
         } else {
             self.forwarder.send_answers(chain.id, chain.answers, false);
+        }
+    }
+
+    /// The same for chains that have all read or committed something.
+    pub fn owe_all(&self, chains: &mut Vec<Chain>) {
+        if chains.iter().any(|chain| chain.commits.is_empty()) {
+            self.of_reads
+                .owe(chains.extract_if(.., |chain| chain.commits.is_empty()), Wait::Membership);
+        }
+        if !chains.is_empty() {
+            self.of_commits.owe(chains.drain(..), Wait::Redo);
         }
     }
 

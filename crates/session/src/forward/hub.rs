@@ -22,9 +22,7 @@ use conclave_types::codec;
 use conclave_value::SqlState;
 use smallvec::SmallVec;
 
-use super::links::run_chain;
-use super::message::{Call, Message, Reference, Reply, Request};
-use super::queueing::refused;
+use super::message::{Call, Reference, Reply, Request};
 use crate::remote::Name;
 use crate::script::{Ending, Script, Site};
 use crate::server::Server;
@@ -145,36 +143,8 @@ pub(super) async fn until<T>(
     })
 }
 
-/// Runs what another instance has forwarded. Returns the reply, unless it committed.
-pub(crate) async fn serve(server: Option<Arc<Server>>, forwarded: Forwarded) -> Option<Vec<u8>> {
-    let Some(server) = server else { return Some(codec::encode(&Reply::Declined)) };
-    if let Some(refusal) = forwarded.refusal {
-        return Some(codec::encode(&Reply::Lost(refused(refusal))));
-    }
-    let message = codec::decode_prefix(&forwarded.request);
-    let (engine, request) = match (server.engine.upgrade(), message) {
-        (Some(engine), Ok((Message::Chain(head), links))) => {
-            return run_chain(engine, (head, links), &forwarded).await;
-        }
-        (Some(engine), Ok((Message::Request(request), _))) => {
-            (engine.for_role(request.settings.payer()), request)
-        }
-        (Some(engine), Ok((Message::Farewell(number), _))) => {
-            server.hosted_sessions.dismiss((forwarded.origin, number), engine.runtime().now());
-            return Some(Vec::new());
-        }
-        (Some(engine), Ok((Message::Abandon(locker), _))) => {
-            engine.runtime().probe("sql: a hub abandoned a commit in doubt");
-            engine.locks().abandon(forwarded.origin, locker);
-            return Some(Vec::new());
-        }
-        _ => return Some(codec::encode(&Reply::Declined)),
-    };
-    run_request(&server, &engine, request, &forwarded).await
-}
-
-#[inline]
-async fn run_request(
+/// Returns the reply, unless it committed.
+pub(super) async fn run_request(
     server: &Server,
     engine: &Engine,
     request: Request<'_>,
@@ -240,9 +210,10 @@ async fn run_request(
 }
 
 impl Script {
-    pub(super) fn take_chain(&mut self) -> Chain {
+    /// That of which it runs the calls.
+    pub(super) fn chain(&mut self) -> &mut Option<Chain> {
         let Site::Forwarded(forwarded) = &mut self.site else { unreachable!("it is a call") };
-        forwarded.chain.take().expect("a call has its chain")
+        &mut forwarded.chain
     }
 
     fn decline(&mut self) -> Vec<u8> {

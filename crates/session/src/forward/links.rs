@@ -4,25 +4,21 @@
 //! nothing in a chain waits long for another session, and the origin sends again whatever is left when it ends.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_execute::Engine;
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::work::Work;
-use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Abort, Flow, Retry, Stop};
-use conclave_routing::{Chain, Forwarded};
-use conclave_runtime::Instant;
-use conclave_transaction::{AccessSet, SessionId};
+use conclave_routing::{Chain, Forwarded, Pauses};
+use conclave_runtime::{Instant, Runtime};
+use conclave_transaction::SessionId;
 use conclave_types::codec;
 use conclave_value::SqlState;
-use smallvec::SmallVec;
 
-use super::hub::{BLOCKED_AFTER, ForwardedRequest, SILENCE_WHEN_UNSURE, statement_of, until};
-use super::message::{Borrowed, ChainHead, Link, Reply};
+use super::hub::{BLOCKED_AFTER, ForwardedRequest, SILENCE_WHEN_UNSURE, until};
+use super::message::Reply;
+use super::stage::{Ground, OpenChain, Stage};
 use crate::script::{Script, Site};
-use crate::step::{Arguments, Execute, Prepared, Step};
 
 /// Only its first call may go on after a chain has run for so long.
 const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
@@ -30,136 +26,150 @@ const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(20);
 /// A chain ends once it has so many bytes of answers. They wait in memory, and some go into a redo record.
 const ANSWER_BYTES_MAX: usize = 16 << 10;
-const CALLS_PER_YIELD: u32 = 32;
 
-struct Runner<'a, 'm> {
-    engine: &'a Engine,
-    forwarded: &'a Forwarded,
-    head: ChainHead<'m>,
-    configuration: Arc<Configuration>,
-    statements: SmallVec<[Arc<Prepared>; 2]>,
-    access_set: AccessSet,
+/// One worker's memory for running calls.
+#[derive(Default)]
+pub(super) struct Runner {
+    pub stage: Stage,
+    /// It is kept for the next call if the last has ended in the ordinary way.
+    script: Option<Box<Script>>,
 }
 
-/// Returns the reply, unless that is left to the layer below.
-pub(super) async fn run_chain(
-    engine: Engine,
-    (head, links): (ChainHead<'_>, &[u8]),
-    forwarded: &Forwarded,
-) -> Option<Vec<u8>> {
-    let settings: Borrowed = codec::decode(head.settings).expect("members encode them");
-    let engine = &engine.for_role(settings.payer());
-    let prepare =
-        |it: &super::message::Chained| statement_of(engine, &it.statement).map(Prepared::new);
-    let Some(statements) = head.statements.iter().map(prepare).collect() else {
-        return Some(codec::encode(&Reply::Unacquainted));
-    };
-    let (configuration, access_set) =
-        (Arc::new(settings.into_configuration()), AccessSet::default());
-    let mut runner = Runner { engine, forwarded, head, configuration, statements, access_set };
-    engine.router().end_chain(runner.run(links).await);
-    None
-}
-
-impl Runner<'_, '_> {
-    async fn run(&mut self, mut links: &[u8]) -> Chain {
-        let (engine, runtime, forwarded) = (self.engine, self.engine.runtime(), self.forwarded);
-        let mut chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
-        let mut deadline = forwarded.arrived_at + Duration::from_millis(self.head.time_left.into());
-        let answer_bytes_max = ANSWER_BYTES_MAX.min(engine.settings().stream_chunk_bytes);
-        for position in 0.. {
-            let link;
-            (link, links) = codec::decode_prefix(links).expect("members encode them");
-            let (call, mut script) = (chain.next_call(), self.script(&link, position, chain));
+impl Runner {
+    /// Its first calls must have been staged.
+    #[inline]
+    pub async fn run_chain(
+        &mut self,
+        forwarded: &Forwarded,
+        open: &mut OpenChain,
+        pauses: &Pauses,
+    ) -> Chain {
+        let Ground { engine, catalog, configuration, .. } = &self.stage.grounds[open.ground];
+        let mut script = self.script.take().unwrap_or_else(|| {
+            Box::new(Script::new(Work::new(
+                engine.database().begin(),
+                catalog.clone(),
+                configuration.clone(),
+                0,
+            )))
+        });
+        let chain = engine.router().begin_chain(forwarded.id, forwarded.stopwatch.clone());
+        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, open.version));
+        let (mut deadline, mut place, mut position) =
+            (forwarded.arrived_at + open.time_left, open.staged.start, 0);
+        let outcome = loop {
             let outcome =
-                until(engine, deadline, pin!(call.answer_for(self.run_call(&mut script)))).await;
-            chain = script.take_chain();
-            script.work.locks.release_all();
-            let released = script.work.locks.take_releases();
-            drop(script);
-            // Its client must not find a lock taken that it knows to be free.
-            if !released.is_done() {
-                _ = Box::pin(runtime.timeout(BLOCKED_AFTER, released.done())).await;
+                self.run_call(&mut script, (forwarded, open), (place, position), deadline).await;
+            (place, position) = (place + 1, position + 1);
+            if outcome.is_err() || (place == open.staged.end && open.bytes_left == 0) {
+                break outcome;
             }
-            if let Err(stop) = outcome {
-                if let Some(reply) = Box::pin(self.last_word(stop, position, deadline)).await {
-                    chain.add_answer(&codec::encode(&reply));
-                }
-                break;
-            } else if links.is_empty() {
-                break;
-            }
+            let engine = &self.stage.grounds[open.ground].engine;
+            let (runtime, now) = (engine.runtime(), engine.runtime().now());
             runtime.probe("sql: a hub went on with a chain");
-            let now = runtime.now();
-            if position == 0 {
+            if position == 1 {
                 deadline = deadline.min(now + CHAIN_TIME_MAX);
             }
-            if now >= deadline || chain.answer_bytes() > answer_bytes_max {
+            let answer_bytes = script.chain().as_ref().map_or(0, Chain::answer_bytes);
+            if now >= deadline
+                || answer_bytes > ANSWER_BYTES_MAX.min(engine.settings().stream_chunk_bytes)
+            {
                 runtime.probe("sql: a hub ended a chain early");
-                break;
-            } else if position % CALLS_PER_YIELD == CALLS_PER_YIELD - 1 {
-                runtime.yield_now().await;
+                break outcome;
             } else if runtime.buggify("sql: dawdle within a chain") {
                 runtime.sleep(Duration::from_millis(1)).await;
+            }
+            if place == open.staged.end {
+                pauses.take_one(runtime).await;
+                self.stage.advance(forwarded, open);
+                place = open.staged.start;
+            }
+        };
+        let mut chain = script.chain().take().expect("it was given one");
+        match outcome {
+            Ok(()) if script.work.has_grown() => {}
+            Ok(()) => self.script = Some(script),
+            Err(stop) => {
+                drop(script);
+                let runtime = self.stage.grounds[open.ground].engine.runtime();
+                let last_word =
+                    Box::pin(Self::last_word((runtime, forwarded), stop, position - 1, deadline))
+                        .await;
+                last_word.inspect(|reply| chain.add_answer(&codec::encode(reply)));
             }
         }
         chain
     }
 
-    fn script(&self, link: &Link, position: u32, chain: Chain) -> Script {
-        let Self { engine, forwarded, head, .. } = self;
-        let (statement, arguments) = (
-            usize::from(link.statement),
-            codec::decode(link.arguments).expect("members encode them"),
-        );
-        let run = Execute {
-            formats: head.statements[statement].formats.as_ref().clone(),
-            sent: head.statements[statement].sent,
-            ..Execute::simple(self.statements[statement].clone(), Arguments::Values(arguments))
-        };
-        let (transaction, now) =
-            (engine.router().begin_forwarded(forwarded.id), head.now + i64::from(position));
-        let mut work =
-            Work::new(transaction, engine.latest_catalog(), self.configuration.clone(), now);
-        work.locks = TransactionLocks::new(SessionId { pid: head.pid, origin: forwarded.origin });
-        work.locks.principal = head.locker;
+    /// Runs the call at this `place` on the stage, and at this `position` in its chain.
+    #[inline]
+    async fn run_call(
+        &mut self,
+        script: &mut Script,
+        (forwarded, open): (&Forwarded, &OpenChain),
+        (place, position): (usize, u32),
+        deadline: Instant,
+    ) -> Flow<()> {
+        let Ground { engine, catalog, configuration, statements, .. } =
+            &mut self.stage.grounds[open.ground];
+        let (call, access_set) = (&mut self.stage.calls[place], &self.stage.access_sets[place]);
+        let (statement, id) = (&mut statements[call.statement], forwarded.id.of_call(position));
+        statement.bind(call);
+        script.renew(&mut statement.steps);
+        let work = &mut script.work;
+        engine.router().renew_forwarded(&mut work.transaction, id);
+        work.renew(catalog, configuration, open.now + i64::from(position));
+        work.locks = TransactionLocks::new(SessionId { pid: open.pid, origin: forwarded.origin });
+        work.locks.principal = open.locker;
         (work.request.is_chained, work.request.patience) = (true, PATIENCE);
         work.transaction.time_with(forwarded.stopwatch.clone());
-        work.transaction.take_findings(link.findings);
-        let mut script = Script::forwarded(work, vec![Step::Execute(run)], 0);
-        script.site = Site::Forwarded(ForwardedRequest::of_call(chain, head.version));
-        script
+        work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
+        work.strategy.is_brief = call.is_predicted;
+
+        let outcome = {
+            let run = pin!(async {
+                // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
+                if forwarded.origin == engine.database().me()
+                    && engine
+                        .router()
+                        .prefetch_or_route(&mut script.work.transaction, access_set)
+                        .await?
+                        .is_some()
+                {
+                    return Err(Stop::Retry(Retry::Declined));
+                }
+                script.run(engine, None, access_set).await.map(drop)
+            });
+            until(engine, deadline, pin!(id.answer_for(run))).await
+        };
+        std::mem::swap(&mut script.steps, &mut statement.steps);
+        statement.unbind();
+        script.work.locks.release_all();
+        let released = script.work.locks.take_releases();
+        // Its client must not find a lock taken that it knows to be free.
+        if !released.is_done() {
+            script.work.transaction.rewind();
+            _ = Box::pin(engine.runtime().timeout(BLOCKED_AFTER, released.done())).await;
+        }
+        outcome
     }
 
-    async fn run_call(&mut self, script: &mut Script) -> Flow<()> {
-        let (engine, access_set) = (self.engine, &mut self.access_set);
-        access_set.clear();
-        if self.head.version == script.work.attempt.catalog.version {
-            script.predict(engine, 0, access_set);
+    /// Lets go of what the last call has held. Otherwise the next call does that.
+    pub fn rest(&mut self) {
+        if let Some(script) = &mut self.script {
+            script.work.rest();
         }
-        // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
-        if self.forwarded.origin == engine.database().me()
-            && engine
-                .router()
-                .prefetch_or_route(&mut script.work.transaction, access_set)
-                .await?
-                .is_some()
-        {
-            return Err(Stop::Retry(Retry::Declined));
-        }
-        script.run(engine, None, access_set).await.map(drop)
     }
 
     /// What to say of a call that has stopped. One that only its chain's time has stopped is passed over.
     async fn last_word(
-        &self,
+        (runtime, forwarded): (&Runtime, &Forwarded),
         stop: Stop,
         position: u32,
         deadline: Instant,
     ) -> Option<Reply<'static>> {
-        let runtime = self.engine.runtime();
         let (now, is_dismissed) = (runtime.now(), matches!(stop, Stop::Abort(Abort::Dismissed)));
-        let was_blocked = now >= deadline.min(self.forwarded.arrived_at + BLOCKED_AFTER);
+        let was_blocked = now >= deadline.min(forwarded.arrived_at + BLOCKED_AFTER);
         if matches!(stop, Stop::Retry(_)) && !was_blocked {
             return Some(Reply::Declined);
         }

@@ -21,13 +21,20 @@ use crate::step::Sent;
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it lives only to be encoded or taken apart")]
 pub(crate) enum Message<'a> {
+    /// It is followed by a [`Link`] for each call. [`Self::chain_in`] takes it to be the first variant.
+    Chain(#[serde(borrow)] ChainHead<'a>),
     Request(#[serde(borrow)] Request<'a>),
     /// The transaction of this number has ended elsewhere.
     Farewell(u64),
     /// Nothing may commit any more for the locker of this number.
     Abandon(u64),
-    /// It is followed by a [`Link`] for each call.
-    Chain(#[serde(borrow)] ChainHead<'a>),
+}
+
+impl<'a> Message<'a> {
+    /// The head and the links, if the message is a chain. No other is decoded.
+    pub fn chain_in(bytes: &'a [u8]) -> Option<(ChainHead<'a>, &'a [u8])> {
+        codec::decode_prefix(bytes.strip_prefix(&[0])?).ok()
+    }
 }
 
 /// All that forwarded work looks at of its session's configuration.

@@ -14,12 +14,14 @@ mod links;
 pub(super) mod message;
 mod origin;
 mod queueing;
+mod stage;
+mod worker;
 
 pub(super) use self::batch::send_batch;
 pub(super) use self::doubt::keeping_locks;
 pub(super) use self::hub::ForwardedRequest;
-pub(crate) use self::hub::serve;
 pub(super) use self::message::farewell;
 pub(super) use self::origin::{
     HUBS_MAX, HUBS_OF_ROLE_MAX, REQUEST_BYTES_MAX, hub_or_heir, time_left_for_hub,
 };
+pub(crate) use self::worker::HubWorker;

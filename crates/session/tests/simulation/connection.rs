@@ -142,6 +142,21 @@ impl Connection {
         self.send([Request::Query(bytes(text))]).await
     }
 
+    /// The same as a call, once the session can make a chain of it.
+    pub async fn call(&mut self, text: &str) -> Outcome {
+        let engine = self.engine.clone().unwrap();
+        (self.inbox.tags, self.inbox.status) = Default::default();
+        while self.inbox.status.is_none() {
+            let call = Call { bytes: 1, form: CallForm::Query(text.as_bytes()) };
+            let Some(mut chain) = self.session.begin_chain(&engine, [call].into_iter()) else {
+                return self.query(text).await;
+            };
+            self.session.run_chain(&engine, &mut chain, &mut self.inbox).await;
+        }
+        let rows = std::mem::take(&mut self.inbox.rows);
+        self.inbox.error.take().map_or(Ok(rows), Err)
+    }
+
     /// Runs statements that must succeed, and returns their rows with spaces between them.
     pub async fn run(&mut self, text: &str) -> String {
         self.query(text).await.unwrap_or_else(|_| panic!("{text}: {:?}", self.inbox.tags)).join(" ")

@@ -39,6 +39,7 @@ mod stored_types;
 mod table_locks;
 mod transactions;
 mod waits;
+mod workers;
 
 use conclave_routing::Router;
 use conclave_session::{Engine, Settings};

@@ -31,7 +31,9 @@ async fn client(cluster: &Cluster<Engine>, node: u16, role: &str) -> Connection 
 /// Returns also how long the answer took.
 async fn pay(world: &World, client: &mut Connection, tally: &Tally) -> (Outcome, Duration) {
     let (sent, id) = (world.runtime().now(), world.random_in(0..500));
-    let outcome = client.query(&format!("UPDATE t SET n = n + 1 WHERE id = {id}")).await;
+    let text = format!("UPDATE t SET n = n + 1 WHERE id = {id}");
+    let outcome =
+        if world.chance(0.5) { client.call(&text).await } else { client.query(&text).await };
     if outcome.is_ok() { &tally.settled } else { &tally.refused }.fetch_add(1, Relaxed);
     (outcome, world.runtime().now() - sent)
 }

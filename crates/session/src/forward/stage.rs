@@ -1,0 +1,268 @@
+//! What a hub's worker makes of chains before it runs their calls: their plans, their arguments and their leaves.
+//!
+//! It has copies of its own of all that is counted by reference, so a call writes nothing that another worker reads.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use conclave_execute::Engine;
+use conclave_execute::executor::Interrupts;
+use conclave_plan::catalog::{Catalog, SchemaVersion};
+use conclave_plan::configuration::Configuration;
+use conclave_plan::plan::Plan;
+use conclave_routing::{Forwarded, GROUP_CALLS};
+use conclave_runtime::{Bug, Instant};
+use conclave_transaction::AccessSet;
+use conclave_types::{HashMap, codec};
+use conclave_value::{Context, Value};
+use smallvec::SmallVec;
+
+use super::hub::statement_of;
+use super::message::{Borrowed, ChainHead, Chained, Link, Reference};
+use crate::step::{Arguments, Execute, Prepared, Step};
+
+/// It forgets all its statements once it has so many, and so often. Their roles pay for them meanwhile.
+const STATEMENTS_MAX: usize = 512;
+const MEMORY_SPAN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Stage {
+    pub grounds: Vec<Ground>,
+    by_settings: HashMap<Box<[u8]>, usize>,
+    statement_count: usize,
+    /// That of the grounds' catalogs.
+    version: SchemaVersion,
+    kept_until: Instant,
+    /// The first so many of the calls, and of their access sets, are in use.
+    length: usize,
+    pub calls: Vec<StagedCall>,
+    pub access_sets: Vec<AccessSet>,
+    /// A spare buffer.
+    key: Vec<u8>,
+}
+
+/// What the chains with the same settings share.
+pub(super) struct Ground {
+    pub engine: Engine,
+    pub configuration: Arc<Configuration>,
+    pub catalog: Arc<Catalog>,
+    context: Context,
+    pub statements: Vec<KnownStatement>,
+}
+
+pub(super) struct KnownStatement {
+    /// By the ground's catalog.
+    pub plan: Option<Arc<Plan>>,
+    /// The one that runs it, ready to be lent to a script.
+    pub steps: Vec<Step>,
+}
+
+#[derive(Default)]
+pub(super) struct StagedCall {
+    /// Its place among the ground's.
+    pub statement: usize,
+    pub arguments: Vec<Value>,
+    /// Within the request.
+    pub findings: Range<usize>,
+    /// If so, its arguments are what the statement's plan takes.
+    pub is_predicted: bool,
+}
+
+/// A chain whose head has been read.
+pub(super) struct OpenChain {
+    pub pid: u32,
+    pub locker: Option<u64>,
+    pub time_left: Duration,
+    pub version: SchemaVersion,
+    pub now: i64,
+    pub ground: usize,
+    /// The places of its statements among the ground's.
+    statements: SmallVec<[u32; 4]>,
+    /// The places of the next calls on the stage.
+    pub staged: Range<usize>,
+    /// How many of its calls have been staged so far, and the length of the rest.
+    staged_count: u32,
+    pub bytes_left: usize,
+}
+
+impl Stage {
+    /// For a new group, which arrived about `now`.
+    pub fn clear(&mut self, engine: &Engine, now: Instant) {
+        self.length = 0;
+        let version = engine.latest_version();
+        if version != self.version || now > self.kept_until || self.statement_count > STATEMENTS_MAX
+        {
+            self.grounds.clear();
+            self.by_settings.clear();
+            (self.version, self.kept_until, self.statement_count) = (version, now + MEMORY_SPAN, 0);
+        }
+    }
+
+    /// Stages a chain's first calls. Returns nothing if one of its statements is not known here.
+    pub fn open(
+        &mut self,
+        engine: &Engine,
+        forwarded: &Forwarded,
+        head: &ChainHead,
+        links: &[u8],
+    ) -> Option<OpenChain> {
+        let &ChainHead { pid, locker, time_left, version, now, settings, .. } = head;
+        let (ground, mut statements) = (self.ground_for(engine, settings), SmallVec::new());
+        for chained in &head.statements {
+            let ground = &mut self.grounds[ground];
+            let place = ground.statements.iter().position(|it| it.is(chained)).or_else(|| {
+                self.statement_count += 1;
+                ground.learn(chained)
+            });
+            statements.push(place? as u32);
+        }
+        let (time_left, staged) =
+            (Duration::from_millis(time_left.into()), self.length..self.length);
+        let (staged_count, bytes_left) = (0, links.len());
+        let mut chain = OpenChain {
+            pid,
+            locker,
+            time_left,
+            version,
+            now,
+            ground,
+            statements,
+            staged,
+            staged_count,
+            bytes_left,
+        };
+        self.stage_calls(forwarded, &mut chain);
+        self.length = chain.staged.end;
+        Some(chain)
+    }
+
+    fn ground_for(&mut self, engine: &Engine, settings: &[u8]) -> usize {
+        let key = if engine.runtime().planted(Bug::WorkerKeepsSettings) { &[] } else { settings };
+        self.by_settings.get(key).copied().unwrap_or_else(|| {
+            self.by_settings.insert(key.into(), self.grounds.len());
+            self.grounds.push(Ground::new(engine, settings));
+            self.grounds.len() - 1
+        })
+    }
+
+    /// Finds the leaves of all the calls together.
+    pub fn locate(&mut self, engine: &Engine) {
+        engine.database().locate(&mut self.access_sets[..self.length]);
+    }
+
+    /// Puts a chain's next calls in the places of those that it has run.
+    pub fn advance(&mut self, forwarded: &Forwarded, chain: &mut OpenChain) {
+        assert_eq!(chain.staged.len(), GROUP_CALLS, "the later places may be another chain's");
+        self.stage_calls(forwarded, chain);
+        self.grounds[chain.ground]
+            .engine
+            .database()
+            .locate(&mut self.access_sets[chain.staged.clone()]);
+    }
+
+    fn stage_calls(&mut self, Forwarded { id, request, .. }: &Forwarded, chain: &mut OpenChain) {
+        let (ground, mut links) =
+            (&mut self.grounds[chain.ground], &request[request.len() - chain.bytes_left..]);
+        let Ground { configuration, catalog, context, statements, .. } = ground;
+        let (role, catalog) = (configuration.role.as_ref(), &**catalog);
+        let asker = (catalog, catalog.rights_of(role));
+        chain.staged.end = chain.staged.start;
+        while !links.is_empty() && chain.staged.len() < GROUP_CALLS {
+            if self.calls.len() == chain.staged.end {
+                self.calls.push(StagedCall::default());
+                self.access_sets.push(AccessSet::default());
+            }
+            let (call, access_set) =
+                (&mut self.calls[chain.staged.end], &mut self.access_sets[chain.staged.end]);
+            let link: Link;
+            (link, links) = codec::decode_prefix(links).expect("members encode them");
+            let end = request.len() - links.len();
+            (call.statement, call.findings) = (
+                chain.statements[usize::from(link.statement)] as usize,
+                end - link.findings.len()..end,
+            );
+            context.now = chain.now + i64::from(chain.staged_count);
+            access_set.clear();
+            call.is_predicted = id.of_call(chain.staged_count).blamed_for(|| {
+                decode_values(link.arguments, &mut call.arguments);
+                statements[call.statement].plan.as_ref().is_some_and(|plan| {
+                    chain.version == catalog.version
+                        && !(role.is_some() && plan.is_unpaid())
+                        && plan.predict(asker, &call.arguments, context, &mut self.key, access_set)
+                })
+            });
+            chain.staged.end += 1;
+            chain.staged_count += 1;
+        }
+        chain.bytes_left = links.len();
+    }
+}
+
+fn decode_values(mut bytes: &[u8], values: &mut Vec<Value>) {
+    values.clear();
+    for _ in 0..codec::try_take_number(&mut bytes).expect("members encode them") {
+        let value;
+        (value, bytes) = codec::decode_prefix(bytes).expect("members encode them");
+        values.push(value);
+    }
+}
+
+impl Ground {
+    #[cold]
+    fn new(engine: &Engine, settings: &[u8]) -> Self {
+        let settings: Borrowed = codec::decode(settings).expect("members encode them");
+        let engine = engine.clone().for_role(settings.payer());
+        let configuration = Arc::new(settings.into_configuration());
+        let catalog = Arc::new(engine.latest_catalog().with_path(configuration.path.clone()));
+        Self {
+            engine,
+            context: configuration.context_at(0),
+            configuration,
+            catalog,
+            statements: Vec::new(),
+        }
+    }
+
+    #[cold]
+    fn learn(&mut self, chained: &Chained) -> Option<usize> {
+        let statement = statement_of(&self.engine, &chained.statement)?;
+        let plan =
+            Interrupts::Nothing.run(|| statement.plan(&self.catalog)).ok().and_then(Result::ok);
+        let run = Execute {
+            formats: chained.formats.as_ref().clone(),
+            sent: chained.sent,
+            zone: self.context.zone.clone(),
+            ..Execute::simple(Prepared::new(statement), Arguments::Values(Vec::new()))
+        };
+        // A plan that a role has yet to pay for must not be kept for it.
+        let plan = plan.filter(|plan| self.configuration.role.is_none() || !plan.is_unpaid());
+        self.statements.push(KnownStatement { plan, steps: vec![Step::Execute(run)] });
+        Some(self.statements.len() - 1)
+    }
+}
+
+impl KnownStatement {
+    fn is(&self, Chained { statement, formats, sent }: &Chained) -> bool {
+        matches!((&self.steps[..], statement), ([Step::Execute(run)], Reference::Fingerprint(fingerprint))
+            if run.prepared.statement.fingerprint == *fingerprint && run.sent == *sent && run.formats == **formats)
+    }
+
+    /// Lets go of a plan, and of arguments, that its step has come to by itself. A role pays for those.
+    pub fn unbind(&mut self) {
+        let [Step::Execute(run)] = &mut self.steps[..] else { unreachable!("it has one step") };
+        let is_own = |(plan, _): &(Arc<Plan>, _)| {
+            self.plan.as_ref().is_some_and(|own| Arc::ptr_eq(own, plan))
+        };
+        if run.payment.take().is_some() || !run.bound.as_ref().is_some_and(is_own) {
+            run.exchange_values(&mut Vec::new(), None);
+        }
+        run.bound.iter_mut().for_each(|(_, values)| values.clear());
+    }
+
+    /// Has its step run with the call's arguments.
+    pub fn bind(&mut self, call: &mut StagedCall) {
+        let [Step::Execute(run)] = &mut self.steps[..] else { unreachable!("it has one step") };
+        run.exchange_values(&mut call.arguments, self.plan.as_ref().filter(|_| call.is_predicted));
+    }
+}
