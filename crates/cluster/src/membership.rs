@@ -99,8 +99,13 @@ impl Membership {
 
     /// The latest view that this member was given. It is always in it.
     pub fn view(&self) -> Arc<View> {
-        let view = self.agent().standing.read(|standing| standing.view.clone());
-        view.expect("a membership exists only once admitted")
+        self.look_at_view(Arc::clone)
+    }
+
+    /// The same for a glance, which writes nothing that other threads read.
+    #[inline]
+    pub fn look_at_view<R>(&self, look: impl FnOnce(&Arc<View>) -> R) -> R {
+        look(self.agent().view.load().as_ref().expect("a membership exists only once admitted"))
     }
 
     /// That of [`Self::view`]. It takes no lock.
@@ -115,7 +120,7 @@ impl Membership {
 
     /// Whether this incarnation is known to be over. `false` proves nothing: see [`Self::confirm`].
     pub fn is_evicted(&self) -> bool {
-        self.agent().standing.read(|standing| standing.ended)
+        self.agent().has_ended.load(Ordering::SeqCst)
     }
 
     /// Waits until this incarnation is over. Its writes may still land until others have fenced it.

@@ -12,7 +12,7 @@ use crate::forward::replies::Replies;
 use crate::forward::{Forwarder, Kind};
 use crate::placement::Placement;
 use crate::proposal::ProposalQueue;
-use crate::{Chain, Outcome, Pressure, Refusal, RequestId, Settings, Terms};
+use crate::{Chain, Forwarded, Outcome, Pressure, Refusal, RequestId, Settings, Terms};
 
 /// A cheap handle.
 #[derive(Clone)]
@@ -218,12 +218,12 @@ impl Router {
     }
 
     pub fn begin_forwarded(&self, id: RequestId) -> Transaction {
-        self.database.begin_for(id.origin, id.age)
+        self.database.begin_for(id.origin, self.database.forest().pages().age_now())
     }
 
-    /// The same, in the memory of a transaction that has ended.
-    pub fn renew_forwarded(&self, transaction: &mut Transaction, id: RequestId) {
-        transaction.renew(Some(id.origin), id.age);
+    /// The same for one that ends with its request, in the memory of one that has ended.
+    pub fn renew_forwarded(&self, transaction: &mut Transaction, request: &Forwarded) {
+        transaction.renew(Some(request.origin), request.age.expect("a worker has taken it"));
     }
 
     /// Commits forwarded work, and sends `reply` to its origin once that is durable. It returns

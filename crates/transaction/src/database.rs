@@ -201,7 +201,7 @@ impl Database {
     }
 
     pub fn has_evicted(&self, member: Member) -> bool {
-        self.0.membership.view().has_evicted(member)
+        self.0.membership.look_at_view(|view| !view.contains(member) && view.has_evicted(member))
     }
 
     /// Returns once this incarnation knows that it is no longer a member.

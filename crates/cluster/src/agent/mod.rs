@@ -68,6 +68,9 @@ pub(crate) struct Agent {
     pub standing: Watched<Standing>,
     /// That of the view in `standing`.
     pub epoch: AtomicU64,
+    /// What `standing` has, for those who must take no lock. They are changed under that lock.
+    pub view: arc_swap::ArcSwapOption<View>,
+    pub has_ended: AtomicBool,
     /// Why a node that was never admitted gave up.
     pub failure: Mutex<Option<Error>>,
     scope: Mutex<Option<Scope>>,
@@ -125,6 +128,8 @@ impl Agent {
             admission: OnceLock::new(),
             standing: Watched::default(),
             epoch: AtomicU64::default(),
+            view: Default::default(),
+            has_ended: AtomicBool::new(false),
             failure: Mutex::default(),
             scope: Mutex::new(Some(scope)),
         });
@@ -199,7 +204,10 @@ impl Agent {
     /// Ends this incarnation. Its sockets close, so the others evict it at once if they have not.
     pub fn end(&self, why: &str) {
         let Some(scope) = self.scope.lock().take() else { return };
-        self.standing.update(|standing| standing.ended = true);
+        self.standing.update(|standing| {
+            self.has_ended.store(true, std::sync::atomic::Ordering::SeqCst);
+            standing.ended = true;
+        });
         self.rounds.end();
         if let Some((member, _)) = self.admission.get() {
             tracing::info!(%member, "no longer a member: {why}");

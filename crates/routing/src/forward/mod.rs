@@ -47,7 +47,6 @@ pub struct RequestId {
     number: u64,
     /// Its place in its chain.
     call: u32,
-    pub(crate) age: Age,
 }
 
 /// What the bytes of a request are.
@@ -66,6 +65,8 @@ pub struct Forwarded {
     pub(crate) kind: Kind,
     pub request: Bytes,
     pub arrived_at: Instant,
+    /// That of its group. Only one request of a group is ever under way.
+    pub(crate) age: Option<Age>,
     /// If there is one, the handler must only word it.
     pub refusal: Option<Refusal>,
     /// For [`conclave_transaction::Transaction::time_with`].
@@ -171,7 +172,7 @@ impl Forwarder {
             let mut state = self.state.lock();
             // Under the lock, so that `watch_hubs` sees every request to a hub that it saw die.
             let is_evicted = self.membership.is_evicted();
-            if is_evicted || !(is_own || self.membership.view().contains(hub)) {
+            if is_evicted || !(is_own || self.membership.look_at_view(|view| view.contains(hub))) {
                 _ = outcome.send(Outcome::failed(if is_evicted {
                     Error::Unavailable
                 } else {
@@ -265,10 +266,18 @@ impl Forwarder {
         request: &[u8],
         (arrived_at, stopwatch): (Instant, Stopwatch),
     ) {
-        let id = RequestId { origin, number, call: 0, age: self.pages.age_now() };
+        let id = RequestId { origin, number, call: 0 };
         let request = Bytes::copy_from_slice(request);
-        let forwarded =
-            Forwarded { origin, id, kind, request, arrived_at, refusal: None, stopwatch };
+        let forwarded = Forwarded {
+            origin,
+            id,
+            kind,
+            request,
+            arrived_at,
+            age: None,
+            refusal: None,
+            stopwatch,
+        };
         let length = self.inbox.push(forwarded, terms);
         if length > SHORT_QUEUE {
             let pressure = if length > BACKLOG { Pressure::Overload } else { Pressure::Delay };

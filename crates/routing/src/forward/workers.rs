@@ -103,6 +103,8 @@ impl<W: Worker> Shift<W> {
                     continue;
                 }
             }
+            let age = database.forest().pages().age_now();
+            self.group.iter_mut().for_each(|request| request.age = Some(age));
             self.worker.prepare(self.group.iter().filter(|it| matches!(it.kind, Kind::Work)));
             while let Some(request) = self.group.pop_front() {
                 self.run(&request).await;

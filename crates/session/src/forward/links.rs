@@ -117,7 +117,7 @@ impl Runner {
         statement.bind(call);
         script.renew(&mut statement.steps);
         let work = &mut script.work;
-        engine.router().renew_forwarded(&mut work.transaction, id);
+        engine.router().renew_forwarded(&mut work.transaction, forwarded);
         work.renew(catalog, configuration, open.now + i64::from(position));
         work.locks = TransactionLocks::new(SessionId { pid: open.pid, origin: forwarded.origin });
         work.locks.principal = open.locker;
