@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use conclave_runtime::{Listener, Runtime, Stream};
+use conclave_runtime::{Instant, Listener, Runtime, Stream};
 use conclave_transport::{
     Connection, Credentials, Error, FrameReader, FrameWriter, Lobby, Purpose, Seat,
 };
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{self, Batch};
 use crate::link::Link;
+use crate::pacing::Pacer;
 use crate::{Channel, MESSAGE_BYTES_MAX, Mesh, delivery};
 
 /// The wait before dialling again grows with the stall, between these bounds.
@@ -267,17 +268,32 @@ impl Driver {
         for batch in &self.unacknowledged {
             writer.write_frames(batch).await?;
         }
+        let mut pacer = Pacer::default();
         let fragile = self.mesh.0.runtime.buggify("mesh: a connection that soon fails");
         while !(fragile && self.mesh.0.runtime.random_in(0..8) == 0) {
             self.link.wait_for_work(true).await;
-            // Tasks that are ready now may add to the batch, which under load halves the CPU used.
-            self.mesh.0.runtime.yield_now().await;
+            match self.delay(&mut pacer) {
+                Some(due) => self.mesh.0.runtime.sleep_until(due).await,
+                // Tasks that are ready now may add to the batch, which under load halves the CPU used.
+                None => self.mesh.0.runtime.yield_now().await,
+            }
             self.link.take_batch(&mut buffer);
             if self.finish(&mut buffer) {
                 writer.write_frames(&buffer).await?;
             }
         }
         Ok(())
+    }
+
+    /// Pages and locks are waited for by many, so only forwarded work is paced, and no full batch.
+    fn delay(&self, pacer: &mut Pacer) -> Option<Instant> {
+        if self.link.channel != Channel::Forward || !self.link.has_only_an_open_batch() {
+            return None;
+        }
+        let (shared, counts) = (&self.mesh.0, &self.link.counts);
+        let unanswered =
+            counts.sent.load(Ordering::Relaxed) - counts.acknowledged.load(Ordering::Relaxed);
+        pacer.delay(shared.runtime.now(), shared.peers.load(Ordering::Relaxed), unanswered as usize)
     }
 
     /// Numbers and keeps a batch, which may be empty. Returns whether it tells the peer anything.

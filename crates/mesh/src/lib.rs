@@ -27,10 +27,12 @@ mod batch;
 mod connection;
 mod delivery;
 mod link;
+mod pacing;
 mod probe;
 mod roster;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -127,15 +129,26 @@ struct Shared {
     /// Likewise.
     handlers: ArcSwap<HashMap<Channel, Handlers>>,
     congestion: Arc<Congestion>,
+    /// How many other members there are.
+    peers: AtomicUsize,
 }
 
 impl Mesh {
     /// A mesh that knows only of `me`. It closes when the scope of `runtime` is dropped.
     pub fn new(runtime: Runtime, credentials: Credentials, me: Member, settings: Settings) -> Self {
         let roster = Watched::new(Roster::new(me));
-        let (links, handlers, congestion) = Default::default();
-        let shared =
-            Shared { runtime, credentials, me, settings, roster, links, handlers, congestion };
+        let (links, handlers, congestion, peers) = Default::default();
+        let shared = Shared {
+            runtime,
+            credentials,
+            me,
+            settings,
+            roster,
+            links,
+            handlers,
+            congestion,
+            peers,
+        };
         let mesh = Self(Arc::new(shared));
         let closer = CloseOnDrop(mesh.clone());
         mesh.0.runtime.spawn(async move {
@@ -160,6 +173,8 @@ impl Mesh {
     ///
     /// Waits for running handlers, so call it neither from one nor under a lock that one takes.
     pub fn set_members(&self, peers: &[Peer]) {
+        let others = peers.iter().filter(|peer| peer.present && peer.member != self.0.me);
+        self.0.peers.store(others.count(), Ordering::Relaxed);
         self.change_roster(|roster| roster.update(peers));
     }
 

@@ -214,6 +214,11 @@ impl Link {
         .await;
     }
 
+    pub(crate) fn has_only_an_open_batch(&self) -> bool {
+        let outbox = self.outbox.lock();
+        outbox.full.is_empty() && (1..self.settings.batch_bytes).contains(&outbox.open.len())
+    }
+
     /// Exchanges the writer's spent buffer for the oldest batch, or for an empty one.
     pub(crate) fn take_batch(&self, buffer: &mut Vec<u8>) {
         buffer.clear();
