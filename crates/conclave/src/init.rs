@@ -16,14 +16,14 @@ pub struct Shape {
     /// How many disks hold data. Of all disks, 3 or 5 also vote.
     #[arg(long, value_name = "N", default_value_t = Layout::default().disks)]
     disks: u16,
-    /// The size of each disk's file, which is sparse.
-    #[arg(long, value_name = "SIZE", default_value_t = Layout::default().disk_size)]
-    disk_size: ByteSize,
+    /// The size of each disk's file, which is sparse. By default 4GiB for each instance.
+    #[arg(long, value_name = "SIZE")]
+    disk_size: Option<ByteSize>,
     /// The size of each instance's cache.
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().cache)]
     cache: ByteSize,
     /// The size of each instance's redo log. By default they take three eighths of a vote disk
-    /// together, and at most 1536MiB each.
+    /// together, and at most 1280MiB each.
     #[arg(long, value_name = "SIZE")]
     redo: Option<ByteSize>,
     /// The first instance's SQL port. All other ports lie within the next 1,000.
@@ -64,7 +64,7 @@ impl Shape {
         Layout {
             instances: self.instances,
             disks: self.disks,
-            disk_size: self.disk_size,
+            disk_size: self.disk_size.unwrap_or(Layout::disk_size_for(self.instances)),
             cache: self.cache,
             redo: self.redo,
             port: self.port,

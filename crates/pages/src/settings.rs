@@ -42,7 +42,7 @@ pub struct Settings {
     pub checkpoint_tick: Duration,
     /// Pages that are written and flushed together. They cannot leave the instance meanwhile.
     pub write_batch_pages: usize,
-    /// Such batches in flight, for a checkpoint and again for eviction.
+    /// Such batches in flight, for eviction. A checkpoint may have a few times as many.
     pub write_batches: usize,
 
     /// Memory for the redo of lost pages, beyond the cache. More redo is read in several passes.

@@ -91,7 +91,7 @@ pub use blocks::{
     BlockFormat, MISSED, invert_checksum, is_set_aside, is_stray, write_once_checksum,
 };
 pub use check::{CheckReport, Extent, Problem};
-pub use conclave_disk::Priority;
+pub use conclave_disk::{Priority, WHOLE_BATCH_BLOCKS};
 pub use error::{Error, Room};
 pub use file::{Copies, File};
 pub use group::{DiskGroup, format};

@@ -17,7 +17,8 @@ const DISK_MONITOR_PORTS: u16 = 700;
 const ALL_PORTS: u16 = 1000;
 
 const VOTES_MAX: usize = 5;
-const DEFAULT_REDO_MAX: ByteSize = ByteSize(1536 << 20);
+/// A quarter more than checkpoints let a log keep, so that no commit waits for one that ends late.
+const DEFAULT_REDO_MAX: ByteSize = ByteSize(1280 << 20);
 
 /// The shape of a new cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +47,7 @@ impl Default for Layout {
         Self {
             instances: 3,
             disks: 6,
-            disk_size: ByteSize(4 << 30),
+            disk_size: Self::disk_size_for(3),
             cache: ByteSize(1 << 30),
             redo: None,
             port: 5433,
@@ -61,6 +62,11 @@ impl Default for Layout {
 }
 
 impl Layout {
+    /// A size for sparse disks that leaves room for logs of the full size, of which each vote disk has all.
+    pub fn disk_size_for(instances: u16) -> ByteSize {
+        ByteSize(u64::from(instances) * (4 << 30))
+    }
+
     /// The configuration of a cluster of this shape, or what is wrong with the shape.
     pub fn plan(&self, id: ClusterId) -> Result<Config, String> {
         self.validate()?;

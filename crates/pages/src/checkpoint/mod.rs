@@ -44,8 +44,11 @@ use crate::peers::roster::Roster;
 /// How often in a round a member looks afresh at which pages it has, since they move.
 const STEPS: usize = 32;
 /// While a round is on time, it writes this many pages and then pauses.
-const TRICKLE_PAGES: usize = 32;
+/// Each such write costs a mark on every vote disk and three flushes of each mirror, so it fills two of their batches.
+const TRICKLE_PAGES: usize = 2 * conclave_storage::WHOLE_BATCH_BLOCKS;
 const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
+/// A round that is late may have so many times the usual batches in flight. Neighbours share a pair of disks.
+const BREADTH: usize = 4;
 
 /// A round that has begun here, and has not ended.
 struct OpenRound {
@@ -229,7 +232,7 @@ impl Checkpointer {
     }
 
     async fn write_round(self: &Arc<Self>, roster: &Arc<Roster>, round: Round, horizon: Round) {
-        let batches = Arc::new(Semaphore::new(self.context.settings.write_batches));
+        let batches = Arc::new(Semaphore::new(BREADTH * self.context.settings.write_batches));
         self.write_most(roster, round, horizon, &batches).await;
         if !self.context.runtime.planted(Bug::OverlookMovingPages) {
             self.locks.close_round(horizon);
