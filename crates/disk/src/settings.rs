@@ -59,7 +59,7 @@ impl Settings {
         let alone = Self::default();
         let share = |depth: u32, least| (depth * 4 / servers.max(1)).clamp(least, depth);
         Self {
-            redo_depth: share(alone.redo_depth, 8),
+            redo_depth: share(alone.redo_depth, 16),
             read_depth: share(alone.read_depth, 6),
             background_depth: share(alone.background_depth, 2),
             eviction_depth: share(alone.eviction_depth, 4),

@@ -6,7 +6,8 @@
 //! ahead of the log, and filled if need be.
 //!
 //! A disk that was away has missed those fillers, through no fault of its own. So each seat also keeps its *reach*:
-//! how far it has been seen to. That denies every block from there on.
+//! how far it has been seen to. That denies every block from there on. So the log waits for no seat's
+//! fillers: a seat whose fillers are late is merely late with its blocks.
 //!
 //! It also saves time. A new ring is a hole in a sparse file, and a durable write into a hole waits
 //! for the file system to journal the allocation. Fillers take that wait off the commits.
@@ -14,6 +15,7 @@
 use std::ops::Range;
 
 use conclave_cluster::VoteSeat;
+use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::Member;
 
@@ -24,7 +26,7 @@ use crate::ring::{Places, Ring, block_at};
 /// A stretch is begun once it would have this many blocks, and has at most so many. Commits wait for the
 /// first, so that is short.
 const STRETCH_DUE: u64 = 256;
-const STRETCH_MAX: u64 = 1024;
+const STRETCH_MAX: u64 = 2048;
 const FIRST_STRETCH: u64 = 32;
 
 /// The lead starts at about a second's blocks and grows with the log, so an idle one writes little.
@@ -38,20 +40,18 @@ pub(crate) struct Ahead {
     /// The places before this one have been seen to, so the seat may be sent their blocks.
     pub(crate) filled: u64,
     is_under_way: bool,
-    /// Whether the log waits for it. For a seat that has returned, it does so only once that is well ahead.
-    is_awaited: bool,
 }
 
 impl Ahead {
     /// For a log that is durable up to block `first`, in a ring of `blocks`.
-    pub(crate) fn new(first: u64, blocks: u64, lead: u64, is_awaited: bool) -> Self {
+    pub(crate) fn new(first: u64, blocks: u64, lead: u64) -> Self {
         let (lead, lap_end) = (lead.min(blocks / 4).max(4), first + blocks);
-        Self { first, lead, lap_end, filled: first, is_under_way: false, is_awaited }
+        Self { first, lead, lap_end, filled: first, is_under_way: false }
     }
 
     /// The stretch to fill now, if any, given the log's `next` block and the end of the `free` places.
     pub(crate) fn begin(&mut self, next: u64, free: u64) -> Option<Range<u64>> {
-        let lead = self.lead.min(FIRST_LEAD + 2 * (next - self.first));
+        let lead = self.lead.min(FIRST_LEAD + (next - self.first) / 2);
         if self.is_under_way || self.filled > next + lead - STRETCH_DUE.min(lead / 4) {
             return None;
         }
@@ -67,15 +67,9 @@ impl Ahead {
     }
 
     /// Notes that the stretch before block `end` has been filled.
-    pub(crate) fn finish(&mut self, end: u64, next: u64) {
+    pub(crate) fn finish(&mut self, end: u64) {
         self.filled = self.reach(end);
         self.is_under_way = false;
-        self.is_awaited |= self.filled > next + self.lead.min(FIRST_LEAD) / 2;
-    }
-
-    /// The log may make the blocks before this one.
-    pub(crate) fn limit(&self) -> u64 {
-        if self.is_awaited { self.filled.saturating_sub(1) } else { u64::MAX }
     }
 }
 
@@ -97,12 +91,17 @@ pub(crate) async fn fill(
         block.is_some_and(|block| ring.format.testimony(&block, label) == Testimony::Denies)
     };
     let filler = ring.filler();
-    let silent = numbers.clone().filter(|&number| !denies(number));
+    let is_left_out =
+        ring.runtime.planted(Bug::FillersAtFour) && ring.quorum()?.seats.get(4) == Some(&seat);
+    let silent = numbers.clone().filter(|&number| !denies(number) && !is_left_out);
     let fillers = Vec::from_iter(silent.map(|number| (number, filler.clone())));
     if !fillers.is_empty() {
         ring.runtime.probe("redo: fillers are written ahead of the log");
     }
-    Ok(ring.write_each(seat, &fillers, Priority::Redo).await?
+    // In the log's own lane, its blocks would wait behind each megabyte of these.
+    let priority =
+        if fillers.len() as u64 > FIRST_STRETCH { Priority::Eviction } else { Priority::Redo };
+    Ok(ring.write_each(seat, &fillers, priority).await?
         && ring.write_reach(seat, member.incarnation, reach).await?)
 }
 
@@ -111,28 +110,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_place_after_the_last_block_that_may_be_made_has_been_filled_and_was_free() {
-        let (mut ahead, mut filled) = (Ahead::new(10, 1000, 100, true), 10);
+    fn each_free_place_of_one_lap_is_filled_once_and_in_order() {
+        let (mut ahead, mut filled) = (Ahead::new(10, 1000, 100), 10);
         for free in [500, 1500] {
-            while let Some(stretch) = ahead.begin(ahead.limit().clamp(10, free - 1), free) {
-                assert!(stretch.start == filled && stretch.end <= free && ahead.limit() < filled);
+            while let Some(stretch) = ahead.begin(ahead.filled.min(free - 1), free) {
+                assert!(stretch.start == filled && stretch.end <= free && ahead.filled == filled);
                 assert_eq!(ahead.begin(10, free), None);
                 filled = stretch.end;
-                ahead.finish(filled, 10);
+                ahead.finish(filled);
             }
             assert_eq!(filled, free.min(1010));
         }
-        assert!(ahead.limit() > 1 << 60);
-    }
-
-    #[test]
-    fn the_log_waits_for_a_seat_that_has_returned_only_once_that_is_ahead() {
-        let mut ahead = Ahead::new(10, 1000, 100, false);
-        let stretch = ahead.begin(10, 1010).unwrap();
-        ahead.finish(stretch.end, stretch.end);
-        assert_eq!(ahead.limit(), u64::MAX);
-        let stretch = ahead.begin(stretch.end, 1010).unwrap();
-        ahead.finish(stretch.end, stretch.start);
-        assert_eq!(ahead.limit(), stretch.end - 1);
+        assert_eq!(ahead.filled, u64::MAX);
     }
 }

@@ -118,33 +118,40 @@ impl Frame {
     }
 }
 
-/// Makes the frames of one log.
-pub(crate) struct Packer {
-    format: Format,
-    member: Member,
-    zstd: zstd::bulk::Compressor<'static>,
+pub(crate) struct Packer(zstd::bulk::Compressor<'static>);
+
+impl Default for Packer {
+    fn default() -> Self {
+        Self(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("zstd knows that level"))
+    }
 }
 
 impl Packer {
-    pub(crate) fn new(format: Format, member: Member) -> Self {
-        let zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("zstd knows that level");
-        Self { format, member, zstd }
+    pub(crate) fn pack(&mut self, stretch: Stretch) -> Packed {
+        let plain_blocks = blocks_of(stretch.bytes.len());
+        let packed = (plain_blocks > 1).then(|| self.0.compress(&stretch.bytes).ok()).flatten();
+        Packed { packed: packed.filter(|it| blocks_of(it.len()) < plain_blocks), stretch }
     }
+}
 
-    /// The frame and its blocks, from block `first` on. It takes no more of them than it would unpacked.
-    pub(crate) fn pack(
-        &mut self,
-        stretch: &Stretch,
+/// A stretch that lacks only its place in the ring. It takes no more blocks than it would unpacked.
+pub(crate) struct Packed {
+    pub(crate) stretch: Stretch,
+    packed: Option<Vec<u8>>,
+}
+
+impl Packed {
+    /// The frame and its blocks, from block `first` on.
+    pub(crate) fn frame(
+        &self,
+        (format, member): (Format, Member),
         first: u64,
         seating: Seating,
         durable: u64,
     ) -> (Frame, Bytes) {
-        let plain = &stretch.bytes[..];
-        let packed = (blocks_of(plain.len()) > 1).then(|| self.zstd.compress(plain).ok()).flatten();
-        let (codec, payload) = match &packed {
-            Some(it) if blocks_of(it.len()) < blocks_of(plain.len()) => (Codec::Zstd, &it[..]),
-            _ => (Codec::Plain, plain),
-        };
+        let (stretch, plain) = (&self.stretch, &self.stretch.bytes[..]);
+        let (codec, payload) =
+            self.packed.as_deref().map_or((Codec::Plain, plain), |it| (Codec::Zstd, it));
         let frame = Frame {
             start: Boundary { lsn: stretch.start, block: first },
             seating,
@@ -160,7 +167,7 @@ impl Packer {
             body.clear();
             frame.put_header(number, &mut body);
             body.put_slice(payloads.next().unwrap_or_default());
-            self.format.put(Label::of_log(self.member, number), &body, &mut blocks);
+            format.put(Label::of_log(member, number), &body, &mut blocks);
         }
         (frame, blocks.into())
     }
@@ -211,7 +218,12 @@ mod tests {
     fn pack(bytes: &[u8]) -> (Frame, Bytes) {
         let (bytes, first_record) = (Bytes::copy_from_slice(bytes), bytes.len().min(2));
         let stretch = Stretch { start: Lsn(0x1234), bytes, first_record, last_end: None };
-        Packer::new(FORMAT, MEMBER).pack(&stretch, 50, Seating { epoch: Epoch(7), seats: 5 }, 45)
+        Packer::default().pack(stretch).frame(
+            (FORMAT, MEMBER),
+            50,
+            Seating { epoch: Epoch(7), seats: 5 },
+            45,
+        )
     }
 
     fn unpack(blocks: &[u8]) -> Option<Vec<u8>> {

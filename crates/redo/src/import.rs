@@ -86,8 +86,8 @@ impl RingImport {
         let mut writes = Vec::new();
         while self.tail.blocks() > blocks {
             let (stretch, first) = (self.tail.take(FRAME_BLOCKS_MAX), self.end.block);
-            let mut packer = Packer::new(self.format, self.member(life));
-            let (frame, bytes) = packer.pack(&stretch, first, self.seating, first);
+            let (packed, log) = (Packer::default().pack(stretch), (self.format, self.member(life)));
+            let (frame, bytes) = packed.frame(log, first, self.seating, first);
             writes.push((LEADING_BLOCKS + first, bytes));
             self.end = frame.end();
         }

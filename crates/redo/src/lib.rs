@@ -8,8 +8,8 @@
 //! | module | idea |
 //! |---|---|
 //! | `quorum` | when a write counts, and when it can be shown that it never did |
-//! | `log`, `space`, `tail` | appending, and room in the ring |
-//! | `writer`, `pacing`, `backlog`, `queue`, `ahead` | group commit, to each vote disk at its own pace |
+//! | `log`, `room`, `space`, `tail` | appending, and room in the ring |
+//! | `writer`, `pacing`, `packing`, `backlog`, `queue`, `ahead` | group commit, to each vote disk at its own pace |
 //! | `ring`, `block`, `frame`, `register`, `directory` | the file and its bytes |
 //! | `registrar`, `seal` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
@@ -55,12 +55,14 @@ mod locate;
 mod log;
 mod mend;
 mod pacing;
+mod packing;
 mod queue;
 mod quorum;
 mod read;
 mod register;
 mod registrar;
 mod ring;
+mod room;
 mod seal;
 mod source;
 mod space;
@@ -83,10 +85,11 @@ pub use check::Flaws;
 pub use import::{RingImport, RingWrite};
 use locate::Reader;
 use log::Log;
-pub use log::{Reservation, Usage};
+pub use log::Usage;
 pub use read::{Chunk, Records};
 use ring::Ring;
 pub use ring::node_of_file;
+pub use room::Reservation;
 use source::Source;
 
 number_type! {
@@ -161,6 +164,8 @@ pub struct Settings {
     pub writes_in_flight: usize,
     /// Under steady load, a write begins no sooner than this after the last.
     pub write_interval: Duration,
+    /// All logs together begin no more writes than this in a second, unless those are full.
+    pub shared_writes_per_second: u32,
     /// How far ahead of the log fillers are written.
     pub fillers_ahead_bytes: u64,
     /// How often a restarted node asks whether its earlier logs have been read, or retired.
@@ -175,7 +180,8 @@ impl Default for Settings {
             write_bytes: 256 << 10,
             writes_in_flight: 12,
             write_interval: Duration::from_millis(1),
-            fillers_ahead_bytes: 32 << 20,
+            shared_writes_per_second: 20_000,
+            fillers_ahead_bytes: 64 << 20,
             retirement_poll: Duration::from_millis(100),
         }
     }
@@ -249,6 +255,11 @@ impl Redo {
     /// Has the records up to `position` written without waiting for others to join them.
     pub fn hurry(&self, position: Lsn) {
         self.0.log.hurry(position);
+    }
+
+    /// Says how many logs of the cluster are busy, and so share the vote disks' writes with this one.
+    pub fn set_busy_logs(&self, count: usize) {
+        self.0.log.set_busy_logs(count);
     }
 
     /// The end of the last record appended, or else the start of the log.

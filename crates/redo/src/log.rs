@@ -7,18 +7,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use conclave_cluster::{Evicted, Membership};
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::{BLOCK_SIZE, Epoch, Member};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 
 use crate::directory::Sealed;
 use crate::frame::{FRAME_BLOCKS_MAX, Frame};
 use crate::quorum::Seating;
 use crate::register::{Cut, CutMark, Version};
 use crate::ring::Ring;
+use crate::room::{Reservation, Room};
 use crate::space::Space;
 use crate::tail::{Tail, blocks_for};
 use crate::{Error, LogSpan, Lsn, Settings, writer};
@@ -26,20 +29,8 @@ use crate::{Error, LogSpan, Lsn, Settings, writer};
 /// Those who wait for pressure look again each time the log passes one of this many points a lap.
 const PRESSURE_STEPS: u64 = 64;
 
-/// Room for one record. Dropping it gives the room back.
-#[derive(Debug)]
-#[must_use]
-pub struct Reservation {
-    blocks: OwnedSemaphorePermit,
-    bytes: usize,
-}
-
-impl Reservation {
-    /// The length of the longest record that it covers.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-}
+/// Together they take some ten microseconds.
+const APPEND_ATTEMPTS: usize = 128;
 
 /// How full a node's ring is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,16 +49,16 @@ pub(crate) struct Log {
     pub(crate) me: Member,
     pub(crate) ring: Ring,
     pub(crate) settings: Settings,
-    /// A permit for each block below `Space::limit` that is neither opened nor reserved.
-    room: Arc<Semaphore>,
+    /// The blocks below `Space::limit` that are neither opened nor reserved.
+    room: Arc<Room>,
     space: Mutex<Space>,
-    pub(crate) appended: Mutex<Appended>,
+    pub(crate) appended: CachePadded<Mutex<Appended>>,
     /// Wakes the writer.
     pub(crate) work: Notify,
     durable: AtomicU64,
     /// `None` once the log is closed. `durable` changes only under this lock.
     waiters: Mutex<Option<Vec<(Lsn, Waker)>>>,
-    reservers_waiting: AtomicUsize,
+    busy_logs: AtomicUsize,
     /// Whether the writer has a write under way, or lacks the vote disks for one.
     pub(crate) waits_for_disks: AtomicBool,
     pressure: Notify,
@@ -101,6 +92,8 @@ pub(crate) struct Appended {
     pub(crate) untouched: u64,
     /// The writer wants waking by the first append from this time on, or by one that fills a write.
     pub(crate) wake_from: Option<Instant>,
+    /// About when the last record came.
+    pub(crate) stirred: Instant,
     /// The place of this block is being mended, so the log must stop short of it.
     pub(crate) held_at: Option<u64>,
     /// What is in the tail should not wait for the pace.
@@ -126,19 +119,20 @@ impl Log {
             space: Mutex::new(Space::new(ring.blocks, opening, predecessors)),
             ring,
             settings,
-            room: Arc::new(Semaphore::new(0)),
-            appended: Mutex::new(Appended {
+            room: Room::new(),
+            appended: CachePadded::new(Mutex::new(Appended {
                 tail: Tail::new(opening.position),
                 opened: first,
                 untouched: first,
                 wake_from: None,
+                stirred: Instant::default(),
                 held_at: None,
                 is_hurried: false,
-            }),
+            })),
             work: Notify::new(),
             durable: AtomicU64::new(opening.position.0),
             waiters: Mutex::new(Some(Vec::new())),
-            reservers_waiting: AtomicUsize::new(0),
+            busy_logs: AtomicUsize::new(0),
             waits_for_disks: AtomicBool::new(false),
             pressure: Notify::new(),
             progress: Watched::new(Progress { settled: first, ..Progress::default() }),
@@ -167,8 +161,7 @@ impl Log {
     }
 
     pub(crate) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        let count = (bytes <= self.record_limit()).then(|| blocks_for(bytes) as u32)?;
-        Some(Reservation { blocks: self.room.clone().try_acquire_many_owned(count).ok()?, bytes })
+        self.room.try_reserve((bytes <= self.record_limit()).then(|| blocks_for(bytes))?, bytes)
     }
 
     pub(crate) async fn reserve(&self, bytes: usize) -> Result<Reservation, Error> {
@@ -179,49 +172,64 @@ impl Log {
             return Err(Error::TooLarge { bytes, limit: self.record_limit() });
         }
         self.runtime.probe("redo: a record waits for room");
-        let _counted = Counted::new(&self.reservers_waiting);
-        self.pressure.notify_waiters();
-        let blocks = self.room.clone().acquire_many_owned(blocks_for(bytes) as u32).await;
-        Ok(Reservation { blocks: blocks.map_err(|_| Error::Evicted)?, bytes })
+        let announce = || self.pressure.notify_waiters();
+        self.room.reserve((blocks_for(bytes), bytes), announce).await.ok_or(Error::Evicted)
     }
 
-    pub(crate) fn append(&self, mut reservation: Reservation, record: &[u8]) -> Lsn {
-        assert!(record.len() <= reservation.bytes, "redo invariant 6: a record outgrew its room");
-        assert!(
-            Arc::ptr_eq(reservation.blocks.semaphore(), &self.room),
-            "redo invariant 6: a reservation is for another log"
-        );
-        let mut appended = self.appended.lock();
+    pub(crate) fn append(&self, reservation: Reservation, record: &[u8]) -> Lsn {
+        assert!(record.len() <= reservation.bytes(), "redo invariant 6: a record outgrew its room");
+        let mut appended = self.lock_to_append();
         let before = appended.tail.blocks();
         let position = appended.tail.append(record);
         let after = appended.tail.blocks();
         appended.opened += (after - before) as u64;
-        let is_wanted =
-            |from: &mut Instant| after > self.write_blocks() || *from <= self.runtime.now();
+        // In a busy log it is enough to read the clock once for each block.
+        if after > before || after <= 2 {
+            appended.stirred = self.runtime.now();
+        }
+        let now = appended.stirred;
+        let is_wanted = |from: &mut Instant| after > self.write_blocks() || *from <= now;
         let wake = appended.wake_from.take_if(is_wanted).is_some();
         drop(appended);
         if wake {
             self.work.notify_one();
         }
-        if after > before {
-            reservation
-                .blocks
-                .split(after - before)
-                .expect("redo invariant 6: a reservation covers its record")
-                .forget();
-        }
+        reservation.spend(&self.room, after - before);
         position
+    }
+
+    /// The lock is held only for a copy. An appender has latches, and must not go to sleep with them as soon as
+    /// the mutex would have it.
+    fn lock_to_append(&self) -> MutexGuard<'_, Appended> {
+        for _ in 0..APPEND_ATTEMPTS {
+            if let Some(appended) = self.appended.try_lock() {
+                return appended;
+            }
+            (0..4).for_each(|_| std::hint::spin_loop());
+        }
+        self.appended.lock()
     }
 
     /// Takes the room for a frame without records, if there is any.
     pub(crate) fn open_empty_block(&self, appended: &mut Appended) -> bool {
-        let has_room = self.room.try_acquire().map(|permit| permit.forget()).is_ok();
+        let has_room = self.room.try_take(1);
         appended.opened += u64::from(has_room);
         has_room
     }
 
     pub(crate) fn end(&self) -> Lsn {
-        self.appended.lock().tail.end()
+        self.lock_to_append().tail.end()
+    }
+
+    pub(crate) fn set_busy_logs(&self, count: usize) {
+        self.busy_logs.store(count, Ordering::Relaxed);
+    }
+
+    /// The least time between two writes under steady load.
+    pub(crate) fn write_interval(&self) -> Duration {
+        let logs = self.busy_logs.load(Ordering::Relaxed) as u64;
+        let share = Duration::from_secs(logs) / self.settings.shared_writes_per_second.max(1);
+        share.max(self.settings.write_interval)
     }
 
     pub(crate) fn hurry(&self, position: Lsn) {
@@ -273,7 +281,7 @@ impl Log {
         let (before, after) = self.change_space(|space| space.note_durable(frame));
         self.acknowledge(last_end.unwrap_or_default());
         let step = self.ring.blocks.div_ceil(PRESSURE_STEPS);
-        if before / step != after / step || self.reservers_waiting.load(Ordering::Relaxed) > 0 {
+        if before / step != after / step || self.room.is_awaited() {
             self.pressure.notify_waiters();
         }
     }
@@ -343,7 +351,7 @@ impl Log {
         Usage {
             used: (self.appended.lock().opened - floor) * BLOCK_SIZE as u64,
             capacity: capacity * BLOCK_SIZE as u64,
-            waiting: is_ring_the_limit && self.reservers_waiting.load(Ordering::SeqCst) > 0,
+            waiting: is_ring_the_limit && self.room.is_awaited(),
             writes,
         }
     }
@@ -358,8 +366,7 @@ impl Log {
         }
         // The longest record would fit, if none of the room that is left were reserved.
         let left = self.space.lock().limit().saturating_sub(opened);
-        let is_hoarded = self.reservers_waiting.load(Ordering::SeqCst) > 0
-            && left >= blocks_for(self.record_limit()) as u64;
+        let is_hoarded = self.room.is_awaited() && left >= blocks_for(self.record_limit()) as u64;
         is_hoarded || end > self.durable_position()
     }
 
@@ -391,23 +398,7 @@ impl Log {
         let result = change(&mut space);
         let gained = space.raise_limit(self.buffer_blocks());
         drop(space);
-        self.room.add_permits(gained as usize);
+        self.room.give(gained as usize);
         result
-    }
-}
-
-/// Adds one to a count for as long as it lives.
-struct Counted<'a>(&'a AtomicUsize);
-
-impl<'a> Counted<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Ordering::SeqCst);
-        Self(count)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::SeqCst);
     }
 }

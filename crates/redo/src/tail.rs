@@ -55,6 +55,9 @@ impl Tail {
         (self.start, self.first_record) = (Lsn(start.0 + length as u64), next_record - length);
         let last_end = if next_record == length { Some(length) } else { last_end };
         let last_end = last_end.map(|offset| Lsn(start.0 + offset as u64));
-        Stretch { start, bytes: self.bytes.split_to(length).freeze(), first_record, last_end }
+        let bytes = self.bytes.split_to(length).freeze();
+        // Growing by steps would copy the records again and again, while the appenders wait.
+        self.bytes.reserve((2 * length).saturating_sub(self.bytes.len()));
+        Stretch { start, bytes, first_record, last_end }
     }
 }

@@ -18,9 +18,10 @@ use futures::stream::FuturesUnordered;
 use crate::Error;
 use crate::ahead::{self, Ahead};
 use crate::backlog::Backlog;
-use crate::frame::{self, Packer, Stretch};
+use crate::frame::{self, Stretch};
 use crate::log::{Log, Progress};
 use crate::pacing::Pacer;
+use crate::packing::Packing;
 use crate::queue::{LOOK_INTERVAL, Queue};
 use crate::quorum::{Quorum, Seating};
 use crate::register::Cut;
@@ -39,8 +40,8 @@ pub(crate) fn run(
     quorum: Quorum,
 ) -> impl Future<Output = ()> {
     let mut writer = Writer {
-        pacer: Pacer::new(log.settings.write_interval),
-        packer: Packer::new(log.ring.format, log.me),
+        pacer: Pacer::default(),
+        packing: Packing::default(),
         backlog: Backlog::new(opening.boundary.block),
         quorum,
         queues: Vec::new(),
@@ -49,7 +50,7 @@ pub(crate) fn run(
         settled: opening.boundary.block,
         log,
     };
-    writer.make_queues(true);
+    writer.make_queues();
     async move {
         tokio::select! {
             biased;
@@ -64,7 +65,7 @@ pub(crate) fn run(
 struct Writer {
     log: Arc<Log>,
     pacer: Pacer,
-    packer: Packer,
+    packing: Packing,
     backlog: Backlog,
     quorum: Quorum,
     /// One for each seat that is online.
@@ -78,7 +79,8 @@ struct Writer {
 }
 
 enum Next {
-    Take(Stretch),
+    /// And whether nothing has been appended for a while.
+    Take(Stretch, bool),
     /// Something is waiting, and will be due then.
     WaitUntil(Instant),
     /// For an append, or for a write to end.
@@ -111,6 +113,7 @@ impl Writer {
                 return pending().await;
             }
             let take_at = self.take_from_tail(log.runtime.now(), std::mem::take(&mut timer_fired));
+            self.make_frames();
             self.begin_jobs(|job| jobs.push(perform(&log, job)));
             log.waits_for_disks
                 .store(!jobs.is_empty() || self.backlog.awaited() > 0, Ordering::SeqCst);
@@ -123,10 +126,11 @@ impl Writer {
             tokio::select! {
                 biased;
                 Some(job) = jobs.next() => self.end_job(job?),
+                packed = self.packing.progress() => packed?,
                 quorum = &mut next_quorum => {
                     self.quorum = quorum?;
                     next_quorum.set(log.ring.quorum_after(self.quorum.epoch));
-                    self.make_queues(false);
+                    self.make_queues();
                     self.acknowledge();
                 }
                 () = &mut next_look, if self.settled < self.backlog.durable => {
@@ -140,13 +144,13 @@ impl Writer {
     }
 
     /// A seat that comes online is sent all that is not yet durable. It gets the rest from `mend`.
-    fn make_queues(&mut self, are_fillers_awaited: bool) {
+    fn make_queues(&mut self) {
         let Self { log, quorum, queues, backlog, .. } = self;
         let lead = log.settings.fillers_ahead_bytes / BLOCK_SIZE as u64;
         queues.retain(|queue| quorum.seats.contains(&queue.seat));
         for seat in quorum.online_seats() {
             if queues.iter().all(|queue| queue.seat != seat) {
-                let ahead = Ahead::new(backlog.durable, log.ring.blocks, lead, are_fillers_awaited);
+                let ahead = Ahead::new(backlog.durable, log.ring.blocks, lead);
                 queues.push(Queue::new(seat, backlog.durable, ahead));
             }
         }
@@ -159,18 +163,26 @@ impl Writer {
         self.log.progress.set(Progress { settled: self.settled, filled, epoch, queued_from });
     }
 
-    /// Moves what is due to the backlog. Returns when more will be, if only time is wanting.
+    /// Has what is due packed. Returns when more will be, if only time is wanting.
     fn take_from_tail(&mut self, now: Instant, timer_fired: bool) -> Option<Instant> {
         loop {
-            let stretch = match self.next(now) {
-                Next::Take(stretch) => stretch,
+            let (stretch, is_quiet) = match self.next(now) {
+                Next::Take(stretch, is_quiet) => (stretch, is_quiet),
                 Next::WaitUntil(due) => return Some(due),
                 Next::Wait => return None,
             };
-            self.pacer.begin(now, timer_fired && self.backlog.awaited() == 0);
+            self.pacer.begin(now, timer_fired && is_quiet);
+            self.packing.begin(&self.log.runtime, stretch);
+        }
+    }
+
+    /// Moves what has been packed to the backlog.
+    fn make_frames(&mut self) {
+        while let Some(packed) = self.packing.take() {
+            let (stretch, log) = (&packed.stretch, (self.log.ring.format, self.log.me));
             self.seating = self.quorum.seating();
             let Backlog { end, durable, .. } = self.backlog;
-            let (frame, blocks) = self.packer.pack(&stretch, end, self.seating, durable);
+            let (frame, blocks) = packed.frame(log, end, self.seating, durable);
             assert!(
                 frame.end().block < self.log.free_end(),
                 "redo invariant 5: {frame:?} is not free"
@@ -183,17 +195,19 @@ impl Writer {
     }
 
     fn next(&self, now: Instant) -> Next {
-        let (log, awaited) = (&self.log, self.backlog.awaited());
-        let (limit, is_reseated) = (self.limit(), self.quorum.has_changed_since(self.seating));
+        let (log, awaited) = (&self.log, self.backlog.awaited() + self.packing.len());
+        let (limit, end) = (self.limit(), self.backlog.end + self.packing.blocks);
+        // What is being packed will name the seats as they are then.
+        let is_reseated = self.packing.len() == 0 && self.quorum.has_changed_since(self.seating);
         let mut appended = log.appended.lock();
-        appended.untouched = self.backlog.end;
+        appended.untouched = end;
         let limit = limit.min(appended.held_at.unwrap_or(u64::MAX));
-        let room = limit.saturating_sub(self.backlog.end) as usize;
+        let room = limit.saturating_sub(end) as usize;
         if room == 0 || awaited >= self.writes_max() {
             appended.wake_from = None;
             return Next::Wait;
         }
-        let (due, blocks) = (self.pacer.due(awaited), appended.tail.blocks());
+        let (due, blocks) = (self.pacer.due(log.write_interval()), appended.tail.blocks());
         let is_due = match blocks {
             // An empty frame tells a sealer that the seats are as they are now.
             0 => is_reseated && log.open_empty_block(&mut appended),
@@ -203,7 +217,7 @@ impl Writer {
             let stretch = appended.tail.take(room.min(log.write_blocks()));
             appended.is_hurried = false;
             appended.untouched += frame::blocks_of(stretch.bytes.len());
-            return Next::Take(stretch);
+            return Next::Take(stretch, now - appended.stirred > log.write_interval() / 3);
         }
         // With nothing waiting there is no timer, so even an early append must wake this task.
         appended.wake_from = Some(if blocks == 0 { Instant::default() } else { due });
@@ -213,8 +227,7 @@ impl Writer {
     /// The blocks before this one may be made.
     fn limit(&self) -> u64 {
         let window = self.backlog.durable + self.queue_blocks().min(WINDOW_BLOCKS);
-        let fillers = self.queues.iter().map(|queue| queue.ahead.limit());
-        fillers.fold(window.min(self.settled + self.queue_blocks()), u64::min)
+        window.min(self.settled + self.queue_blocks())
     }
 
     fn queue_blocks(&self) -> u64 {
@@ -259,14 +272,14 @@ impl Writer {
             queue.finish(numbers.end);
             self.acknowledge();
         } else {
-            queue.ahead.finish(numbers.end, self.backlog.end);
+            queue.ahead.finish(numbers.end);
             self.tell_progress();
         }
     }
 
     /// Reports what is durable, and forgets what every seat has.
     fn acknowledge(&mut self) {
-        let Self { log, quorum, queues, backlog, .. } = self;
+        let Self { log, quorum, queues, backlog, pacer, .. } = self;
         let is_durable = |frame: &frame::Frame| {
             let has = |queue: &&Queue| queue.answered >= frame.end().block;
             quorum.is_durable(
@@ -275,6 +288,7 @@ impl Writer {
         };
         while let Some((frame, last_end)) = backlog.advance(is_durable) {
             log.note_durable(&frame, last_end);
+            pacer.finish(log.runtime.now());
         }
         let settled = queues.iter().map(|queue| queue.answered).fold(backlog.durable, u64::min);
         if std::mem::replace(&mut self.settled, settled) != settled {
@@ -290,7 +304,7 @@ impl Writer {
             if queue.answered + 1 < *durable {
                 self.log.runtime.probe("redo: a log has gone on without a vote disk");
             }
-            if queue.look(*durable, queue.ahead.limit().min(queue.answered + most) <= *end) {
+            if queue.look(*durable, queue.answered + most <= *end) {
                 self.log.runtime.probe("redo: a vote disk lags too far");
                 self.log.ring.group.report_lagging(queue.seat.disk);
             }

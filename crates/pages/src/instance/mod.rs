@@ -320,6 +320,11 @@ impl Pages {
         self.0.redo.hurry(position);
     }
 
+    /// Says how many members' logs are busy. They share the vote disks' writes.
+    pub fn set_busy_logs(&self, count: usize) {
+        self.0.redo.set_busy_logs(count);
+    }
+
     /// How far the log is durable now.
     pub fn durable_position(&self) -> Lsn {
         self.0.redo.durable_position()

@@ -130,6 +130,30 @@ fn disks_that_only_come_and_go_never_need_the_operator() {
     });
 }
 
+/// Disk 5 stands still while the log passes its fillers, or it does not. Either way it must be able to deny.
+#[test]
+fn a_log_waits_for_no_late_fillers_and_is_sealed_by_any_three_disks() {
+    holds_unless(&[Bug::FillersAtFour], |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let mut scene = Scene::with(&world, 5, u16::MAX, 40 << 20).await;
+        if world.seed() % 2 == 1 {
+            let redo = scene.writer().await;
+            let record =
+                Vec::from_iter((0..6 << 17).flat_map(|_| world.runtime().random().to_le_bytes()));
+            scene.cluster.disk(5).pause();
+            let end = world.within(SECOND / 5, commit(&redo, &record)).await.unwrap();
+            scene.written.push((end, record));
+            scene.cluster.node(2).cut_power();
+            scene.cluster.disk(5).resume();
+        }
+        scene.kill_writer().await;
+        let is_unfilled = scene.peek(5, scene.last_block() + 1)[..] == ZEROS;
+        assert!(is_unfilled || world.seed() % 2 == 0, "the log has not passed the fillers");
+        scene.stop(&[1, 2]).await;
+        scene.expect(Outcome::Whole).await;
+    });
+}
+
 /// Without the empty block, all five would have to be tried as absent.
 #[test]
 fn an_idle_log_outlasts_two_faults_after_every_disk_has_been_restarted() {

@@ -6,6 +6,7 @@ mod faults;
 mod liar;
 mod lies;
 mod moves;
+mod pacing;
 mod scene;
 mod slow;
 mod space;
