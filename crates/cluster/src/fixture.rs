@@ -89,7 +89,7 @@ pub fn healthy(seat: Seat, peers: BTreeMap<Token, Contact>, disks: &DiskEvidence
         vote_latency: Duration::ZERO,
         vigour: Default::default(),
         slow_nodes: BTreeMap::new(),
-        peers,
+        peers: peers.into_iter().collect(),
         disks: disks.sightings.iter().map(|(&id, sighting)| (id, sighting.contact)).collect(),
         timings: BTreeMap::new(),
     };

@@ -63,10 +63,35 @@ pub(crate) struct Report {
     pub slow_nodes: BTreeMap<NodeId, Slowness>,
     /// The disks without a mirror that have restarted, and have lost none of the sender's writes.
     pub intact_disks: BTreeMap<DiskId, BootId>,
-    pub peers: BTreeMap<Token, Contact>,
-    pub disks: BTreeMap<DiskId, Contact>,
+    pub peers: Contacts<Token>,
+    pub disks: Contacts<DiskId>,
     /// Those that the record does not hold yet.
     pub timings: BTreeMap<Epoch, Timing>,
+}
+
+/// By their far ends, in order. A large cluster copies and decodes thousands of these in a second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contacts<End>(Vec<(End, Contact)>);
+
+impl<End: Copy + Ord> Contacts<End> {
+    fn get(&self, end: End) -> Contact {
+        self.0
+            .binary_search_by_key(&end, |it| it.0)
+            .map(|place| self.0[place].1)
+            .unwrap_or_default()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Contact> {
+        self.0.iter().map(|(_, contact)| contact)
+    }
+}
+
+impl<End: Copy + Ord> FromIterator<(End, Contact)> for Contacts<End> {
+    fn from_iter<All: IntoIterator<Item = (End, Contact)>>(all: All) -> Self {
+        let mut all = Vec::from_iter(all);
+        all.sort_unstable_by_key(|it| it.0);
+        Self(all)
+    }
 }
 
 /// How one end of a link finds the other.
@@ -190,11 +215,11 @@ impl Report {
     }
 
     pub fn peer(&self, token: Token) -> Contact {
-        self.peers.get(&token).copied().unwrap_or_default()
+        self.peers.get(token)
     }
 
     pub fn disk(&self, disk: DiskId) -> Contact {
-        self.disks.get(&disk).copied().unwrap_or_default()
+        self.disks.get(disk)
     }
 }
 

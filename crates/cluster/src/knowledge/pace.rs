@@ -95,12 +95,15 @@ impl Delays {
         let open = (!unanswered.is_zero()).then_some((now, unanswered));
         let outdated = self.samples.iter().take_while(|&&(ended, _)| now - ended > WINDOW).count();
         let first = outdated.min(self.samples.len().saturating_sub(SAMPLES_MIN));
-        let samples = || self.samples.range(first..).copied().chain(open);
-        let delays = || samples().map(|(_, delay)| delay);
-        let rest = delays().sum::<Duration>() - delays().max().unwrap_or_default();
-        let mean = rest / (delays().count().max(2) - 1) as u32;
-        let recent = samples().filter(|&(ended, _)| now - ended < RECENT).map(|(_, delay)| delay);
-        mean.min(recent.max().unwrap_or_default())
+        let (mut count, mut sum, mut worst, mut worst_recent) = (0_u64, 0, 0, 0);
+        for (ended, delay) in self.samples.range(first..).copied().chain(open) {
+            let nanos = delay.as_nanos() as u64;
+            (count, sum, worst) = (count + 1, sum + nanos, nanos.max(worst));
+            if nanos > worst_recent && now - ended < RECENT {
+                worst_recent = nanos;
+            }
+        }
+        Duration::from_nanos(worst_recent.min((sum - worst) / (count.max(2) - 1)))
     }
 }
 
