@@ -67,6 +67,9 @@ pub struct Options {
     /// Send only the transfers of these ledgers or tenants, as in 3 or 2-8
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_span, help_heading = "Workload")]
     pub only: Option<(u32, u32)>,
+    /// With --case ledgers: each connection sends for one ledger only, and each thread too
+    #[arg(long, conflicts_with_all = ["only", "threads"], help_heading = "Workload")]
+    pub apart: bool,
     /// Past transfers to load with the accounts
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 34), help_heading = "Workload")]
     pub history: u64,
@@ -191,6 +194,10 @@ impl Options {
             "--crossing needs --case tenants"
         );
         let count = self.case.tenants();
+        ensure!(
+            !self.apart || self.case == Case::Ledgers && self.connections >= count,
+            "--apart needs --case ledgers, and a connection for each"
+        );
         ensure!(
             self.only.is_none_or(|(first, last)| 1 <= first && first <= last && last <= count),
             "--only must lie within 1-{count} in this case"

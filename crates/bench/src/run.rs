@@ -84,9 +84,10 @@ impl Bench {
         let window = Window { start, measure_from, end, limit: self.options.p99 };
         self.watch_hosts(&scope.runtime(), &crews);
         let series = self.runtime.random_in(1..SERIES_COUNT);
-        let traffic = self.options.traffic();
         let workers: Vec<_> = (crews.into_iter().zip(0..))
             .map(|(crew, worker)| {
+                let (mut traffic, ledger) = (self.options.traffic(), u32::from(worker) + 1);
+                traffic.only = traffic.only.or(self.options.apart.then_some((ledger, ledger)));
                 self.start(
                     crew,
                     Journal { series, worker, traffic, fates: Vec::new() },
@@ -111,11 +112,17 @@ impl Bench {
     }
 
     fn dialect(&self) -> Dialect {
-        let workload = self.options.traffic().on(self.workload);
-        Dialect { workload, form: self.options.form, with_reads: self.options.full_mix }
+        Dialect {
+            workload: self.workload,
+            form: self.options.form,
+            with_reads: self.options.full_mix,
+        }
     }
 
     fn threads(&self, rate: Option<u32>) -> usize {
+        if self.options.apart {
+            return self.options.case.tenants() as usize;
+        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let is_single = (self.options.pipeline, self.options.batch) == (1, 1);
         let each = if is_single { SINGLE_CALLS_PER_THREAD } else { 5 * SINGLE_CALLS_PER_THREAD };
@@ -200,7 +207,8 @@ impl Bench {
         };
         let desk = Desk::new(brief, journal, window);
         let (dialer, depth) = (self.dialer.clone(), self.options.pipeline as usize);
-        let worker = Worker::new(runtime.clone(), dialer, self.dialect(), depth, hosts, desk);
+        let dialect = Dialect { workload: brief.workload, ..self.dialect() };
+        let worker = Worker::new(runtime.clone(), dialer, dialect, depth, hosts, desk);
         let worker = Arc::new(worker);
         for (seat, connection) in seats {
             runtime.spawn(worker.clone().drive(seat, connection.ok()));

@@ -50,9 +50,10 @@ impl Budget {
         }
     }
 
-    pub fn take_all(&mut self) -> Vec<(TreeId, Growth)> {
-        self.searched.clear();
-        std::mem::take(&mut self.trees).into_iter().collect()
+    /// What it has counted of the trees that have gone to other homes.
+    pub fn take_gone(&mut self, has_gone: impl Fn(TreeId) -> bool) -> Vec<(TreeId, Growth)> {
+        self.searched.retain(|&tree| !has_gone(tree));
+        self.trees.extract_if(.., |&tree, _| has_gone(tree)).collect()
     }
 
     /// What the next hub must know. Without it, hubs that change often enough would never flush.
@@ -161,7 +162,7 @@ mod tests {
         for _ in 0..100 {
             let mut old = std::mem::take(&mut budget);
             budget.inherit(old.bequest());
-            budget.inherit(old.take_all());
+            budget.inherit(old.take_gone(|_| true));
         }
         assert!(matches!(budget.bequest()[..], [(_, Growth { added: 7, tombstones: 1, .. })]));
     }

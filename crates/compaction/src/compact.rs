@@ -91,7 +91,7 @@ impl Compactor {
         let view = self.membership().view();
         let owners = self.router.owners();
         let mut members = Vec::from_iter(view.on_duty());
-        if members.len() > 1 {
+        if members.len() >= 2 * owners.len() {
             members.retain(|member| !owners.contains(member));
         }
         members

@@ -70,44 +70,35 @@ struct Slice {
 }
 
 impl Compactor {
-    /// The hub flushes for all, since it has most leaves, and rivals would undo each other's work.
+    /// A tree is flushed by its home, which has most of its leaves. Rivals would undo each other's work.
     pub(crate) async fn keep_flushing(self) {
         let (database, agenda) = (self.database(), Arc::new(Mutex::new(Agenda::default())));
         self.serve_reports(&agenda);
         self.runtime().spawn(self.clone().keep_measuring(agenda.clone()));
         let (pace, mut reporter) = (Pace::new(Pace::UNLIMITED), Reporter::default());
-        let (mut busy, mut bequest) = (BTreeMap::<TreeId, Task<()>>::new(), Vec::new());
+        let mut busy = BTreeMap::<TreeId, Task<()>>::new();
         loop {
             self.runtime().sleep(self.settings.tick).await;
-            let mut report = reporter.next(database);
             busy.retain(|_, task| task.now_or_never().is_none());
             agenda.lock().budget.note_flushes_under_way(|tree| busy.contains_key(&tree));
             let is_rival = self.runtime().buggify("flush: a rival");
-            // Flushes are planned where they are published.
-            let planner = self.router.other_owner(TreeId::MANIFESTS, &[]);
-            let advice = if let Some(hub) = planner.filter(|_| !is_rival) {
-                report.handed_over = agenda.lock().budget.take_all();
-                let advice = self.report(hub, report).await;
-                advice.as_ref().inspect(|advice| bequest.clone_from(&advice.bequest));
-                advice.unwrap_or_default()
-            } else {
-                if !is_rival {
-                    agenda.lock().budget.inherit(std::mem::take(&mut bequest));
-                }
-                agenda.lock().hear(report, &self.settings);
-                self.start_what_is_due(&agenda, &mut busy, &pace);
-                let mut agenda = agenda.lock();
-                let is_behind = agenda.budget.is_overdrawn(&self.settings);
-                let mut warm_trees = agenda.usage.close_tick();
-                warm_trees.retain(|&tree| database.has_runs_of(tree));
-                let memories = agenda.memories.close_tick();
-                let bequest = agenda.budget.bequest();
-                agenda.advice = Advice { is_behind, warm_trees, memories, bequest };
-                agenda.advice.clone()
+            let home_of = |tree| self.router.other_owner(tree, &[]).filter(|_| !is_rival);
+            let hub = home_of(TreeId::MANIFESTS);
+            let is_home = hub.is_none() || self.router.owners().contains(&database.me());
+            let reports = {
+                let agenda = &mut *agenda.lock();
+                reporter.next(database, agenda, &self.settings, home_of, hub.filter(|_| !is_home))
             };
-            self.choose_proxies(&advice.memories);
-            database.meters().growth.set_too_fast(advice.is_behind);
-            database.meters().lookups.set_warm_trees(advice.warm_trees);
+            let outlook = is_home.then(|| {
+                self.start_what_is_due(&agenda, &mut busy, &pace, |tree| home_of(tree).is_none());
+                agenda.lock().close_tick(database, &self.settings)
+            });
+            let advice = self.exchange(reports, outlook.unwrap_or_default(), hub, &agenda).await;
+            advice.as_ref().inspect(|it| reporter.note_bequest(&it.of_all.bequest, home_of));
+            let Advice { of_all, memories } = advice.unwrap_or_default();
+            self.choose_proxies(&memories);
+            database.meters().growth.set_too_fast(of_all.is_behind);
+            database.meters().lookups.set_warm_trees(of_all.warm_trees);
         }
     }
 
@@ -116,10 +107,13 @@ impl Compactor {
         shared: &Arc<Mutex<Agenda>>,
         busy: &mut BTreeMap<TreeId, Task<()>>,
         pace: &Pace,
+        is_own: impl Fn(TreeId) -> bool,
     ) {
         let (manifests, mut agenda) = (self.database().known_manifests(), shared.lock());
         let depth = |tree| manifests.get(&tree).map_or(0, |manifest| manifest.levels.depth());
-        let may = |tree| depth(tree) < self.settings.depth_max && !busy.contains_key(&tree);
+        let may = |tree| {
+            is_own(tree) && depth(tree) < self.settings.depth_max && !busy.contains_key(&tree)
+        };
         if busy.len() < FLUSHES_MAX
             && let Some((tree, take)) = self.next_flush(&mut agenda, may)
         {
@@ -127,7 +121,7 @@ impl Compactor {
             busy.insert(tree, self.runtime().spawn_owned(flush));
         }
         let has_room = busy.len() <= FLUSHES_MAX && !self.room.get().is_full;
-        let may = |tree| has_room && !busy.contains_key(&tree);
+        let may = |tree| has_room && is_own(tree) && !busy.contains_key(&tree);
         if let Some((tree, retrieval)) = agenda.retrievals.take_due(&self.settings, may) {
             let retrieval = self.clone().retrieve_or_rest(tree, retrieval, shared.clone());
             busy.insert(tree, self.runtime().spawn_owned(retrieval));

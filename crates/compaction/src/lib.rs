@@ -3,12 +3,12 @@
 //!
 //! | module | runs on | idea |
 //! |---|---|---|
-//! | `budget` | the hub | which tree has grown enough, and is of a kind that gains from runs |
+//! | `budget` | each home, for its trees | which tree has grown enough, and is of a kind that gains from runs |
 //! | `flush` | the same, as it has the leaves | mark and copy, write, publish, trim |
 //! | `retrieve` | the same | a flush in reverse, where scans keep passing tombstones |
 //! | `usage` | the same | which trees are too large for leaves, and which have their busy rows back in them |
-//! | `report` | the others | tell the hub what they see |
-//! | `compact` | the members that are not the hub | merge runs, at a pace that follows the debt |
+//! | `report` | every member | tell each home what it sees of its trees, and hear from the hub how all homes fare |
+//! | `compact` | the members that are no homes, or else all | merge runs, at a pace that follows the debt |
 //! | `retire` | the same | which runs to merge for the rows that have expired in them |
 //! | `memory` | every member | runs get the part of the cache that pages do not need |
 //! | `room` | every member | how much space is left for compacting, and whether deletes are urgent |
@@ -29,6 +29,8 @@
 //!    While flushes are behind, large commits are slowed, and small ones never.
 //! 6. **Full disks can be emptied.** Tombstones alone are flushed then, and merged into as few runs at a
 //!    time as the disk group's headroom can take.
+
+#![recursion_limit = "256"] // Proving that a flush is `Send` goes through every layer below.
 
 mod budget;
 mod check;

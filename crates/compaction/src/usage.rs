@@ -104,7 +104,7 @@ impl Usage {
 }
 
 impl Compactor {
-    /// Only the hub hears of misses.
+    /// Only homes hear of misses.
     pub(crate) async fn keep_measuring(self, agenda: Arc<Mutex<Agenda>>) {
         loop {
             self.runtime().sleep(self.settings.tick).await;

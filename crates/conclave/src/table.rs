@@ -18,6 +18,18 @@ pub fn table<const N: usize>(
 }
 
 /// A cell that may have nothing to show.
+pub const NAME_WIDTH: usize = 40;
+
+/// Names and keys are chosen by clients, who must not be able to steer an operator's terminal.
+pub fn printable(text: &str) -> String {
+    let mut text: Vec<char> =
+        text.chars().map(|it| if it.is_control() { '?' } else { it }).collect();
+    if text.len() > NAME_WIDTH {
+        text.splice(NAME_WIDTH - 2.., ['.', '.']);
+    }
+    text.into_iter().collect()
+}
+
 pub fn or_dash(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".into(), |value| value.to_string())
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Mutex;
 
-use conclave_audit::{Claim, Fault, Load, Round, Trade, Verdict};
+use conclave_audit::{Claim, Fault, Load, Placement, Round, Trade, Verdict};
 use conclave_runtime::Bug;
 use conclave_testbed::{Options, Testbed};
 
@@ -32,6 +32,15 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
     ]);
     round.load.trades = &[Trade::Strays];
     let verdict = run(&round);
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
+fn every_promise_holds_on_several_homes() {
+    let faults =
+        [Fault::KillHome, Fault::BackUp, Fault::PauseHome, Fault::DrainHome, Fault::KillSeveral];
+    let verdict = run(&Round { placement: Placement::Homes, ..Round::new(&faults) });
     println!("{verdict}");
     assert!(verdict.findings.is_empty());
 }

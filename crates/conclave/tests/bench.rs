@@ -61,6 +61,7 @@ fn the_books_of_several_ledgers_and_of_tenants_verify() {
     let testbed = Testbed::start(PROGRAM, Options::default());
     for case in [
         "ledgers --full-mix --pipeline 4",
+        "ledgers --apart --batch 2",
         "ledgers --form message --only 2-3",
         "tenants --crossing 10 --full-mix",
     ] {

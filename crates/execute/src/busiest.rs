@@ -1,5 +1,6 @@
 //! Names for the trees and keys that the layer below finds busy.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, Path, Table};
@@ -34,6 +35,15 @@ impl Engine {
             Some(Busy { relation: relation_name(table, path), key, rates })
         });
         trees.chain(keys).collect()
+    }
+
+    /// The names of the tables, indexes and sequences that the cached catalog knows.
+    pub fn names_of_trees(&self) -> BTreeMap<TreeId, String> {
+        let catalog = self.latest_catalog();
+        let relations = catalog.tables().flat_map(|table| {
+            table.paths().map(|path| (table.tree_of(path), relation_name(table, path)))
+        });
+        relations.chain(catalog.sequences().map(|it| (it.tree, it.name.to_string()))).collect()
     }
 }
 

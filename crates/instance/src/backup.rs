@@ -56,8 +56,9 @@ impl Cluster {
             let report = ask_for_report(&self.runtime, &self.deployment, instance);
             let report = self.runtime.timeout(REPORT_PATIENCE, report).await;
             let report = report.ok().and_then(Result::ok).filter(|it| it.serving).ok_or(())?;
-            let is_hub = report.activity.is_some_and(|it| it.transactions.hub == report.member);
-            let is_wanted = self.instance.map_or(!is_hub, |wanted| wanted == instance.id);
+            let mut homes = report.activity.into_iter().flat_map(|it| it.transactions.homes);
+            let is_home = homes.any(|home| Some(home.member) == report.member);
+            let is_wanted = self.instance.map_or(!is_home, |wanted| wanted == instance.id);
             is_wanted.then_some(instance.id).ok_or(())
         };
         let answers = self.deployment.config.instances.iter().map(|it| Box::pin(is_fit(it)));

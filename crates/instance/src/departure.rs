@@ -121,7 +121,7 @@ impl Departure<'_> {
         let is_drained = tokio::select! {
             biased;
             () = self.nobody_stays(stack) => false,
-            outcome = stack.pages.hand_over(stack.router.statistics().hub) => outcome.is_ok(),
+            outcome = stack.pages.hand_over(stack.router.heir_of(membership.me())) => outcome.is_ok(),
         };
         if is_drained {
             self.runtime.probe("instance: step drained");

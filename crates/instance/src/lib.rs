@@ -30,6 +30,7 @@ mod departure;
 mod deployment;
 mod directory;
 mod formatting;
+pub mod homes;
 mod life;
 pub mod monitor;
 mod remembered;

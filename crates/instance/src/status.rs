@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig, Tolerance};
+use crate::homes::{GroupStatus, HomeStatus};
 use crate::monitor::Progress;
 use crate::scrub::Scrub;
 use crate::{Deployment, Stack};
@@ -52,6 +53,9 @@ pub struct Status {
     #[serde(default)]
     pub tolerance: Tolerance,
     pub instances: Vec<InstanceStatus>,
+    /// Empty unless the hub answered.
+    #[serde(default)]
+    pub homes: Vec<HomeStatus>,
     /// Those of the epoch, and any that are configured and have yet to be added.
     pub disks: Vec<DiskStatus>,
     /// Whether disks have been added or removed since `cluster.toml` was written. Votes move by themselves, and do not count.
@@ -101,6 +105,8 @@ pub struct Activity {
     pub pages: conclave_pages::Statistics,
     pub transactions: conclave_routing::Statistics,
     pub runs: conclave_compaction::Statistics,
+    #[serde(default)]
+    pub groups: Vec<GroupStatus>,
 }
 
 impl Activity {
@@ -109,6 +115,7 @@ impl Activity {
             pages: stack.pages.statistics(),
             transactions: stack.router.statistics(),
             runs: stack.compactor.statistics(),
+            groups: GroupStatus::all(stack),
         }
     }
 }
@@ -254,6 +261,7 @@ impl Status {
             serving: is_serving(&instances, &seen, &lost_mirror_sets),
             stalled: progress_of(&instances).is_stalled(),
             runs: Runs::of(&instances),
+            homes: HomeStatus::all(&instances),
             ios_per_commit: progress_of(&instances).ios_per_commit(),
             lost_mirror_sets,
             disk_waits: disk_waits.collect(),

@@ -162,7 +162,7 @@ impl Locker {
                     taken = Taken::Later;
                 }
                 Next::FindMaster(domain) => {
-                    let found = shared.masters.find(domain, shared.heir()).await;
+                    let found = shared.masters.find(domain, shared.heir(domain)).await;
                     taken = found.map(|_| Taken::Later).map_err(|_| Refusal::Unavailable)?;
                 }
             }

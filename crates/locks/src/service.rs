@@ -255,9 +255,9 @@ impl Shared {
         }
     }
 
-    /// Vacates the idle domains, and sends the others after the hub.
+    /// Vacates the idle domains, and sends the others after their homes.
     fn review_domains(&self) {
-        let (now, hub) = (self.runtime.now(), self.heir());
+        let now = self.runtime.now();
         let is_hasty = self.runtime.buggify("locks: vacate a domain as soon as it is free");
         let state = &mut *self.state.lock();
         let in_use = state.table.domains_in_use();
@@ -272,8 +272,11 @@ impl Shared {
                 self.runtime.probe("locks: vacated an idle domain");
                 master.serves_here = false;
                 self.masters.vacate(domain, master.term);
-            } else if hub != self.me {
-                self.masters.hand_over(domain, master.term, hub);
+            } else if let home = self.heir(domain)
+                && home != self.me
+            {
+                self.runtime.probe("locks: a domain followed its home");
+                self.masters.hand_over(domain, master.term, home);
             }
         }
     }
@@ -378,8 +381,11 @@ impl Service for Shared {
         });
     }
 
-    fn heir(&self) -> Member {
-        self.database.hub_to_be()
+    fn heir(&self, domain: Domain) -> Member {
+        match domain {
+            Domain::Tree(tree) => self.database.home_to_be(tree),
+            Domain::Advisory => self.database.hub_to_be(),
+        }
     }
 }
 

@@ -130,10 +130,11 @@ impl<S: Service> Clerk<S> {
     /// Finds new masters for the domains of the dead, and for its own if it drains. In a new view it leaves
     /// the former to the heir. Returns the highest adopted term.
     fn review(&self, view: &View, is_view_new: bool) -> Term {
-        let (me, heir) = (self.database.me(), self.roll.service.heir());
+        let me = self.database.me();
         let adopted = self.masters.0.adopted.read().clone();
         for (&domain, &Mastership { term, master }) in &adopted {
             let Some(master) = master else { continue };
+            let heir = self.roll.service.heir(domain);
             if view.has_evicted(master) && (heir == me || !is_view_new) {
                 self.masters.order(domain, Errand::Rescue(heir));
             } else if master == me && !view.is_on_duty(me) {
@@ -199,7 +200,7 @@ impl<S: Service> Clerk<S> {
         for &(domain, errand) in errands {
             let stored = store.read(transaction, domain).await?;
             let mut mastership = stored.unwrap_or(Mastership { term: last_term, master: None });
-            if let Some(master) = self.next_master(mastership, errand) {
+            if let Some(master) = self.next_master(domain, mastership, errand) {
                 mastership = Mastership { term: last_term.next(), master };
                 store.write(transaction, domain, mastership)?;
             }
@@ -214,7 +215,12 @@ impl<S: Service> Clerk<S> {
     }
 
     /// Who is to follow, if a new term is due.
-    fn next_master(&self, stored: Mastership, errand: Errand) -> Option<Option<Member>> {
+    fn next_master(
+        &self,
+        domain: S::Domain,
+        stored: Mastership,
+        errand: Errand,
+    ) -> Option<Option<Member>> {
         let view = self.database.membership().view();
         let is_dead = stored.master.is_some_and(|master| view.has_evicted(master));
         let wish = match errand {
@@ -233,7 +239,8 @@ impl<S: Service> Clerk<S> {
             _ => return None,
         };
         let on_duty = |wish| {
-            let mut choices = [wish, self.roll.service.heir()].into_iter().chain(view.on_duty());
+            let mut choices =
+                [wish, self.roll.service.heir(domain)].into_iter().chain(view.on_duty());
             choices.find(|&member| view.is_on_duty(member)).expect("somebody is on duty")
         };
         Some(wish.map(on_duty))

@@ -62,8 +62,8 @@ pub trait Service: Send + Sync + Sized + 'static {
     /// `member` has been evicted, and nothing can commit for it any more.
     fn forget(&self, _member: Member) {}
 
-    /// Who had best get the domains of a master that has died or is draining.
-    fn heir(&self) -> Member;
+    /// Who had best get the domain, if its master has died or is draining.
+    fn heir(&self, domain: Self::Domain) -> Member;
 
     /// Runs on a master just before it gives these domains up. A new term is sure to follow.
     fn resign(

@@ -2,7 +2,9 @@
 //!
 //! Moving a leaf between instances costs a log flush and a hop, which is more than it costs to send
 //! a whole transaction to the leaf. So work on trees that several instances write is sent from its
-//! *origin* to one instance, the *hub*. A transaction that arrives whole is run like this:
+//! *origin* to one instance, their *home*. That is the *hub*, until the hub finds busy groups of trees that
+//! have little to do with each other, and deals them out. Where work is forwarded, "hub" stands for any
+//! home. A transaction that arrives whole is run like this:
 //!
 //! ```text
 //! origin: if Router::route_or_prefetch names a hub, Router::forward; else run it here
@@ -11,7 +13,7 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | `placement` | who is the hub, who is next, and which transactions go there |
+//! | `placement` | which trees have which home, who is next, and which transactions go there |
 //! | `forward` | sending a transaction, running it in its turn, and learning its outcome |
 //! | `proposal` | sending only its reads and writes |
 //!
@@ -22,8 +24,8 @@
 //!    exactly if it committed. (`forward`)
 //! 2. **No reply leaves early.** It waits for all that a local answer would: see invariant 2 of
 //!    `conclave_transaction`. (`forward::replies`)
-//! 3. **No answer rests on placement.** The hub takes page locks like any instance, so instances
-//!    that disagree about it only move some pages.
+//! 3. **No answer rests on placement.** A home takes page locks like any instance, and a commit is one record
+//!    in one log, so instances that disagree about the map only move some pages.
 //! 4. **A request on which a hub has panicked is run nowhere else.** (`forward::blame`)
 //! 5. **Nothing commits for an instance whose failure has been recovered from.** The hub looks at its
 //!    view under the commit's latches, and every recovery waits for the hub to have that view.
@@ -45,6 +47,7 @@ mod testing;
 pub use forward::{
     Chain, Forwarded, GROUP_CALLS, Outcome, Pauses, Pressure, Refusal, RequestId, Terms, Worker,
 };
+pub use placement::{PlacedGroup, Restraint};
 pub use proposal::{Proposed, ProposedLocks, Verdict};
-pub use router::{Router, Statistics};
+pub use router::{Home, Router, Statistics};
 pub use settings::{Settings, StandbyPolicy};

@@ -40,6 +40,16 @@ pub struct Statistics {
     /// The instance that is ready to take the hub's place at once.
     pub standby: Option<Member>,
     pub hot_trees: usize,
+    /// The hub comes first.
+    #[serde(default)]
+    pub homes: Vec<Home>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub member: Member,
+    /// The instance that is ready to take its place at once.
+    pub standby: Option<Member>,
 }
 
 impl Router {
@@ -86,9 +96,9 @@ impl Router {
     }
 
     /// The member that had better do the work on this row. There is none just after a start, or without
-    /// forwarding. One hub owns all rows.
-    pub fn owner(&self, _tree: TreeId, _key: &[u8]) -> Option<Member> {
-        self.placement.hub()
+    /// forwarding.
+    pub fn owner(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
+        self.placement.home_of(tree, key)
     }
 
     /// The row's owner, if that is another instance.
@@ -96,20 +106,29 @@ impl Router {
         self.owner(tree, key).filter(|&owner| owner != self.database.me())
     }
 
-    /// The members that own any rows.
+    /// The members that own any rows. The hub comes first.
     pub fn owners(&self) -> Vec<Member> {
-        self.placement.hub().into_iter().collect()
+        self.placement.homes()
     }
 
-    /// The same for the first row of `access_set`, or else for the catalog.
+    /// The other instance that had better do this work. If nothing is known of it yet, any other owner.
     pub fn other_owner_of(&self, access_set: &AccessSet) -> Option<Member> {
-        let (tree, key) = access_set.first_row().unwrap_or((TreeId::ROOT, &[]));
-        self.other_owner(tree, key)
+        self.placement.other_home_of(access_set)
+    }
+
+    /// Counts calls that wait behind each other in a long pipeline. Their trees had better have one home.
+    pub fn count_pipelined(&self, calls: &[AccessSet]) {
+        self.placement.count_pipelined(calls);
+    }
+
+    /// The busy groups of trees, from the busiest on. Only the hub knows them.
+    pub fn groups(&self) -> Vec<crate::PlacedGroup> {
+        self.placement.groups()
     }
 
     /// The other instance that has taken over the rows of `member`.
     pub fn heir_of(&self, member: Member) -> Option<Member> {
-        self.placement.hub().filter(|&heir| heir != member && heir != self.database.me())
+        self.placement.heir_of(member).filter(|&heir| heir != member && heir != self.database.me())
     }
 
     /// Whether `member` is about to leave, so that work which it began had better go on elsewhere.
@@ -256,13 +275,16 @@ impl Router {
 
     pub fn statistics(&self) -> Statistics {
         let Counts { commits, checks, conflicts, .. } = self.database.counts();
+        let home = |member| Home { member, standby: self.placement.standby_of(member) };
+        let homes = Vec::from_iter(self.placement.homes().into_iter().map(home));
         Statistics {
             commits,
             checks,
             conflicts,
             forwarded: self.forwarder.sent(),
-            hub: self.placement.hub(),
-            standby: self.placement.standby(),
+            hub: homes.first().map(|hub| hub.member),
+            standby: homes.first().and_then(|hub| hub.standby),
+            homes,
             hot_trees: self.placement.hot_tree_count(),
         }
     }

@@ -20,13 +20,15 @@ pub struct Settings {
     pub queued_report_interval: Duration,
     /// A tree, or a leaf, that is written less often than this is cold.
     pub hot_writes_per_second: u32,
+    /// The transactions a second from which a home passes groups of trees on. Without it the hub keeps all.
+    pub split_rate: Option<u32>,
 }
 
-/// When the hub has a standby.
+/// When a home has a standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StandbyPolicy {
     Never,
-    /// While it runs most of a heavy load from its cache.
+    /// While it runs a heavy load from its cache.
     UnderLoad,
     Always,
 }
@@ -42,6 +44,7 @@ impl Default for Settings {
             first_recheck: Duration::from_millis(2),
             queued_report_interval: Duration::from_secs(2),
             hot_writes_per_second: 25,
+            split_rate: Some(2000),
         }
     }
 }

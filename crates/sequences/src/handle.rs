@@ -346,8 +346,8 @@ impl Service for Local {
         }
     }
 
-    fn heir(&self) -> Member {
-        self.database.hub_to_be()
+    fn heir(&self, sequence: TreeId) -> Member {
+        self.database.home_to_be(sequence)
     }
 
     async fn resign(self: Arc<Self>, domains: Vec<(TreeId, Term)>) {

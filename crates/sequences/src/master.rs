@@ -24,6 +24,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_REVIEWS_MAX: u32 = 240;
 /// With fewer requests between two reviews, a move would cost more than it saves.
 const REQUESTS_TO_MOVE: u64 = 50;
+/// The same if they all come from its home, which would otherwise stop whenever the master does.
+const REQUESTS_TO_GO_HOME: u64 = 8;
 
 pub(crate) struct Master {
     database: Database,
@@ -329,6 +331,8 @@ impl Master {
     async fn review(&self) -> bool {
         let requests = std::mem::take(&mut self.state.lock().requests);
         let total: u64 = requests.values().sum();
+        let home = requests.get_key_value(&self.database.home_to_be(self.tree));
+        let is_only_used_at_home = home.is_some_and(|it| *it.1 == total);
         if total == 0 {
             let exact = {
                 let state = &mut *self.state.lock();
@@ -337,11 +341,11 @@ impl Master {
             if let Some(place) = exact {
                 drop(self.commit(Change::Ceiling(place)).await);
             }
-        } else if total >= REQUESTS_TO_MOVE {
-            // The hub's transactions keep hot rows while they wait, so its requests weigh more.
-            let hub =
-                requests.get_key_value(&self.database.hub_to_be()).filter(|it| 4 * it.1 >= total);
-            let heir = hub.or(requests.iter().find(|it| 4 * it.1 > 3 * total));
+        } else if total >= if is_only_used_at_home { REQUESTS_TO_GO_HOME } else { REQUESTS_TO_MOVE }
+        {
+            // Its home's transactions keep hot rows while they wait, so its requests weigh more.
+            let home = home.filter(|it| 4 * it.1 >= total);
+            let heir = home.or(requests.iter().find(|it| 4 * it.1 > 3 * total));
             if let Some((&heir, _)) = heir.filter(|it| *it.0 != self.database.me()) {
                 self.runtime().probe("sequences: followed the traffic");
                 self.masters.hand_over(self.tree, self.term, heir);

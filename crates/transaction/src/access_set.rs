@@ -11,7 +11,7 @@ use crate::rows::end_of_prefix;
 use crate::{Database, Direction, KeyBuffer};
 
 /// Whether the transaction expects to write what it reads. Only a hint: it saves a second fetch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Intent {
     Read,
     Write,

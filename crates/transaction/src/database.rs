@@ -58,6 +58,7 @@ pub struct Meters {
     pub growth: GrowthMeter,
     pub clutter: ClutterMeter,
     pub lookups: LookupMeter,
+    pub footprints: crate::FootprintMeter,
 }
 
 #[derive(Default)]
@@ -193,6 +194,11 @@ impl Database {
         // Without hooks, all members agree on the last that is on duty.
         let last = || self.0.membership.view().on_duty().next_back().expect("somebody is on duty");
         self.0.hooks.get().map_or_else(last, |hooks| hooks.hub_to_be())
+    }
+
+    /// The same for the home of a tree.
+    pub fn home_to_be(&self, tree: crate::TreeId) -> Member {
+        self.0.hooks.get().map_or_else(|| self.hub_to_be(), |hooks| hooks.home_to_be(tree))
     }
 
     /// For a member that is named in committed data, false is final.

@@ -1,9 +1,13 @@
 //! All that transactions ask of the layer that decides where they run.
 
+use conclave_tree::TreeId;
 use conclave_types::Member;
 
 /// See [`crate::Database::set_hooks`]. No invariant rests on what these do.
 pub trait Hooks: Send + Sync + 'static {
     /// The hub, or else the member that is about to be.
     fn hub_to_be(&self) -> Member;
+
+    /// The same for the home of a tree.
+    fn home_to_be(&self, tree: TreeId) -> Member;
 }

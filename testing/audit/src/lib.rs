@@ -67,13 +67,15 @@ use self::stage::any;
 
 const MIB: u64 = 1 << 20;
 
-/// Where the cold rows are worked on when the faults come. Hot ones are always on the hub.
+/// Where the cold rows are worked on when the faults come. Hot ones are always at their homes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Placement {
     /// Caches are small, and pages move between them
     Spread,
     /// The hub holds everything, and its standby is ready
     OnHub,
+    /// The hot tables have several homes, and move among them
+    Homes,
 }
 
 /// Some faults, one after another, on a new cluster of this machine.
@@ -195,12 +197,13 @@ impl Round {
             instances: self.instances,
             disks,
             failure_groups,
-            cache: if self.placement == Placement::OnHub { 512 * MIB } else { 16 * MIB },
+            cache: if self.placement == Placement::Spread { 16 * MIB } else { 512 * MIB },
             redo: if has(Fault::FullLog) { 8 * MIB } else { 64 * MIB },
             tuning: Tuning {
                 redo_target: Some(ByteSize(48 * MIB)),
                 snapshot_memory: Some(ByteSize(2 * MIB)),
                 always_spread: Some(self.placement == Placement::Spread),
+                split_rate: Some((self.placement == Placement::Homes).into()),
                 delta: Some(ByteSize(MIB / 4)),
                 move_copies_after_seconds: has(Fault::LoseDisksInTurn).then_some(12),
                 checkpoint_interval_seconds: self

@@ -208,12 +208,15 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
     };
     let mut plain = shuffled(Fault::value_variants());
     plain.retain(|fault| !apart.contains(fault));
-    let placements = Placement::value_variants().iter().cycle().map(|&it| chosen.unwrap_or(it));
+    let placements =
+        [Placement::Spread, Placement::OnHub].iter().cycle().map(|&it| chosen.unwrap_or(it));
     let groups = plain.chunks(FAULTS_PER_ROUND).chain(of_their_own);
     let again = [KillHub, PauseHub, KillOne, PauseOne, Mute, DrainHub, KillDuringRecovery];
     let of_the_standby = [&again, Fault::OF_THE_STANDBY].concat();
     let beside = [KillHub, PauseHub, IsolateOne, Split, KillEverything, RollingRestart, BackUp];
     let of_the_office = [&beside, Fault::OF_THE_OFFICE].concat();
+    let of_homes =
+        [&beside[..], &[KillHome, PauseHome, DrainHome, KillSeveral, KillInMigrations]].concat();
     let storms = Fault::STORMS.repeat(2);
     let aimed = [
         (&storms[..], Placement::Spread),
@@ -222,6 +225,8 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         (&of_the_standby, Placement::OnHub),
         (&of_the_office, Placement::Spread),
         (&of_the_office, Placement::OnHub),
+        (&of_homes, Placement::Homes),
+        (&storms, Placement::Homes),
     ];
     let is_chosen = |it: &(&[Fault], Placement)| chosen.is_none_or(|chosen| chosen == it.1);
     let out_of_contact = [PauseVoteMajority, CutFromVoteDisks];

@@ -367,6 +367,7 @@ impl Stage<'_> {
         match placement {
             Placement::Spread => {}
             Placement::OnHub => drop(self.standby()),
+            Placement::Homes => drop(self.other_home()),
         }
     }
 
@@ -411,6 +412,15 @@ impl Stage<'_> {
             status.instances.into_iter().find_map(|it| it.activity?.transactions.hub)
         };
         self.cluster.await_until("there is a hub", || hub(self.cluster.status())).node.0
+    }
+
+    /// A home other than the hub, or any such instance in a round without those.
+    pub fn other_home(&self) -> u16 {
+        if self.placement != Placement::Homes {
+            return self.any_but(&[self.hub()]);
+        }
+        let other = |status: Status| Some(status.homes.get(1)?.instance.0);
+        self.cluster.await_until("there are several homes", || other(self.cluster.status()))
     }
 
     /// Waits until one is ready.

@@ -91,9 +91,20 @@ pub(crate) const CASES: &[Case] = &[
         .through(64),
     case("homes-ledgers", LEDGERS, "eight ledgers in separate tables, at the high rate")
         .paced(Pace::High),
-    case("homes-pipelined", "--case ledgers --pipeline 16", "those, flat out in 512 pipelines")
-        .paced(Pace::Closed)
-        .through(512),
+    case(
+        "homes-pipelined",
+        "--case ledgers --apart --pipeline 200",
+        "those, flat out in 8 pipelines each",
+    )
+    .paced(Pace::Closed)
+    .through(64),
+    case(
+        "homes-gateways",
+        "--case ledgers --pipeline 1000",
+        "those, at 100,000 a second in 16 pipelines that mix them",
+    )
+    .paced(Pace::At(100_000))
+    .through(16),
     Case {
         warmup: Duration::ZERO,
         ..case("homes-sudden-start", LEDGERS, "those, flat out from the very first transfer")

@@ -1,6 +1,7 @@
 //! `conclave status`.
 
 mod advice;
+pub mod homes;
 
 use std::time::{Duration, SystemTime};
 
@@ -67,6 +68,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
         ),
     ]
     .join("\n")
+        + &homes::describe(&status.homes).map_or(String::new(), |table| format!("\n{table}"))
 }
 
 /// It is empty while there are neither runs nor commits.

@@ -29,6 +29,7 @@ pub struct Frame {
     /// forwarded one is under its own headings, so `forwarding` is only the way there and back.
     pub waits: Vec<Share>,
     pub instances: Vec<Instance>,
+    pub homes: Vec<conclave_instance::homes::HomeStatus>,
     pub tables: Vec<Busy>,
     pub keys: Vec<Busy>,
     pub disks: Vec<Disk>,
@@ -187,6 +188,7 @@ impl Frame {
             waits: total.shares(under_way),
             total: total.summary(),
             instances: later.status.instances.iter().map(instance).collect(),
+            homes: later.status.homes.clone(),
             tables: busiest(&lives, false, TABLES_NAMED),
             keys: busiest(&lives, true, KEYS_NAMED),
             statements: statements(&lives),

@@ -1,12 +1,11 @@
 //! A frame as text, with what matters most at the top.
 
 use super::frame::{Busy, Disk, DiskWork, Frame, Instance, Share, Statement, Work};
-use crate::table::{or_dash, table};
+use crate::table::{or_dash, printable, table};
 
 const WAITS_SHOWN: usize = 8;
 const DISKS_SHOWN: usize = 8;
 const BAR_WIDTH: f64 = 20.0;
-const NAME_WIDTH: usize = 40;
 
 pub fn draw(frame: &Frame) -> String {
     let Work { connections, requests, errors, commits, p50_ms, p99_ms, p999_ms, .. } = frame.total;
@@ -20,6 +19,7 @@ pub fn draw(frame: &Frame) -> String {
         ),
         instances(&frame.instances),
     ];
+    parts.extend(crate::status::homes::describe(&frame.homes));
     if !frame.waits.is_empty() {
         parts.push(waits(&frame.waits));
     }
@@ -134,16 +134,6 @@ fn busiest(heading: &str, busiest: &[Busy]) -> String {
     table([heading, "READ/S", "WRITE/S"], busiest.iter().map(row))
 }
 
-/// Names and keys are chosen by clients, who must not be able to steer an operator's terminal.
-fn printable(text: &str) -> String {
-    let mut text: Vec<char> =
-        text.chars().map(|it| if it.is_control() { '?' } else { it }).collect();
-    if text.len() > NAME_WIDTH {
-        text.splice(NAME_WIDTH - 2.., ['.', '.']);
-    }
-    text.into_iter().collect()
-}
-
 /// Those in trouble, and then those with the longest queues.
 fn disks(disks: &[Disk]) -> String {
     let queue = |disk: &Disk| disk.work.as_ref().map_or(f64::INFINITY, |work| work.queue);
@@ -190,6 +180,7 @@ fn milliseconds(time: Option<f64>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::table::NAME_WIDTH;
 
     #[test]
     fn a_key_cannot_steer_the_terminal_or_fill_it() {

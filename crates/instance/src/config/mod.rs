@@ -69,6 +69,8 @@ pub struct Tuning {
     pub always_spread: Option<bool>,
     /// Whether another instance keeps copies of the hub's pages, to take over at once.
     pub standby: Option<bool>,
+    /// The transactions a second from which a home passes groups of tables on. With zero the hub keeps all.
+    pub split_rate: Option<u32>,
     /// An instance whose heartbeats take this long, and five times the others', is evicted. With zero,
     /// nobody is evicted for any kind of slowness.
     pub slow_instance_ms: Option<u32>,

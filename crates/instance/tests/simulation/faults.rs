@@ -212,6 +212,30 @@ impl Faults {
         self.run.rush(50 * MILLISECOND);
     }
 
+    /// Strikes any of the instances, one soon after another, while trees move and are flushed.
+    pub async fn strike_homes(&self) {
+        const MOMENTS_OF_HOMES: &[&str] = &[
+            "placement: a group was moved",
+            "placement: a group was gathered",
+            "locks: a domain followed its home",
+            "flush: copied",
+            "flush: published",
+        ];
+        for episode in 0..2 * EPISODES as usize {
+            self.world.sleep(self.world.random_duration(SECOND..3 * SECOND)).await;
+            let moment = MOMENTS_OF_HOMES[episode % MOMENTS_OF_HOMES.len()];
+            self.catch(moment, 2 * SECOND).await.inspect(Process::resume);
+            let share = *self.world.choose(&[0.3, 0.3, 0.7]);
+            for victim in Vec::from_iter(self.run.instances().filter(|_| self.world.chance(share)))
+            {
+                let moments = *self.world.choose(&[MOMENTS_OF_A_HUB, MOMENTS_OF_SUCCESSION]);
+                self.strike_at(self.world.choose::<&str>(moments), victim).await;
+            }
+            self.run.sleep_up_to(self.length()).await;
+            self.nodes.iter().for_each(Process::revive);
+        }
+    }
+
     /// Strikes the hub, which masters most, or an origin, and often another as the masters change.
     pub async fn strike_masters(&self) {
         self.strike_a_roll_call().await;

@@ -28,6 +28,7 @@ mod faults;
 mod files;
 mod full_disks;
 mod history;
+mod homes;
 mod hubs;
 mod intake;
 mod lamps;

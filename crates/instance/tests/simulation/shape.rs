@@ -144,6 +144,8 @@ fn vary_transactions(world: &World, settings: &mut Settings) {
         *world.choose(&[StandbyPolicy::Always, StandbyPolicy::Always, StandbyPolicy::UnderLoad]);
     routing.hot_writes_per_second = *world.choose(&[3, 10, 25]);
     routing.placement_interval = millis(world, &[50, 250]);
+    routing.split_rate =
+        routing.split_rate.map(|usual| if world.seed() % 4 == 3 { 1 } else { usual });
     let transaction = &mut settings.transaction;
     transaction.long_read_leaves = *world.choose(&[1, 3, 32]);
     transaction.snapshot_memory_bytes = *world.choose(&[4, 1 << 16, 1 << 16]) * KIB;

@@ -128,7 +128,7 @@ impl Service for Mutexes {
         });
     }
 
-    fn heir(&self) -> Member {
+    fn heir(&self, _: Self::Domain) -> Member {
         self.membership.view().on_duty().next().unwrap()
     }
 }

@@ -18,7 +18,7 @@ use super::traffic::Demand;
 pub(super) const LINGER: Duration = Duration::from_secs(30);
 
 /// With more, most readers find that their copies are still good.
-const READS_PER_WRITE_MAX: f64 = 16.0;
+pub(super) const READS_PER_WRITE_MAX: f64 = 16.0;
 
 /// How much of a running average is left after an interval.
 const COOLING: f64 = 0.75;

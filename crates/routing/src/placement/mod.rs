@@ -1,42 +1,59 @@
-//! The one rule for where a transaction runs: **on the hub if it touches a hot tree, and otherwise at
+//! The one rule for where a transaction runs: **at its home if it touches a hot tree, and otherwise at
 //! its origin.**
 //!
-//! Every instance counts what its clients ask of each tree, and how often their writes find the leaf
-//! elsewhere (`traffic`). It reports that to the hub, which announces the hot trees (`hot`). An
+//! Every instance counts what its clients ask of each tree, how often their writes find the leaf
+//! elsewhere, and which trees its transactions use together. It reports that to the *hub*, which announces
+//! the hot trees and a map of homes. The hub itself is the home of all that the map leaves out. An
 //! instance that keeps missing does not wait for the announcement: it takes the tree for hot, unless
 //! the hub has said that nobody else uses it.
 //!
-//! An instance whose blocks are far slower than the hub's sends it all its work. Whoever needed its
+//! An instance whose blocks are far slower than a home's sends it all its work. Whoever needed its
 //! rows would otherwise wait for its log.
 //!
-//! Trees that outgrow the hub's cache are no exception: the layer above moves their rows into runs.
-//! The hub counts nothing for the transactions that it is sent.
+//! Trees that outgrow their home's cache are no exception: the layer above moves their rows into runs.
+//! The hub keeps its role until it dies or drains, or hands it on while all is idle.
 //!
-//! The hub keeps its role until it dies or drains, or hands it on while all is idle (`succession`).
+//! | module | runs on | idea |
+//! |---|---|---|
+//! | `rule`, `traffic`, `leaf_heat` | origins | count a transaction, and say where it goes |
+//! | `routes`, `map` | every member | what is announced, and who inherits a home |
+//! | `judge` | the hub | from reports to routes, by the four below |
+//! | `hot` | the hub | which trees several instances would fight over |
+//! | `groups` | the hub | which trees must have one home |
+//! | `planner` | the hub | which home that is |
+//! | `succession` | the hub | who stands by for it |
 
+mod groups;
 mod hot;
+mod judge;
 mod leaf_heat;
+mod map;
+mod planner;
+mod routes;
+mod rule;
 mod succession;
 mod traffic;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use conclave_cluster::{Membership, View};
+use arc_swap::{ArcSwap, Guard};
+use conclave_cluster::Membership;
 use conclave_mesh::Channel;
-use conclave_pages::{Lsn, Mode};
+use conclave_pages::Lsn;
 use conclave_runtime::Runtime;
-use conclave_transaction::{AccessSet, Counts, Database, Hooks};
+use conclave_transaction::{AccessSet, Database, Hooks};
 use conclave_tree::{Forest, TreeId};
-use conclave_types::{Epoch, Member, codec};
-use parking_lot::{Mutex, RwLock};
+use conclave_types::{Member, codec};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use self::hot::{HeatMap, Verdict};
+use self::judge::{Judge, Load, Report, Standing};
 use self::leaf_heat::LeafHeat;
-use self::succession::{Load, Standbys, Succession, better_hub, successor};
+pub use self::planner::{PlacedGroup, Restraint};
+use self::routes::{Hub, Routes};
+use self::succession::Standbys;
 use self::traffic::{Demand, Traffic};
 use crate::Settings;
 use crate::forward::Forwarder;
@@ -53,61 +70,24 @@ enum Message {
     },
     /// The answer to a report from a member that is not the hub: whom it takes for that.
     Referral(Hub),
-    /// The hub is cutting its log here.
-    Cut(Lsn),
-}
-
-/// What one instance saw in one interval.
-#[derive(Serialize, Deserialize)]
-struct Report {
-    load: Load,
-    trees: Vec<(TreeId, Demand)>,
-    is_ready_to_stand_in: bool,
-}
-
-/// Of two live members that both think they are the hub, the smaller of these is.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Hub {
-    since: Epoch,
-    /// Falls with each hand-over, so that an heir prevails over whoever named it.
-    precedence: i64,
-    member: Member,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Routes {
-    hub: Option<Hub>,
-    trees: Verdict,
-    standbys: Standbys,
-}
-
-/// What only the hub knows.
-#[derive(Default)]
-struct Judge {
-    heat_map: HeatMap,
-    loads: BTreeMap<Member, Load>,
-    succession: Succession,
-}
-
-impl Judge {
-    fn hear(&mut self, from: Member, report: Report) {
-        self.heat_map.count(from.node, &report.trees);
-        self.loads.insert(from, report.load);
-        self.succession.hear(from, report.is_ready_to_stand_in);
-    }
+    /// The sender's log has come this far, and may be cut here.
+    Reached(Lsn),
 }
 
 /// The database keeps this as its hooks, so only tasks may keep the database.
 pub(crate) struct Placement {
     runtime: Runtime,
     membership: Membership,
+    me: Member,
     forest: Forest,
     forwarder: Arc<Forwarder>,
     settings: Settings,
     traffic: Traffic,
     /// Only in tests.
     leaves: Option<LeafHeat>,
-    routes: RwLock<Routes>,
+    /// To be read by [`Self::routes`], and changed by [`Self::change_routes`].
+    routes: ArcSwap<Routes>,
+    changing: Mutex<()>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
 }
@@ -119,12 +99,14 @@ impl Placement {
         let placement = Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
+            me: membership.me(),
             forest: forest.clone(),
             forwarder: forwarder.clone(),
             leaves: settings.always_spread.then(LeafHeat::new),
             settings,
             traffic: Traffic::default(),
-            routes: RwLock::default(),
+            routes: ArcSwap::default(),
+            changing: Mutex::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
         });
@@ -143,267 +125,207 @@ impl Placement {
         placement
     }
 
-    /// A death is in the view before it is in the routes.
-    pub fn hub(&self) -> Option<Member> {
-        let (routes, view) = (self.routes.read(), self.membership.view());
-        let hub = Some(routes.hub?).filter(|hub| view.contains(hub.member));
-        Some(hub.unwrap_or_else(|| successor(&view, routes.standbys)).member)
+    /// A death is in the view before any task has heard of it. A caller that was sent to a dead home
+    /// would be refused at once, and spin.
+    fn routes(&self) -> Guard<Arc<Routes>> {
+        let routes = self.routes.load();
+        if routes.epoch >= self.membership.epoch() {
+            return routes;
+        }
+        self.change_routes(|_| ());
+        self.routes.load()
     }
 
-    pub fn is_hot(&self, tree: conclave_transaction::TreeId) -> bool {
-        self.routes.read().trees.is_hot(tree)
+    #[cold]
+    fn change_routes(&self, change: impl FnOnce(&mut Routes)) {
+        let _changing = self.changing.lock();
+        let (mut routes, view) = (Routes::clone(&self.routes.load()), self.membership.view());
+        routes.follow(&view, &self.runtime);
+        change(&mut routes);
+        routes.follow(&view, &self.runtime);
+        self.routes.store(Arc::new(routes));
+    }
+
+    pub fn hub(&self) -> Option<Member> {
+        self.routes().hub.map(|hub| hub.member)
+    }
+
+    /// A new member has heard of no hub yet.
+    fn hub_or_guess(&self, routes: &Routes) -> Member {
+        routes.hub.unwrap_or_else(|| self.guess_hub()).member
+    }
+
+    fn guess_hub(&self) -> Hub {
+        Hub::successor(&self.membership.view(), Standbys::default())
+    }
+
+    /// The hub comes first.
+    pub fn homes(&self) -> Vec<Member> {
+        self.routes().homes()
+    }
+
+    pub fn home_of(&self, tree: TreeId, key: &[u8]) -> Option<Member> {
+        let routes = self.routes();
+        routes.map.home_of(tree, key).or(routes.hub.map(|hub| hub.member))
+    }
+
+    /// The home of that work, if it is another instance. Work of which nothing is known yet may have any.
+    pub fn other_home_of(&self, access_set: &AccessSet) -> Option<Member> {
+        let routes = self.routes();
+        match routes.mapped_home(access_set).unwrap_or(routes.hub?.member) {
+            home if home != self.me => Some(home),
+            _ if access_set.first_row().is_none() => routes.map.any_home_but(self.me),
+            _ => None,
+        }
+    }
+
+    /// Who has the rows that `member` had, if it had any.
+    pub fn heir_of(&self, member: Member) -> Option<Member> {
+        self.routes().heirs.get(&member).copied().or_else(|| self.hub())
+    }
+
+    pub fn is_hot(&self, tree: TreeId) -> bool {
+        self.routes().trees.is_hot(tree)
     }
 
     pub fn hot_tree_count(&self) -> usize {
-        self.routes.read().trees.hot.len()
+        self.routes().trees.hot.len()
     }
 
-    /// Counts a transaction that has arrived, and returns the hub if it had better go there.
-    pub fn route(&self, access_set: &AccessSet) -> Option<Member> {
-        if !self.settings.forwarding {
-            return None;
-        }
-        let missed = self.missed_trees(access_set);
-        self.traffic.count(access_set.wants(), &missed);
-        if let Some(leaves) = &self.leaves {
-            let written = access_set.wants().filter(|want| want.mode == Mode::Exclusive);
-            written.filter_map(|it| self.forest.guess(it)).for_each(|it| leaves.count_write(it));
-        }
-        self.hub_for(access_set, &missed)
-    }
-
-    /// For a transaction that is waiting for its leaves. Returns the hub once it had better go there.
-    pub async fn route_while_waiting(&self, access_set: &AccessSet) -> Member {
-        if !self.settings.forwarding {
-            return std::future::pending().await;
-        }
-        let mut pause = self.settings.first_recheck;
-        loop {
-            self.runtime.sleep(pause).await;
-            let missed = self.missed_trees(access_set);
-            self.traffic.count_wait(&missed, pause);
-            if let Some(hub) = self.hub_for(access_set, &missed) {
-                self.runtime.probe("placement: a waiting transaction went to the hub");
-                return hub;
-            }
-            pause = (pause * 2).min(self.settings.placement_interval);
+    /// Only the hub knows them.
+    pub fn groups(&self) -> Vec<PlacedGroup> {
+        if self.hub() == Some(self.me) {
+            self.judge.lock().planner.shown.clone()
+        } else {
+            Vec::new()
         }
     }
 
-    /// The rule. It names no hub on the hub itself.
-    fn hub_for(&self, access_set: &AccessSet, missed: &[TreeId]) -> Option<Member> {
-        if let Some(hub) = self.quicker_hub() {
-            self.runtime.probe("placement: a late instance sent its work to the hub");
-            return Some(hub);
-        }
-        if self.leaves.as_ref().is_some_and(|leaves| !self.has_hot_leaf(leaves, access_set)) {
-            return None;
-        }
-        let (Routes { hub, trees, standbys, .. }, me) =
-            (&*self.routes.read(), self.membership.me());
-        let is_presumed_hot =
-            |&tree| !trees.is_private(tree, me.node) && self.traffic.is_urgent(tree);
-        let is_hot = access_set.wants().any(|want| trees.is_hot(want.tree))
-            || missed.iter().any(is_presumed_hot);
-        if !is_hot || hub.is_some_and(|hub| hub.member == me) {
-            return None;
-        }
-        // A new member has heard of no hub yet, and a death is in the view before it is in the
-        // routes. A caller that was sent to the dead hub would be refused at once, and spin.
-        let view = self.membership.view();
-        let hub = hub.filter(|hub| view.contains(hub.member));
-        Some(hub.unwrap_or_else(|| successor(&view, *standbys)).member).filter(|&hub| hub != me)
-    }
-
-    fn quicker_hub(&self) -> Option<Member> {
-        let hub = self.routes.read().hub?.member;
-        (self.membership.is_outpaced_by(hub) && self.membership.view().is_on_duty(hub))
-            .then_some(hub)
-    }
-
-    fn has_hot_leaf(&self, heat: &LeafHeat, access_set: &AccessSet) -> bool {
-        let least =
-            self.settings.hot_writes_per_second / self.membership.view().members.len() as u32;
-        let mut leaves = access_set.wants().filter_map(|want| self.forest.guess(want));
-        leaves.any(|leaf| heat.is_hot(leaf, least))
-    }
-
-    /// The cold trees in which it will write a leaf that is not here, in order.
-    fn missed_trees(&self, access_set: &AccessSet) -> SmallVec<[TreeId; 6]> {
-        let mut written: SmallVec<[_; 6]> = {
-            let trees = &self.routes.read().trees;
-            access_set
-                .wants()
-                .filter(|it| it.mode == Mode::Exclusive && !trees.is_hot(it.tree))
-                .collect()
-        };
-        written.retain(|want| !self.forest.has_leaf(*want));
-        let mut trees = SmallVec::from_iter(written.iter().map(|want| want.tree));
-        trees.sort_unstable();
-        trees.dedup();
-        trees
-    }
-
-    /// An origin that knew only an earlier position could learn nothing from the log if the hub died.
+    /// Any member may become a home. If it then died, an origin that knew only an earlier position could
+    /// learn nothing from its log.
     async fn announce_cuts(self: Arc<Self>) {
-        let (me, mut cut) = (self.membership.me(), Lsn::default());
+        let mut cut = Lsn::default();
         loop {
             cut = self.forest.pages().cut_beyond(cut).await;
-            if self.hub() == Some(me) {
-                let (view, message) = (self.membership.view(), codec::encode(&Message::Cut(cut)));
-                let others = view.members.iter().filter(|&&member| member != me);
-                others.for_each(|&member| self.send(member, &message));
-            }
+            self.tell_others(&Message::Reached(cut));
+        }
+    }
+
+    /// Newcomers have missed the cuts so far.
+    async fn follow_membership(self: Arc<Self>) {
+        let mut view = self.membership.view();
+        while let Ok(next) = self.membership.view_after(view.epoch).await {
+            self.change_routes(|_| ());
+            let reached = codec::encode(&Message::Reached(self.forest.pages().durable_position()));
+            let newcomers = next.members.iter().filter(|&&member| !view.contains(member));
+            newcomers.for_each(|&member| self.send(member, &reached));
+            view = next;
         }
     }
 
     fn receive(&self, from: Member, message: Message) {
         match message {
-            Message::Cut(position) => self.forwarder.note_log_position(from, position),
-            Message::Report(report) if self.hub() == Some(self.membership.me()) => {
-                self.judge.lock().hear(from, report);
+            Message::Reached(position) => self.forwarder.note_log_position(from, position),
+            Message::Report(report) => {
+                let routes = self.routes();
+                match routes.hub {
+                    Some(hub) if hub.member == self.me => {
+                        self.judge.lock().hear(from, report, &routes)
+                    }
+                    // Members that start together guess from different views. An early guess outranks the
+                    // real hub's announcements, so only the one who was guessed can put it right.
+                    Some(hub) => self.send(from, &codec::encode(&Message::Referral(hub))),
+                    None => {}
+                }
             }
-            // Members that start together guess from different views. An early guess outranks the
-            // real hub's announcements, so only the one who was guessed can put it right.
-            Message::Report(_) => {
-                let hub = self.routes.read().hub;
-                hub.inspect(|&hub| self.send(from, &codec::encode(&Message::Referral(hub))));
-            }
-            Message::Referral(referred) => {
-                let mut routes = self.routes.write();
+            Message::Referral(referred) => self.change_routes(|routes| {
                 let is_misled = routes.hub.is_some_and(|hub| hub.member == from);
                 if is_misled && self.membership.view().is_on_duty(referred.member) {
                     self.runtime.probe("placement: a member was referred to the hub");
                     routes.hub = Some(referred);
                 }
-            }
-            Message::Announcement { durable, routes: announced } => {
+            }),
+            Message::Announcement { durable, routes } => {
                 self.forwarder.note_log_position(from, durable);
-                let mut routes = self.routes.write();
-                let view = self.membership.view();
-                let prevails = |hub: Hub| hub.member == from || announced.hub <= Some(hub);
-                let is_alive = announced.hub.is_some_and(|hub| view.is_on_duty(hub.member));
-                if is_alive && routes.hub.is_none_or(prevails) {
-                    *routes = announced;
-                }
+                self.adopt(from, routes);
             }
         }
     }
 
-    /// Passes the role on the moment the hub dies or drains, with the hot trees as they were: the
-    /// traffic that made them hot is about to come back all at once.
-    async fn follow_membership(self: Arc<Self>) {
-        let mut view = self.membership.view();
-        while let Ok(next) = self.membership.view_after(view.epoch).await {
-            view = next;
-            let mut routes = self.routes.write();
-            if let Some(hub) = routes.hub.filter(|hub| !view.is_on_duty(hub.member)) {
-                let standbys = routes.standbys;
-                let heir = successor(&view, standbys);
-                (routes.hub, routes.standbys) = (Some(heir), standbys.after(heir.member, &view));
-                if view.contains(hub.member) {
-                    self.runtime.probe("placement: the hub drained");
-                } else if standbys.first_ready(&view).is_some() {
-                    self.runtime.probe("placement: the hub died, and its standby was ready");
-                } else {
-                    self.runtime.probe("placement: the hub died");
-                }
-                let heat_map = HeatMap::inheriting(&routes.trees.hot);
-                let succession = Succession::inheriting(routes.standbys);
-                drop(routes);
-                *self.judge.lock() = Judge { heat_map, succession, ..Judge::default() };
+    fn adopt(&self, from: Member, announced: Routes) {
+        let view = self.membership.view();
+        let is_alive = announced.hub.is_some_and(|hub| view.is_on_duty(hub.member));
+        self.change_routes(|routes| {
+            let prevails = |hub: Hub| hub.member == from || announced.hub <= Some(hub);
+            if is_alive && routes.hub.is_none_or(prevails) {
+                *routes = announced;
             }
-        }
+        });
     }
 
     async fn exchange(self: Arc<Self>, database: Database) {
-        let mut total = self.total_load(database.counts());
+        let mut total = Load::total(&database);
         for intervals in 1_u64.. {
             self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
                 return;
             }
-            let trees = self.traffic.close_interval();
             if let Some(leaves) = &self.leaves {
                 leaves.cool(intervals, self.settings.placement_interval);
             }
-            self.forest.set_bystander(self.leaves.is_none() && self.sends_writes_away(&trees));
-            let earlier = std::mem::replace(&mut total, self.total_load(database.counts()));
-            let (load, is_ready_to_stand_in) = (total.since(earlier), self.play_standby());
-            let report = Report { load, trees, is_ready_to_stand_in };
-            let view = self.membership.view();
-            let hub = {
-                let mut routes = self.routes.write();
-                if routes.hub.is_none() && intervals >= INTERVALS_OF_LISTENING {
-                    routes.hub = Some(successor(&view, Standbys::default()));
-                }
-                routes.hub
+            if intervals == INTERVALS_OF_LISTENING {
+                self.change_routes(|routes| _ = routes.hub.get_or_insert_with(|| self.guess_hub()));
+            }
+            let (routes, trees) = (Guard::into_inner(self.routes()), self.traffic.close_interval());
+            self.forest
+                .set_bystander(self.leaves.is_none() && self.sends_writes_away(&routes, &trees));
+            let earlier = std::mem::replace(&mut total, Load::total(&database));
+            let standing = Standing {
+                load: total.since(earlier),
+                stands_in_for: self.play_standby(&routes),
+                is_leaving: self.is_leaving.load(Relaxed),
+                is_recovering: self.forest.pages().statistics().is_recovering,
             };
-            match hub {
-                Some(hub) if hub.member == self.membership.me() => {
-                    self.announce(hub, report, &view);
-                }
+            let report = Report {
+                standing,
+                trees,
+                pipelined: self.traffic.take_pipelined(),
+                footprints: database.meters().footprints.take(),
+            };
+            match routes.hub {
+                Some(hub) if hub.member == self.me => self.announce(report, &routes),
                 Some(hub) => self.send(hub.member, &codec::encode(&Message::Report(report))),
                 None => {}
             }
-            let has_most_work = self.judge.lock().succession.has_most_work();
-            self.membership.set_pivotal(has_most_work && self.hub() == Some(self.membership.me()));
+            let busy_homes = routes.backings.values().filter(|it| it.is_busy).count();
+            self.forest.pages().set_busy_logs(busy_homes.max(1));
+            self.membership.set_pivotal(self.routes().backing(self.me).is_busy);
         }
     }
 
-    fn sends_writes_away(&self, demands: &[(TreeId, Demand)]) -> bool {
-        let Routes { hub, trees, .. } = &*self.routes.read();
-        let is_hub = hub.is_some_and(|hub| hub.member == self.membership.me());
+    fn sends_writes_away(&self, routes: &Routes, demands: &[(TreeId, Demand)]) -> bool {
+        let is_hub = routes.hub.is_some_and(|hub| hub.member == self.me);
         let is_urgent = |&(tree, _): &(TreeId, Demand)| {
-            !trees.is_private(tree, self.membership.me().node) && self.traffic.is_urgent(tree)
+            !routes.trees.is_private(tree, self.me.node) && self.traffic.is_urgent(tree)
         };
-        !is_hub && (!trees.hot.is_empty() || demands.iter().any(is_urgent))
+        !routes.map.is_empty()
+            || !is_hub && (!routes.trees.hot.is_empty() || demands.iter().any(is_urgent))
     }
 
-    fn total_load(&self, counts: Counts) -> Load {
-        let pages = self.forest.pages().statistics();
-        Load {
-            commits: counts.commits,
-            readers: counts.checks,
-            pages_read: pages.pages_read,
-            pages_cached: pages.cached_pages,
-        }
-    }
-
-    fn announce(&self, hub: Hub, own: Report, view: &View) {
-        let routes = self.judge_interval(hub, own, view);
+    fn announce(&self, own: Report, last: &Routes) {
+        let mut judge = self.judge.lock();
+        judge.hear(self.me, own, last);
+        let routes =
+            judge.close_interval(last, &self.membership.view(), &self.runtime, &self.settings);
+        drop(judge);
+        self.adopt(self.me, routes.clone());
         let durable = self.forest.pages().durable_position();
-        let message = codec::encode(&Message::Announcement { durable, routes });
-        view.members.iter().for_each(|&member| self.send(member, &message));
+        self.tell_others(&Message::Announcement { durable, routes });
     }
 
-    fn judge_interval(&self, hub: Hub, own: Report, view: &View) -> Routes {
-        let (interval, own_load) = (self.settings.placement_interval, own.load);
-        let judge = &mut *self.judge.lock();
-        judge.hear(hub.member, own);
-        judge.loads.retain(|&member, _| view.contains(member));
-        let heir = better_hub(hub.member, &judge.loads).or_else(|| self.heir_on_a_whim(view));
-        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
-            self.runtime.probe("placement: the hub handed its role on");
-            *judge = Judge::default();
-            let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
-            return Routes { hub: Some(heir), ..Routes::default() };
-        }
-        if self.runtime.buggify("placement: forget the hot trees for no reason") {
-            judge.heat_map = HeatMap::default();
-        }
-        let trees = judge.heat_map.close_interval(interval, self.settings.hot_writes_per_second);
-        if !trees.hot.is_empty() {
-            self.runtime.probe("placement: a tree was hot");
-        }
-        let standbys = self.name_standbys(judge, own_load, view);
-        Routes { hub: Some(hub), trees, standbys }
-    }
-
-    fn heir_on_a_whim(&self, view: &View) -> Option<Member> {
-        let has_whim = self.runtime.buggify("placement: hand the role on for no reason");
-        let index = has_whim.then(|| self.runtime.random_in(0..8 * view.members.len() as u64))?;
-        view.members.get(index as usize).copied()
+    fn tell_others(&self, message: &Message) {
+        let (view, message) = (self.membership.view(), codec::encode(message));
+        view.members.iter().filter(|&&it| it != self.me).for_each(|&it| self.send(it, &message));
     }
 
     fn send(&self, to: Member, message: &[u8]) {
@@ -413,10 +335,11 @@ impl Placement {
 
 impl Hooks for Placement {
     fn hub_to_be(&self) -> Member {
-        let view = self.membership.view();
-        let Routes { hub, standbys, .. } = *self.routes.read();
-        let hub = hub.filter(|hub| view.is_on_duty(hub.member));
-        hub.unwrap_or_else(|| successor(&view, standbys)).member
+        self.hub_or_guess(&self.routes())
+    }
+
+    fn home_to_be(&self, tree: TreeId) -> Member {
+        self.home_of(tree, &[]).unwrap_or_else(|| self.hub_to_be())
     }
 }
 

@@ -1,11 +1,11 @@
-//! Who is to be the hub next.
+//! Who is to take each home's place.
 //!
-//! A hub that runs most of the work from its cache has most of the pages in use, and the redo.
-//! So it names a standby, which keeps copies of them (see `conclave_pages`). If that is ready
-//! when the hub dies or drains, the work stays together and merely goes to another address.
-//! A second standby then moves up, and so the next hub is never without one.
+//! A home that runs much work from its cache has the pages in use, and their redo. So it gets a standby,
+//! which keeps copies of them (see `conclave_pages`). If that is ready when the home dies or drains, the
+//! work stays together and merely goes to another address. A member stands by for one home at most.
+//! A hub that is the only home has a second standby, which then moves up, so the next is never without one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,9 +13,11 @@ use conclave_cluster::View;
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
+use super::Placement;
 use super::hot::LINGER;
-use super::{Hub, Judge, Placement, Routes};
-use crate::StandbyPolicy;
+use super::judge::{Heard, Load};
+use super::routes::Routes;
+use crate::{Settings, StandbyPolicy};
 
 /// With fewer, a recovery from the disks is quick.
 const LEAST_COMMITS_PER_SECOND: f64 = 500.0;
@@ -29,33 +31,11 @@ const IDLE_TRANSACTIONS: u64 = 20;
 /// Fewer pages than this are moved in a moment.
 const PAGES_WORTH_FOLLOWING: u64 = 3_000;
 
-/// A new hub has enough to do for this many intervals, without lending a standby its pages.
+/// A new home has enough to do for this many intervals, without lending a standby its pages.
 const INTERVALS_OF_SETTLING: u32 = 12;
 
 /// A standby outlasts a lull this many times longer than work that stays at its origins, or is not cached.
 const STRAIN_WEIGHT: u32 = 6;
-
-/// What one instance did in one interval, or since it began.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Load {
-    pub commits: u64,
-    /// Checks by transactions that were not committing writes.
-    pub readers: u64,
-    pub pages_read: u64,
-    /// At the end.
-    pub pages_cached: u64,
-}
-
-impl Load {
-    pub fn since(self, earlier: Self) -> Self {
-        Self {
-            commits: self.commits - earlier.commits,
-            readers: self.readers - earlier.readers,
-            pages_read: self.pages_read - earlier.pages_read,
-            ..self
-        }
-    }
-}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Standby {
@@ -68,54 +48,146 @@ struct Standby {
 pub(super) struct Standbys([Option<Standby>; 2]);
 
 impl Standbys {
+    fn of(mut named: impl Iterator<Item = Standby>) -> Self {
+        Self([named.next(), named.next()])
+    }
+
+    fn all(self) -> impl Iterator<Item = Standby> {
+        self.0.into_iter().flatten()
+    }
+
     fn on_duty(self, view: &View) -> impl Iterator<Item = Standby> {
-        self.0.into_iter().flatten().filter(|it| view.is_on_duty(it.member))
+        self.all().filter(|it| view.is_on_duty(it.member))
+    }
+
+    fn add(&mut self, member: Member) {
+        *self = Self::of(self.all().chain([Standby { member, is_ready: false }]));
     }
 
     pub fn first_ready(self, view: &View) -> Option<Member> {
         self.on_duty(view).find(|it| it.is_ready).map(|it| it.member)
     }
 
-    /// Those that are left once `heir` is the hub.
+    pub fn heir(self, view: &View) -> Option<Member> {
+        self.first_ready(view).or(self.on_duty(view).next().map(|it| it.member))
+    }
+
+    /// Those that are left once `heir` is the home.
     pub fn after(self, heir: Member, view: &View) -> Self {
-        let other = self.on_duty(view).find(|it| it.member != heir);
-        Self([other.map(|it| Standby { is_ready: false, ..it }), None])
+        let others = self.on_duty(view).filter(|it| it.member != heir);
+        Self::of(others.take(1).map(|it| Standby { is_ready: false, ..it }))
     }
 }
 
-/// What the hub remembers of its standby.
+/// What is done about a home's failure.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Backing {
+    pub standbys: Standbys,
+    /// It runs much of the others' work, from its cache. If it falls silent it is evicted early.
+    pub is_busy: bool,
+}
+
+impl StandbyPolicy {
+    fn calls_for_one(self, is_busy: bool) -> bool {
+        self == Self::Always || self == Self::UnderLoad && is_busy
+    }
+}
+
+/// What the hub remembers of each home.
 #[derive(Default)]
-pub(super) struct Succession {
+pub(super) struct Succession(BTreeMap<Member, Tenure>);
+
+struct Tenure {
     intervals: u32,
-    /// For how much longer the hub counts as running most of the work.
-    has_most_work_for: Duration,
-    standbys: Standbys,
+    /// For how much longer it counts as busy.
+    is_busy_for: Duration,
 }
 
 impl Succession {
-    /// The work that called for these standbys is about to come here.
-    pub fn inheriting(standbys: Standbys) -> Self {
-        let has_most_work_for = if standbys.0[0].is_some() { LINGER } else { Duration::ZERO };
-        Self { intervals: 0, has_most_work_for, standbys }
-    }
-
-    pub fn has_most_work(&self) -> bool {
-        !self.has_most_work_for.is_zero()
-    }
-
-    pub fn hear(&mut self, from: Member, is_ready: bool) {
-        if let Some(standby) = self.standbys.0.iter_mut().flatten().find(|it| it.member == from) {
-            standby.is_ready = is_ready;
+    /// The backings that follow those in `routes`.
+    pub fn close_interval(
+        &mut self,
+        routes: &Routes,
+        members: &BTreeMap<Member, Heard>,
+        view: &View,
+        settings: &Settings,
+    ) -> BTreeMap<Member, Backing> {
+        let (homes, interval) = (routes.homes(), settings.placement_interval);
+        let standing = |member| members.get(&member).map(|it| it.standing);
+        let origins = members.iter().filter(|(member, _)| !homes.contains(member));
+        let at_origins: u64 = origins.map(|(_, it)| it.standing.load.commits).sum();
+        self.0.retain(|home, _| homes.contains(home));
+        let (mut backings, mut wanting) = (BTreeMap::new(), Vec::new());
+        for &home in &homes {
+            let (last, own) = (routes.backing(home), standing(home).unwrap_or_default());
+            // The work of the home that it has replaced is about to come here.
+            let is_busy_for = if last.is_busy { LINGER } else { Duration::ZERO };
+            let tenure = self.0.entry(home).or_insert(Tenure { intervals: 0, is_busy_for });
+            let is_busy = tenure.close_interval(own.load, at_origins, interval);
+            let rate = own.load.commits as f64 / interval.as_secs_f64();
+            // It stays up to a higher rate than that at which it is named, since naming one costs much.
+            let leeway = if last.standbys.0[1].is_some() { 1.5 } else { 1.0 };
+            let has_second = homes.len() == 1
+                && settings
+                    .second_standby_rate_max
+                    .is_none_or(|most| rate <= leeway * f64::from(most));
+            let most = if settings.standby.calls_for_one(is_busy) {
+                1 + usize::from(has_second)
+            } else {
+                0
+            };
+            let review = |it: Standby| Standby {
+                is_ready: standing(it.member)
+                    .map_or(it.is_ready, |it| it.stands_in_for == Some(home)),
+                ..it
+            };
+            let standbys = Standbys::of(last.standbys.on_duty(view).take(most).map(review));
+            let has_settled = tenure.intervals > INTERVALS_OF_SETTLING || own.is_leaving;
+            // One at a time, as each borrows all the pages in use.
+            if has_settled && standbys.all().count() < most && standbys.all().all(|it| it.is_ready)
+            {
+                wanting.push(home);
+            }
+            backings.insert(home, Backing { standbys, is_busy });
         }
+        wanting.into_iter().for_each(|home| name_standby(home, &mut backings, view));
+        backings
     }
 }
 
-/// The standby, or else the last member. The first is usually the control node, and one death
-/// should not cost both.
-pub(super) fn successor(view: &View, standbys: Standbys) -> Hub {
-    let named = standbys.first_ready(view).or(standbys.on_duty(view).next().map(|it| it.member));
-    let member = named.or(view.on_duty().next_back()).expect("somebody is on duty");
-    Hub { since: view.epoch, precedence: 0, member }
+impl Tenure {
+    /// Returns whether the home is busy.
+    fn close_interval(&mut self, own: Load, at_origins: u64, interval: Duration) -> bool {
+        let commits = (own.commits + at_origins) as f64;
+        let is_cached = own.pages_read as f64 <= MOST_PAGES_READ_PER_COMMIT * commits;
+        self.is_busy_for = if commits < LEAST_COMMITS_PER_SECOND * interval.as_secs_f64() {
+            self.is_busy_for.saturating_sub(interval)
+        } else if is_cached && own.commits > at_origins {
+            LINGER
+        } else {
+            self.is_busy_for.saturating_sub(STRAIN_WEIGHT * interval)
+        };
+        self.intervals = self.intervals.saturating_add(1);
+        !self.is_busy_for.is_zero()
+    }
+}
+
+/// Those that are no homes have more to spare, and are named first.
+fn name_standby(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &View) {
+    let taken =
+        BTreeSet::from_iter(backings.values().flat_map(|it| it.standbys.all()).map(|it| it.member));
+    let free = view.on_duty().filter(|it| *it != home && !taken.contains(it));
+    let mut named = free.max_by_key(|it| (!backings.contains_key(it), *it));
+    // All the others stand by for each other, so it joins their ring.
+    if named.is_none()
+        && !taken.contains(&home)
+        && let Some((_, other)) =
+            backings.iter_mut().find(|it| *it.0 != home && it.1.standbys.0[0].is_some())
+    {
+        named = std::mem::take(&mut other.standbys).all().next().map(|it| it.member);
+        other.standbys.add(home);
+    }
+    named.into_iter().for_each(|member| backings.entry(home).or_default().standbys.add(member));
 }
 
 /// The member that had better be the hub, if all is idle and it is not: the one that has most of
@@ -128,88 +200,36 @@ pub(super) fn better_hub(hub: Member, loads: &BTreeMap<Member, Load>) -> Option<
     (is_idle && has_most && fullest != hub).then_some(fullest)
 }
 
-/// Whether the hub runs most of the work, and from its cache. Nothing, if there is too little to tell.
-fn has_most_work(own: Load, all: &BTreeMap<Member, Load>, interval: Duration) -> Option<bool> {
-    let commits = all.values().map(|load| load.commits).sum::<u64>() as f64;
-    let is_cached = own.pages_read as f64 <= MOST_PAGES_READ_PER_COMMIT * commits;
-    let can_tell = commits >= LEAST_COMMITS_PER_SECOND * interval.as_secs_f64();
-    can_tell.then_some(is_cached && own.commits as f64 > commits / 2.0)
-}
-
 impl Placement {
-    pub fn standby(&self) -> Option<Member> {
-        let standbys = self.routes.read().standbys;
-        standbys.first_ready(&self.membership.view())
+    pub fn standby_of(&self, home: Member) -> Option<Member> {
+        self.routes().backing(home).standbys.first_ready(&self.membership.view())
     }
 
-    /// For an instance that is about to drain: waits until it is no hub, or can be done without.
+    /// For an instance that is about to drain: waits until it is no home, or can be done without.
     pub async fn await_standby(&self) {
+        let me = self.membership.me();
         self.is_leaving.store(true, Ordering::Relaxed);
         self.forest.pages().hurry_standby();
-        loop {
-            let view = self.membership.view();
-            let is_needed = self.hub() == Some(self.membership.me())
-                && self.calls_for_standby(&self.judge.lock().succession)
-                && view.on_duty().any(|member| member != self.membership.me());
-            if !is_needed || self.standby().is_some() {
-                return;
-            }
+        while self.homes().contains(&me)
+            && self.settings.standby.calls_for_one(self.routes().backing(me).is_busy)
+            && self.membership.view().on_duty().any(|member| member != me)
+            && self.standby_of(me).is_none()
+        {
             self.runtime.sleep(self.settings.placement_interval / 4).await;
         }
     }
 
-    fn calls_for_standby(&self, succession: &Succession) -> bool {
-        match self.settings.standby {
-            StandbyPolicy::Never => false,
-            StandbyPolicy::UnderLoad => succession.has_most_work(),
-            StandbyPolicy::Always => true,
-        }
-    }
-
-    pub(super) fn name_standbys(
-        &self,
-        Judge { succession, loads, .. }: &mut Judge,
-        own: Load,
-        view: &View,
-    ) -> Standbys {
-        let interval = self.settings.placement_interval;
-        succession.has_most_work_for = match has_most_work(own, loads, interval) {
-            Some(true) => LINGER,
-            Some(false) => succession.has_most_work_for.saturating_sub(STRAIN_WEIGHT * interval),
-            None => succession.has_most_work_for.saturating_sub(interval),
+    /// Follows the home that it has been named for. Returns that one, if this is ready to replace it.
+    pub(super) fn play_standby(&self, routes: &Routes) -> Option<Member> {
+        let (pages, me) = (self.forest.pages(), self.membership.me());
+        let role = routes.backings.iter().find_map(|(&home, backing)| {
+            Some((home, backing.standbys.all().position(|it| it.member == me)?))
+        });
+        let is_ready = match role {
+            Some((home, 0)) => pages.stand_by_for(Some(home)),
+            Some((home, _)) => pages.stand_second_for(home),
+            None => pages.stand_by_for(None),
         };
-        succession.intervals = succession.intervals.saturating_add(1);
-        let has_settled =
-            succession.intervals > INTERVALS_OF_SETTLING || self.is_leaving.load(Ordering::Relaxed);
-        let mut named = Vec::from_iter(succession.standbys.on_duty(view));
-        // One at a time, as each borrows all the pages in use.
-        if has_settled && named.iter().all(|it| it.is_ready) {
-            let is_free = |it: &Member| {
-                *it != self.membership.me() && named.iter().all(|named| named.member != *it)
-            };
-            let member = view.on_duty().rfind(is_free);
-            named.extend(member.map(|member| Standby { member, is_ready: false }));
-        }
-        let rate = own.commits as f64 / interval.as_secs_f64();
-        // It stays up to a higher rate than that at which it is named, since naming one costs much.
-        let leeway = if succession.standbys.0[1].is_some() { 1.5 } else { 1.0 };
-        if self.settings.second_standby_rate_max.is_some_and(|most| rate > leeway * f64::from(most))
-        {
-            named.truncate(1);
-        }
-        named.retain(|_| self.calls_for_standby(succession));
-        succession.standbys = Standbys([0, 1].map(|place| named.get(place).copied()));
-        succession.standbys
-    }
-
-    /// Follows the hub if it has named this instance. Returns whether this is ready to replace it.
-    pub(super) fn play_standby(&self) -> bool {
-        let Routes { hub, standbys, .. } = *self.routes.read();
-        let is_me = |it: &Option<Standby>| it.is_some_and(|it| it.member == self.membership.me());
-        match hub.zip(standbys.0.iter().position(is_me)) {
-            Some((hub, 0)) => self.forest.pages().stand_by_for(Some(hub.member)),
-            Some((hub, _)) => self.forest.pages().stand_second_for(hub.member),
-            None => self.forest.pages().stand_by_for(None),
-        }
+        role.filter(|_| is_ready).map(|(home, _)| home)
     }
 }

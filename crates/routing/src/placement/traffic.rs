@@ -3,9 +3,12 @@
 //! Transactions are counted as they arrive, not as they commit. When thousands want the same leaf
 //! from one moment to the next, hardly any commit, and that is when the count matters most.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use conclave_pages::Mode;
+use conclave_transaction::{AccessSet, Footprint, Intent};
 use conclave_tree::{TreeId, Want};
 use conclave_types::HashMap;
 use parking_lot::Mutex;
@@ -20,6 +23,11 @@ const URGENT_MISSES: u64 = 8;
 /// The rows of a large transaction beyond these are not counted.
 const TOUCHES_PER_TRANSACTION: usize = 64;
 
+/// Beyond so many in an interval, only one in [`SAMPLING`] of the transactions that miss nothing is counted.
+const COUNTED_IN_FULL: u64 = 256;
+const SAMPLING: u64 = 61;
+
+const MIXTURES_MAX: usize = 256;
 const TREES_COUNTED_MAX: usize = 4096;
 
 /// Of one instance's clients, on one tree, in one interval.
@@ -45,27 +53,39 @@ impl Demand {
 }
 
 #[derive(Default)]
-pub(super) struct Traffic(Mutex<Intervals>);
+#[repr(align(64))] // Every arrival writes here, and only reads what lies around it.
+pub(super) struct Traffic {
+    /// In this interval.
+    arrivals: AtomicU64,
+    intervals: Mutex<Intervals>,
+}
 
 #[derive(Default)]
 struct Intervals {
     present: HashMap<TreeId, Demand>,
     /// The trees that were urgent in the interval before. In order.
     urgent: Vec<TreeId>,
+    /// How many calls have waited in pipelines that mixed each of these sets of trees.
+    pipelined: HashMap<Footprint, u64>,
 }
 
 impl Traffic {
     /// Counts a transaction that has just arrived. It misses leaves of the trees `missed`.
     pub fn count<'a>(&self, wants: impl Iterator<Item = Want<'a>>, missed: &[TreeId]) {
-        let present = &mut self.0.lock().present;
+        let number = self.arrivals.fetch_add(1, Relaxed);
+        let weight = if number < COUNTED_IN_FULL || !missed.is_empty() { 1 } else { SAMPLING };
+        if weight > 1 && !number.is_multiple_of(SAMPLING) {
+            return;
+        }
+        let present = &mut self.intervals.lock().present;
         if present.len() >= TREES_COUNTED_MAX {
             return;
         }
         for want in wants.take(TOUCHES_PER_TRANSACTION) {
             let demand = present.entry(want.tree).or_default();
             match want.mode {
-                Mode::Exclusive => demand.writes += 1,
-                Mode::Shared => demand.reads += 1,
+                Mode::Exclusive => demand.writes += weight,
+                Mode::Shared => demand.reads += weight,
             }
         }
         for &tree in missed {
@@ -73,20 +93,42 @@ impl Traffic {
         }
     }
 
+    /// Each call is known by its first tree.
+    pub fn count_pipelined(&self, calls: &[AccessSet]) {
+        let trees = || calls.iter().filter_map(|it| Some((it.first_row()?.0, Intent::Read)));
+        let first = trees().next();
+        if trees().all(|it| Some(it) == first) {
+            return;
+        }
+        let mut mixture = Vec::from_iter(trees());
+        mixture.sort_unstable();
+        mixture.dedup();
+        mixture.truncate(TOUCHES_PER_TRANSACTION);
+        let pipelined = &mut self.intervals.lock().pipelined;
+        if pipelined.len() < MIXTURES_MAX || pipelined.contains_key(&mixture) {
+            *pipelined.entry(mixture).or_default() += calls.len() as u64;
+        }
+    }
+
+    pub fn take_pipelined(&self) -> Vec<(Footprint, u64)> {
+        self.intervals.lock().pipelined.drain().collect()
+    }
+
     pub fn count_wait(&self, missed: &[TreeId], waited: Duration) {
-        let present = &mut self.0.lock().present;
+        let present = &mut self.intervals.lock().present;
         for &tree in missed {
             present.entry(tree).or_default().waited_ms += waited.as_millis() as u64;
         }
     }
 
     pub fn is_urgent(&self, tree: TreeId) -> bool {
-        let Intervals { present, urgent } = &*self.0.lock();
+        let Intervals { present, urgent, .. } = &*self.intervals.lock();
         urgent.binary_search(&tree).is_ok() || present.get(&tree).is_some_and(|it| it.is_urgent())
     }
 
     pub fn close_interval(&self) -> Vec<(TreeId, Demand)> {
-        let Intervals { present, urgent } = &mut *self.0.lock();
+        self.arrivals.store(0, Relaxed);
+        let Intervals { present, urgent, .. } = &mut *self.intervals.lock();
         let all = Vec::from_iter(present.drain());
         *urgent = all.iter().filter(|(_, it)| it.is_urgent()).map(|&(tree, _)| tree).collect();
         urgent.sort_unstable();

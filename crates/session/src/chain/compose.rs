@@ -32,6 +32,9 @@ const STATEMENTS_MAX: usize = 32;
 /// With the findings. Those of one call may go beyond it.
 const MESSAGE_BYTES_MAX: usize = 128 << 10;
 
+/// With so many calls waiting, a pipeline would be slow if each went to another home.
+const LONG_PIPELINE: usize = 6;
+
 /// Calls that are ready to be sent.
 pub struct Chain {
     pub(super) home: Member,
@@ -40,6 +43,8 @@ pub struct Chain {
     now: i64,
     pub(super) statements: SmallVec<[Used; 2]>,
     pub(super) calls: SmallVec<[Pending; 2]>,
+    /// The next call has another home. Its access set follows theirs.
+    is_cut_short: bool,
     buffers: Option<Box<Buffers>>,
 }
 
@@ -127,8 +132,16 @@ impl Session {
         let (version, now) = (around.catalog.version, around.context.now);
         let (home, began, statements, pending) =
             (engine.database().me(), engine.runtime().now(), SmallVec::new(), SmallVec::new());
-        let mut chain =
-            Chain { home, began, version, now, statements, calls: pending, buffers: None };
+        let mut chain = Chain {
+            home,
+            began,
+            version,
+            now,
+            statements,
+            calls: pending,
+            is_cut_short: false,
+            buffers: None,
+        };
         let limits = self.chaining.fatal_after.iter().copied();
         let (limit, mut burnt) =
             (limits.fold(self.chaining.calls_max.unwrap_or(CALLS_MAX), usize::min), 0);
@@ -144,6 +157,12 @@ impl Session {
             around.context.now += 1;
         }
         buffers.values.clear();
+        let routed = chain.calls.len() + usize::from(chain.is_cut_short);
+        if routed >= LONG_PIPELINE
+            || chain.is_cut_short && calls.nth(LONG_PIPELINE - routed - 1).is_some()
+        {
+            engine.router().count_pipelined(&buffers.access_sets[..routed]);
+        }
         let Some(first) = chain.calls.first() else {
             buffers.give_back();
             return None;
@@ -202,6 +221,7 @@ impl Session {
             chain.home = home;
         } else if home != chain.home && access_set.first_row().is_some() {
             engine.runtime().probe("sql: another home ended a chain");
+            chain.is_cut_short = true;
             return None;
         }
         let (is_parsed, is_described) = match &call.form {

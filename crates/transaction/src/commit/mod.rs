@@ -115,6 +115,7 @@ impl<'a> Committer<'a> {
         let timestamp = Timestamp(shared.pages.clock().tick());
         if timestamp.0.is_multiple_of(shared.settings.growth_sampling) {
             shared.meters.lookups.add(reads);
+            shared.meters.footprints.add(proposal, shared.settings.growth_sampling);
         }
         self.check_locks(proposal)?;
         let logged_at = match proposal.goal {

@@ -166,6 +166,7 @@ impl Transaction {
         (proposal.goal, proposal.request.age, proposal.request.origin) =
             (goal, self.age, self.origin);
         proposal.request.role = self.memory.role();
+        proposal.request.is_of_system = self.memory.is_of_system();
         // Whoever gives up must keep no room in the log.
         let mut this = scopeguard::guard(self, |this| this.attempt.proposal.withdraw());
         let this = &mut **this;

@@ -49,6 +49,12 @@ pub enum Fault {
     KillHub,
     /// The hub dies, and its heir up to 10 s after it has taken over
     KillHubAndHeir,
+    /// Kill a home other than the hub
+    KillHome,
+    /// Pause one until it has been evicted
+    PauseHome,
+    /// Drain one
+    DrainHome,
     /// All instances but one
     KillSeveral,
     /// An instance's writes stop reaching the disks, and it dies while it still talks to its peers
@@ -349,6 +355,9 @@ impl Fault {
             Self::KillControl => instances::kill(stage, &[control]),
             Self::KillHub => instances::kill(stage, &[hub]),
             Self::KillHubAndHeir => instances::kill_with_heir(stage, hub),
+            Self::KillHome => instances::kill(stage, &[stage.other_home()]),
+            Self::PauseHome => instances::pause(stage, &[stage.other_home()]),
+            Self::DrainHome => drains::drain(stage, stage.other_home()),
             Self::KillSeveral => instances::kill(stage, &several),
             Self::KillWithRedoUnwritten => {
                 instances::kill_with_redo_unwritten(stage, any(&[one, hub]))

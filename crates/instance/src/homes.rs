@@ -1,0 +1,68 @@
+//! The homes and their groups of tables, for operators.
+
+pub use conclave_routing::Restraint;
+use conclave_routing::{Home, PlacedGroup};
+use conclave_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Stack;
+use crate::status::InstanceStatus;
+
+const RELATIONS_NAMED: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HomeStatus {
+    pub instance: NodeId,
+    pub is_hub: bool,
+    /// The instance that is ready to take its place at once.
+    pub standby: Option<NodeId>,
+    /// From the busiest on.
+    pub groups: Vec<GroupStatus>,
+}
+
+/// Tables, indexes and sequences that too many transactions use together for them to have separate homes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub home: NodeId,
+    /// Those in most of its transactions come first.
+    pub relations: Vec<String>,
+    pub relation_count: usize,
+    pub transactions_per_second: f64,
+    pub restraint: Option<Restraint>,
+}
+
+impl GroupStatus {
+    /// Only the hub knows any.
+    pub(crate) fn all(stack: &Stack) -> Vec<Self> {
+        let names = std::cell::LazyCell::new(|| stack.engine.names_of_trees());
+        let describe = |PlacedGroup { home, trees, transactions_per_second, restraint }| {
+            let named = || trees.iter().filter_map(|tree| names.get(tree));
+            Self {
+                home: home.node,
+                relations: named().take(RELATIONS_NAMED).cloned().collect(),
+                relation_count: named().count(),
+                transactions_per_second,
+                restraint,
+            }
+        };
+        stack.router.groups().into_iter().map(describe).collect()
+    }
+}
+
+impl HomeStatus {
+    /// By the hub's own word.
+    pub(crate) fn all(instances: &[InstanceStatus]) -> Vec<Self> {
+        let of_hub = instances.iter().find_map(|instance| {
+            let activity = instance.activity.as_ref()?;
+            (activity.transactions.hub?.node == instance.id).then_some(activity)
+        });
+        let Some(activity) = of_hub else { return Vec::new() };
+        let describe = |&Home { member, standby }: &Home| Self {
+            instance: member.node,
+            is_hub: activity.transactions.hub == Some(member),
+            standby: standby.map(|it| it.node),
+            groups: activity.groups.iter().filter(|it| it.home == member.node).cloned().collect(),
+        };
+        activity.transactions.homes.iter().map(describe).collect()
+    }
+}

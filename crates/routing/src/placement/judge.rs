@@ -1,0 +1,182 @@
+//! What the members report to the hub, and how it makes the next routes of that.
+
+use std::collections::BTreeMap;
+
+use conclave_cluster::View;
+use conclave_runtime::Runtime;
+use conclave_transaction::{Database, Footprint, TreeId};
+use conclave_types::{Epoch, Member};
+use serde::{Deserialize, Serialize};
+
+use super::groups::Ties;
+use super::hot::HeatMap;
+use super::planner::{Planner, Scene};
+use super::routes::{Hub, Routes};
+use super::succession::{Succession, better_hub};
+use super::traffic::Demand;
+use crate::Settings;
+
+/// A member is given no trees before it has made so many reports.
+const REPORTS_OF_A_NEWCOMER: u32 = 8;
+
+/// One that has made none for so many intervals is silent.
+const INTERVALS_OF_SILENCE: u32 = 3;
+
+/// What one instance saw in one interval.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    pub standing: Standing,
+    pub trees: Vec<(TreeId, Demand)>,
+    pub footprints: Vec<(Footprint, u64)>,
+    /// Those of long pipelines, with their numbers of calls.
+    pub pipelined: Vec<(Footprint, u64)>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Standing {
+    pub load: Load,
+    /// The home that it is ready to replace.
+    pub stands_in_for: Option<Member>,
+    pub is_leaving: bool,
+    pub is_recovering: bool,
+}
+
+/// What one instance did in one interval, or since it began.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Load {
+    pub commits: u64,
+    /// Checks by transactions that were not committing writes.
+    pub readers: u64,
+    pub pages_read: u64,
+    /// From other caches, and to them.
+    pub pages_in: u64,
+    pub pages_out: u64,
+    /// At the end.
+    pub pages_cached: u64,
+}
+
+impl Load {
+    pub fn total(database: &Database) -> Self {
+        let (counts, pages) = (database.counts(), database.forest().pages().statistics());
+        Self {
+            commits: counts.commits,
+            readers: counts.checks,
+            pages_read: pages.pages_read,
+            pages_in: pages.transfers_in,
+            pages_out: pages.transfers_out,
+            pages_cached: pages.cached_pages,
+        }
+    }
+
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            commits: self.commits - earlier.commits,
+            readers: self.readers - earlier.readers,
+            pages_read: self.pages_read - earlier.pages_read,
+            pages_in: self.pages_in - earlier.pages_in,
+            pages_out: self.pages_out - earlier.pages_out,
+            ..self
+        }
+    }
+}
+
+/// The last that was heard of a member.
+#[derive(Default)]
+pub(super) struct Heard {
+    pub standing: Standing,
+    reports: u32,
+    intervals_ago: u32,
+}
+
+/// What only the hub knows.
+#[derive(Default)]
+pub(super) struct Judge {
+    /// The term of office in which it has learnt all this.
+    hub: Option<Hub>,
+    heat_map: HeatMap,
+    ties: Ties,
+    pub planner: Planner,
+    members: BTreeMap<Member, Heard>,
+    members_since: Epoch,
+    succession: Succession,
+}
+
+impl Judge {
+    /// A new hub goes on from the `routes` of the last.
+    pub fn hear(&mut self, from: Member, report: Report, routes: &Routes) {
+        if self.hub != routes.hub {
+            let heat_map = HeatMap::inheriting(&routes.trees.hot);
+            *self = Self { hub: routes.hub, heat_map, ..Self::default() };
+        }
+        self.heat_map.count(from.node, &report.trees);
+        self.ties.transactions.count(report.footprints);
+        self.ties.pipelines.count(report.pipelined);
+        let heard = self.members.entry(from).or_default();
+        let reports = heard.reports.saturating_add(1);
+        *heard = Heard { standing: report.standing, reports, intervals_ago: 0 };
+    }
+
+    /// The routes that follow `last`. The hub must have heard itself.
+    pub fn close_interval(
+        &mut self,
+        last: &Routes,
+        view: &View,
+        runtime: &Runtime,
+        settings: &Settings,
+    ) -> Routes {
+        let hub = last.hub.expect("only the hub judges");
+        self.members.retain(|&member, _| view.contains(member));
+        let mut loads =
+            self.members.iter().map(|(&member, it)| (member, it.standing.load)).collect();
+        let heir = better_hub(hub.member, &loads).or_else(|| heir_on_a_whim(runtime, view));
+        if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
+            runtime.probe("placement: the hub handed its role on");
+            let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
+            return Routes { hub: Some(heir), map: last.map.clone(), ..Routes::default() };
+        }
+        if runtime.buggify("placement: forget the hot trees for no reason") {
+            self.heat_map = HeatMap::default();
+        }
+        let trees = self
+            .heat_map
+            .close_interval(settings.placement_interval, settings.hot_writes_per_second);
+        if !trees.hot.is_empty() {
+            runtime.probe("placement: a tree was hot");
+        }
+        let mut routes = Routes { trees, ..last.clone() };
+        loads.retain(|&it, _| {
+            view.is_on_duty(it) && self.members[&it].reports >= REPORTS_OF_A_NEWCOMER
+        });
+        let has_same_members =
+            std::mem::replace(&mut self.members_since, view.members_since) == view.members_since;
+        let is_calm = has_same_members
+            && view.members.iter().all(|member| {
+                let heard = self.members.get(member).filter(|_| view.is_on_duty(*member));
+                heard.is_some_and(|it| {
+                    it.intervals_ago < INTERVALS_OF_SILENCE
+                        && !it.standing.is_leaving
+                        && !it.standing.is_recovering
+                })
+            });
+        let scene = Scene {
+            runtime,
+            settings,
+            hub: hub.member,
+            trees: &routes.trees,
+            loads: &loads,
+            is_calm,
+        };
+        self.planner.close_interval(&mut routes.map, self.ties.close_interval(), &scene);
+        routes.backings = self.succession.close_interval(&routes, &self.members, view, settings);
+        self.members
+            .values_mut()
+            .for_each(|it| it.intervals_ago = it.intervals_ago.saturating_add(1));
+        routes
+    }
+}
+
+fn heir_on_a_whim(runtime: &Runtime, view: &View) -> Option<Member> {
+    let has_whim = runtime.buggify("placement: hand the role on for no reason");
+    let index = has_whim.then(|| runtime.random_in(0..8 * view.members.len() as u64))?;
+    view.members.get(index as usize).copied()
+}
