@@ -4,7 +4,7 @@
 //! would lie outside that tenure: another could take the lock in between, draw a later value and commit first.
 //! So the draw remembers how many opposing locks had ended, and the commit requires that no more have.
 
-use std::sync::Weak;
+use std::sync::{Arc, OnceLock, Weak};
 
 use conclave_runtime::Bug;
 use conclave_transaction::{
@@ -16,11 +16,21 @@ use smallvec::SmallVec;
 use crate::Locks;
 use crate::claim::{Domain, Modes};
 use crate::service::{Shared, State};
-use crate::slots::{Slots, slot_of};
+use crate::slots::{Slots, TakenDomains, slot_of};
 
 type Few<T> = SmallVec<[T; 8]>;
 
-pub(crate) struct Check(pub Weak<Shared>);
+pub(crate) struct Check {
+    shared: Weak<Shared>,
+    /// Set once it is known which domains have masters. Most commits need no more, and so share no count.
+    taken: OnceLock<TakenDomains>,
+}
+
+impl Check {
+    pub fn of(shared: &Arc<Shared>) -> Self {
+        Self { shared: Arc::downgrade(shared), taken: OnceLock::new() }
+    }
+}
 
 /// What opposes the weak locks on a table is never just noted.
 fn orders_draws(note: &Note) -> bool {
@@ -34,20 +44,28 @@ fn is_counted(note: &Note) -> bool {
 
 impl LockCheck for Check {
     fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
-        self.0.upgrade().map_or(Admission::Abandoned, |it| it.admit(claimant, notes))
+        let is_vacant = |taken: &TakenDomains| {
+            claimant.principal.is_none()
+                && notes.watches.is_empty()
+                && !notes.pending().any(|note| taken.may_have(Domain::of(&note.lock)))
+        };
+        if self.taken.get().is_some_and(is_vacant) {
+            return Admission::Admitted;
+        }
+        match self.shared.upgrade() {
+            None => Admission::Abandoned,
+            Some(it) if !it.masters.is_loaded() => Admission::Locked,
+            Some(it) if is_vacant(self.taken.get_or_init(|| it.taken.clone())) => {
+                Admission::Admitted
+            }
+            Some(it) => it.admit(claimant, notes),
+        }
     }
 }
 
 impl Shared {
     fn admit(&self, claimant: Claimant, notes: &mut Notes) -> Admission {
-        if !self.masters.is_loaded() {
-            return Admission::Locked;
-        }
         if claimant.principal.is_none() {
-            let is_vacant = |note: &Note| !self.taken.may_have(Domain::of(&note.lock));
-            if notes.watches.is_empty() && notes.pending().all(is_vacant) {
-                return Admission::Admitted;
-            }
             let slots = self.slots.read();
             if notes.pending().all(|note| slots.is_surely_free(note)) {
                 return slots.end_notes(notes);

@@ -93,7 +93,7 @@ impl Locks {
             taken: TakenDomains::new(),
             on_blockade: OnceLock::new(),
         });
-        database.set_lock_check(Box::new(Check(Arc::downgrade(&shared))));
+        database.set_lock_check(Box::new(Check::of(&shared)));
         database.runtime().spawn(shared.clone().tend());
         Self(shared)
     }

@@ -6,6 +6,7 @@
 //! releases and changes of master have all of it to themselves.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
@@ -40,11 +41,12 @@ pub(crate) enum Change {
 }
 
 /// How many domains have a master, by a hash. A commit in vacant domains looks at nothing else.
-pub(crate) struct TakenDomains(Box<[AtomicU32; DOMAIN_SLOTS]>);
+#[derive(Clone)]
+pub(crate) struct TakenDomains(Arc<[AtomicU32; DOMAIN_SLOTS]>);
 
 impl TakenDomains {
     pub fn new() -> Self {
-        Self(Box::new([const { AtomicU32::new(0) }; DOMAIN_SLOTS]))
+        Self(Arc::new([const { AtomicU32::new(0) }; DOMAIN_SLOTS]))
     }
 
     pub fn may_have(&self, domain: Domain) -> bool {

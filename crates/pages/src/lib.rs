@@ -90,6 +90,7 @@ pub mod testing;
 mod witness;
 
 pub use age::Age;
+pub use cache::bias::BiasedLatch;
 pub use cache::entry::{CommitHeader, Entry, Tag, entries};
 pub use cache::hold::Hold;
 pub use cache::latch::{Peek, ReadLatch, WriteLatch};
@@ -105,7 +106,7 @@ pub use file::format;
 pub use instance::check::{CheckReport, Flaw, Problem};
 pub use instance::{EmptyCache, Pages, export};
 pub use locks::{Claim, Delay, Offer};
-pub use page::{Apply, BODY_SIZE, Body, DATA_FILE, Mode, PageCopy, PageId, Version};
+pub use page::{Apply, BODY_SIZE, Body, DATA_FILE, Mode, PageCopy, PageId, Prefetch, Version};
 pub use peers::roster::NODE_MAX;
 pub use recovery::dead_log::Notes;
 pub use settings::Settings;

@@ -42,6 +42,9 @@ pub type Body = [u8; BODY_SIZE];
 /// calls it again.
 pub type Apply = fn(body: &mut Body, change: &[u8]);
 
+/// Steps that have the processor load what applying a change will touch. Each may read what the one before has loaded.
+pub type Prefetch = &'static [fn(body: &Body, change: &[u8])];
+
 /// How strongly a page is locked. Exclusive includes shared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {

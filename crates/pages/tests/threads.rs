@@ -3,16 +3,17 @@
 
 mod common;
 
+use std::hint::spin_loop;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use common::{Workload, apply};
 use conclave_cluster::Config;
 use conclave_disk::DiskServer;
 use conclave_pages::testing::{Setup, Shape};
-use conclave_pages::{Error, Pages};
+use conclave_pages::{Error, PageId, Pages, Version};
 use conclave_runtime::{Runtime, Scope, Task};
 use conclave_types::NodeId;
 
@@ -161,4 +162,48 @@ fn run_lives(mut setup: Setup, follows: bool) {
         assert_eq!(counts.iter().any(|it| it.followed_bytes > 0), follows);
     };
     Runtime::run(8, run).unwrap();
+}
+
+#[test]
+fn a_biased_latch_keeps_writers_out() {
+    const PAGE: PageId = PageId(0);
+    let directory = tempfile::tempdir().unwrap();
+    let run = async move |runtime: Runtime| {
+        let ((config, _servers), setup) =
+            (start_disks(&runtime, directory.path(), 7400).await, Setup::small(200));
+        let formatter = conclave_cluster::format(&runtime, &config).await.unwrap();
+        setup.format(&runtime, &formatter).await;
+        formatter.finish_format().await.unwrap();
+        let membership = conclave_cluster::join(&runtime, &config, NodeId(1)).await.unwrap();
+        let pages = setup.open(&runtime, &membership, apply).await.unwrap();
+        pages.ensure_capacity(1).await.unwrap();
+        pages.acquire_blank(&[PAGE]).await.unwrap();
+
+        // The first is odd while the writer has its latch. Each side goes on until both have had it often.
+        let counts = Arc::new([AtomicU64::new(0), AtomicU64::new(0)]);
+        let start = |is_writer: bool| {
+            let (pages, counts) = (pages.clone(), counts.clone());
+            runtime.spawn_owned(async move {
+                let ([writes, reads], linger) = (&*counts, || (0..20).for_each(|_| spin_loop()));
+                while counts.iter().any(|count| count.load(Ordering::SeqCst) < 20_000) {
+                    if is_writer {
+                        let _latch = pages.write(PAGE).unwrap();
+                        writes.fetch_add(1, Ordering::SeqCst);
+                        linger();
+                        writes.fetch_add(1, Ordering::SeqCst);
+                    } else if let Some(_latch) = pages.try_keep(PAGE, Version(0)) {
+                        let before = writes.load(Ordering::SeqCst);
+                        linger();
+                        assert!(before % 2 == 0 && writes.load(Ordering::SeqCst) == before);
+                        reads.fetch_add(1, Ordering::SeqCst);
+                    }
+                    pages.runtime().yield_now().await;
+                }
+            })
+        };
+        for task in [true, false, false].map(start) {
+            task.await.unwrap();
+        }
+    };
+    Runtime::run(4, run).unwrap();
 }

@@ -62,6 +62,17 @@ impl Ends {
         }
     }
 
+    /// The first of two steps that have the processor load what [`Self::approach`] will read.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.restarts.prefetch_samples();
+    }
+
+    #[inline]
+    pub fn prefetch_near(&self, key: &[u8]) {
+        List::prefetch_offsets(&self.list, self.restarts.prefetch_block(key));
+    }
+
     /// Where the search for `key` begins. The processor is told to load that.
     #[inline]
     pub fn approach(&self, key: &[u8]) -> usize {

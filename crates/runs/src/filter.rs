@@ -86,7 +86,18 @@ pub(crate) fn prefetch(plane: &[u8], hash: KeyHash) {
 /// False only if the key is not among those that `plane` was built for.
 #[inline]
 pub(crate) fn may_contain(plane: &[u8], hash: KeyHash) -> bool {
-    let (start, pattern) = hash.equation(plane.len() / size_of::<u64>());
+    satisfies(plane, hash.equation(plane.len() / size_of::<u64>()))
+}
+
+/// The same for all the planes of one filter.
+#[inline]
+pub(crate) fn all_may_contain(planes: [&[u8]; PLANES], hash: KeyHash) -> bool {
+    let equation = hash.equation(planes[0].len() / size_of::<u64>());
+    planes.iter().all(|plane| satisfies(plane, equation))
+}
+
+#[inline(always)]
+fn satisfies(plane: &[u8], (start, pattern): (usize, u64)) -> bool {
     let pair = plane[start / WINDOW * size_of::<u64>()..].first_chunk();
     let pair = u128::from_le_bytes(*pair.expect("no window begins in the last word"));
     ((pair >> (start % WINDOW)) as u64 & pattern).count_ones().is_multiple_of(2)

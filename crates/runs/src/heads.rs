@@ -3,9 +3,13 @@
 use std::cmp::Ordering;
 
 use conclave_types::{common_prefix_length, compare_keys, key_head};
+use prefetch_index::prefetch_index;
 
 /// Keys that share less than this are told apart well enough with it.
 const SHARED_BYTES_MIN: usize = 3;
+
+const BLOCK_KEYS: usize = 16;
+const HEADS_PER_LINE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Heads {
@@ -13,6 +17,8 @@ pub(crate) struct Heads {
     shared: Box<[u8]>,
     /// The head of what follows that in each.
     heads: Box<[u64]>,
+    /// The last head of each whole block. A search so waits for memory twice, and not at each step.
+    samples: Box<[u64]>,
 }
 
 impl Heads {
@@ -21,8 +27,32 @@ impl Heads {
         let Some(first) = keys.first() else { return Self::default() };
         let shared = keys.iter().map(|key| common_prefix_length(first, key)).min();
         let shared = shared.filter(|&it| it >= SHARED_BYTES_MIN).unwrap_or(0);
-        let heads = keys.iter().map(|key| key_head(&key[shared..])).collect();
-        Self { shared: first[..shared].into(), heads }
+        let heads = Box::<[u64]>::from_iter(keys.iter().map(|key| key_head(&key[shared..])));
+        let samples = heads.chunks_exact(BLOCK_KEYS).map(|block| block[BLOCK_KEYS - 1]).collect();
+        Self { shared: first[..shared].into(), heads, samples }
+    }
+
+    /// Has the processor load what [`Self::prefetch_block`] will read.
+    #[inline]
+    pub fn prefetch_samples(&self) {
+        (0..self.samples.len())
+            .step_by(HEADS_PER_LINE)
+            .for_each(|at| prefetch_index(&self.samples, at));
+    }
+
+    /// Has it load the rest of what [`Self::rank`] will read, and returns about that rank.
+    #[inline]
+    pub fn prefetch_block(&self, key: &[u8]) -> usize {
+        let start = self.block_of(key_head(key.get(self.shared.len()..).unwrap_or_default()));
+        for at in [0, HEADS_PER_LINE, BLOCK_KEYS - 1] {
+            prefetch_index(&self.heads, start + at);
+        }
+        start
+    }
+
+    #[inline]
+    fn block_of(&self, head: u64) -> usize {
+        self.samples.partition_point(|&it| it < head) * BLOCK_KEYS
     }
 
     /// How many keys come before `key`. `comes_before` is asked of those that begin just like it, by their
@@ -38,7 +68,9 @@ impl Heads {
             }
         }
         let head = key_head(rest);
-        let mut low = self.heads.partition_point(|&it| it < head);
+        let start = self.block_of(head);
+        let block = &self.heads[start..self.heads.len().min(start + BLOCK_KEYS)];
+        let mut low = start + block.partition_point(|&it| it < head);
         if self.heads.get(low) == Some(&head) {
             let mut high = self.heads.partition_point(|&it| it <= head);
             while low < high {

@@ -199,6 +199,9 @@ impl Levels {
                 looks.push((segment, 0));
             }
         }
+        let ends = || looks.iter().filter_map(|(segment, _)| segment.ends());
+        ends().for_each(|ends| ends.prefetch());
+        ends().for_each(|ends| ends.prefetch_near(&tail.low));
         for (segment, restart) in &mut looks {
             *restart = segment.ends().map_or(0, |ends| ends.approach(&tail.low));
         }

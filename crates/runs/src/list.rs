@@ -219,6 +219,13 @@ impl<'a> List<'a> {
         Ok(self.take(&mut self.entries_from(restart)?).ok_or(Malformed)?.suffix)
     }
 
+    /// Has the processor load where the restarts from about this one on are.
+    #[inline]
+    pub fn prefetch_offsets(list: &[u8], restart: usize) {
+        [0, 64].into_iter().for_each(|at| prefetch_index(list, size_of::<u32>() * restart + at));
+        prefetch_index(list, 0);
+    }
+
     /// Has the processor load what a search from `restart` is likely to read.
     #[inline]
     pub fn prefetch_from(self, restart: usize) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use conclave_runtime::Task;
 use conclave_storage::Priority;
-use conclave_types::{Direction, KeyRange};
+use conclave_types::{Direction, KeyRange, compare_keys};
 use futures::future::try_join_all;
 
 use crate::file::{PAYLOAD_SIZE, payloads};
@@ -182,7 +182,9 @@ impl Scan {
 
     fn twin_of(&self, first: usize) -> Option<usize> {
         let second = self.queue[self.queue.len().checked_sub(2)?];
-        (self.sources[second].entry()?.0 == self.sources[first].entry()?.0).then_some(second)
+        compare_keys(self.sources[second].entry()?.0, self.sources[first].entry()?.0)
+            .is_eq()
+            .then_some(second)
     }
 
     /// Passes the entry of the source at this place in the queue, and gives the source its new place.
@@ -210,9 +212,10 @@ impl Scan {
     #[inline]
     fn order(&self, one: usize, other: usize) -> Ordering {
         let (a, b) = (self.sources[one].position(), self.sources[other].position());
+        let order = compare_keys(a.0, b.0).then(a.1.cmp(&b.1));
         match self.direction {
-            Direction::Forward => a.cmp(&b),
-            Direction::Backward => b.cmp(&a),
+            Direction::Forward => order,
+            Direction::Backward => order.reverse(),
         }
         .then(one.cmp(&other))
     }

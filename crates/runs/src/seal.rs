@@ -26,10 +26,9 @@ impl Seal {
     pub fn new(ends: &[u8], planes: &[u8], hashes: &[KeyHash]) -> Self {
         let plane = |number| planes.chunks(planes.len() / PLANES).nth(number).expect("a plane");
         let seal = Self { ends: crc32c(ends), planes: std::array::from_fn(|it| crc32c(plane(it))) };
-        for plane in (0..PLANES).map(plane) {
-            let has_all = hashes.iter().all(|&hash| filter::may_contain(plane, hash));
-            assert!(has_all, "invariant 7: a new filter lacks a key");
-        }
+        let planes = std::array::from_fn(plane);
+        let has_all = hashes.iter().all(|&hash| filter::all_may_contain(planes, hash));
+        assert!(has_all, "invariant 7: a new filter lacks a key");
         seal
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use conclave_runtime::{Bug, Task};
 use conclave_storage::{DiskGroup, File, Priority, Purpose};
-use conclave_types::{BLOCK_SIZE, KeyBuffer, KeyRange, common_prefix_length, key_after};
+use conclave_types::{
+    BLOCK_SIZE, KeyBuffer, KeyRange, common_prefix_length, compare_keys, key_after,
+};
 
 use crate::ends::{EndsBuilder, Prefixer};
 use crate::file::{append_blocks, storage_error};
@@ -127,8 +129,14 @@ impl Writer {
     /// Adds a row, or a tombstone. Call [`Self::drain`] at least once in a few thousand.
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
         let size = key.len() + value.map_or(0, <[u8]>::len);
-        assert!(size <= ENTRY_SIZE_MAX && key < KeyRange::END, "an entry does not fit a run");
-        assert!(self.digest.entries == 0 || &self.last_key[..] < key, "a run's keys must ascend");
+        assert!(
+            size <= ENTRY_SIZE_MAX && compare_keys(key, KeyRange::END).is_lt(),
+            "an entry does not fit a run"
+        );
+        assert!(
+            self.digest.entries == 0 || compare_keys(&self.last_key, key).is_lt(),
+            "a run's keys must ascend"
+        );
         let block = &self.segment.block;
         let room = self.store.settings().block_bytes.saturating_sub(block.size());
         if block.count() > 0 && size + ENTRY_OVERHEAD_MAX > room {

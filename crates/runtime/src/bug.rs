@@ -91,6 +91,8 @@ bugs! {
     TailIgnoresOpenGroup,
     /// A write goes to the slot that its read found, although the leaf has changed since.
     SlotOutlivesVersion,
+    /// A thread's bias towards a page is not revoked when that is written, or leaves.
+    BiasIsNotRevoked,
 
     // Redo.
     /// A log position is reported durable before its write has finished.

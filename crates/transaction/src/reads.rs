@@ -296,15 +296,9 @@ impl ReadSet {
 
     /// One leaf for each read, in the order that `check` expects.
     pub fn wants(&self) -> impl Iterator<Item = Want<'_>> {
-        self.seen_wants().map(|(want, _)| want)
-    }
-
-    /// The same, each with the state in which its leaf was read.
-    #[inline]
-    pub fn seen_wants(&self) -> impl Iterator<Item = (Want<'_>, Option<Source>)> {
         let want = |tree, key, source: Option<Source>| {
             let near = source.map(|source| source.page);
-            (Want::new(tree, key, Side::At, Mode::Shared).near(near), source)
+            Want::new(tree, key, Side::At, Mode::Shared).near(near)
         };
         let points = self.points.iter().enumerate();
         let points = points.map(move |(at, point)| {
@@ -312,6 +306,18 @@ impl ReadSet {
         });
         let segments = self.segments.iter();
         points.chain(segments.map(move |read| want(read.tree, &read.range.low, read.source)))
+    }
+
+    /// The state in which each of those leaves was read, if it was.
+    #[inline]
+    pub fn sources(&self) -> impl Iterator<Item = Option<Source>> {
+        let points = self.points.iter().map(|point| Some(point.source));
+        points.chain(self.segments.iter().map(|segment| segment.source))
+    }
+
+    /// Nearly every transaction begins by looking up the same row there.
+    pub fn begins_in_root_tree(&self) -> bool {
+        self.points.first().is_some_and(|point| point.tree == TreeId::ROOT)
     }
 
     /// Compares the reads with `latched`, whose first leaves are those of `wants`.
@@ -375,8 +381,7 @@ impl ReadSet {
 
     /// What the reads saw is durable once the log is, up to this position. They must have stood.
     pub fn logged_at(&self, latched: &Latched, last_writes: &LastWrites) -> Lsn {
-        let of_read = |index: usize| match (latched.leaf(index).logged_at(), self.points.get(index))
-        {
+        let of_read = |index: usize| match (latched.logged_at(index), self.points.get(index)) {
             (leaf, Some(point)) => {
                 leaf.min(last_writes.bound(point.tree, self.point_rows.row(index).0))
             }

@@ -5,7 +5,8 @@
 
 use std::cmp::Ordering;
 
-use conclave_tree::TreeId;
+use conclave_pages::Mode;
+use conclave_tree::{Side, TreeId, Want};
 use conclave_types::{compare_keys, key_head};
 
 use crate::reads::Spot;
@@ -46,6 +47,13 @@ pub(crate) struct Pending<'a> {
     pub value: Option<&'a [u8]>,
     /// Where the key was looked up.
     pub spot: Option<Spot>,
+}
+
+impl<'a> Pending<'a> {
+    pub fn want(&self) -> Want<'a> {
+        let near = self.spot.map(|spot| spot.source.page);
+        Want::new(self.tree, self.key, Side::At, Mode::Exclusive).near(near)
+    }
 }
 
 #[derive(Default)]
@@ -207,14 +215,27 @@ impl WriteSet {
     /// All writes, tree by tree, in ascending order within each.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Pending<'_>> {
-        self.index.iter().flatten().map(|&Latest { tree, change, .. }| {
-            let (key, value) = self.row(change);
-            let (tree, spot) = (self.trees[tree as usize].0, self.changes[change as usize].spot);
-            Pending { tree, key, value, spot }
-        })
+        self.index.iter().flatten().map(|latest| self.pending(latest))
     }
 
-    #[inline]
+    /// The same as plain loops, which cost a commit less.
+    #[inline(always)]
+    pub fn for_each<'a>(&'a self, mut visit: impl FnMut(Pending<'a>)) {
+        for chunk in &self.index {
+            for latest in chunk {
+                visit(self.pending(latest));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn pending(&self, &Latest { tree, change, .. }: &Latest) -> Pending<'_> {
+        let (key, value) = self.row(change);
+        let (tree, spot) = (self.trees[tree as usize].0, self.changes[change as usize].spot);
+        Pending { tree, key, value, spot }
+    }
+
+    #[inline(always)]
     fn row(&self, change: u32) -> (&[u8], Option<&[u8]>) {
         let Change { start, key_length, value_length, .. } = self.changes[change as usize];
         let (key, rest) = self.bytes[start..].split_at(key_length as usize);
@@ -233,7 +254,7 @@ impl WriteSet {
     }
 
     /// The chunk for a key, and its place there or else where it would go.
-    #[inline]
+    #[inline(always)]
     fn search(&self, tree: u32, key: &[u8]) -> (usize, Result<usize, usize>) {
         let rank = |tree: u32, head: u64| u128::from(tree) << u64::BITS | u128::from(head);
         let wanted = rank(tree, key_head(key));

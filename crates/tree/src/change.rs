@@ -4,7 +4,7 @@
 //! name entries by their index, and leave out whatever the page already holds. The steps that change
 //! a row say more than that: see `row`.
 
-use conclave_pages::{BODY_SIZE, Body, PageId};
+use conclave_pages::{BODY_SIZE, Body, PageId, Prefetch};
 use conclave_types::codec;
 
 use crate::key::{Key, common_prefix_length};
@@ -33,6 +33,18 @@ type EncodedShape<'a> = (TreeId, u8, &'a [u8], Option<(&'a [u8], u64)>, Marks);
 pub fn apply(body: &mut Body, change: &[u8]) {
     try_apply(body, change).expect("a change is malformed, or was made for another page");
 }
+
+/// Goes by a change's first step, if that is a row.
+pub(crate) const PREFETCH: Prefetch = &[
+    |body, _| node::prefetch_slots(body),
+    |body, change| match (Node::any(body), Effect::of_step(change)) {
+        (Some(node), Some(Effect::Insert(_))) => node.prefetch_room(),
+        (Some(node), Some(Effect::Replace(slot) | Effect::Remove(slot))) => {
+            node.prefetch_cell(slot)
+        }
+        _ => {}
+    },
+];
 
 fn try_apply(body: &mut Body, mut change: &[u8]) -> Option<()> {
     while !change.is_empty() {
@@ -64,7 +76,7 @@ enum Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    #[inline]
+    #[inline(always)]
     fn take(input: &mut &'a [u8]) -> Option<Self> {
         Some(match *input.split_off_first()? {
             INSERT => Self::Insert(take_length(input)?, take_cell(input)?),
@@ -156,6 +168,7 @@ fn cut_off(body: &mut Body, kept: usize, high: &[u8], right: PageId) -> Option<(
     node::fill(body, shape, shape.cells(old.entries().take(kept)))
 }
 
+#[inline(always)]
 fn add(body: &mut Body, index: usize, suffix: &[u8], value: &[u8]) -> Option<()> {
     let node = Node::any(body)?;
     (index <= node.count() && node.size() + entry_size(suffix.len(), value.len()) <= BODY_SIZE)

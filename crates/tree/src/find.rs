@@ -13,7 +13,7 @@ use crate::announce::{Boundary, News};
 use crate::inner_cache::CachedNode;
 use crate::key::{Place, Side};
 use crate::node::{self, Bearing, Node};
-use crate::{Error, Forest, Leaf, Result, Slot, TreeId};
+use crate::{Error, Forest, Leaf, Result, Slot, Source, TreeId};
 
 /// A search whose leaves keep being taken away is given up after so many waves and so long.
 const WAVES_WITHOUT_LIMIT: usize = 16;
@@ -27,9 +27,6 @@ const FAR_TRAILS_MAX: usize = 64;
 
 /// After so many, a search that splits keep overtaking follows the links instead.
 const GUESSES_MAX: u32 = 8;
-
-/// A typical leaf's header, fences and slots.
-const WARMED_BYTES: usize = 576;
 
 /// What is loaded for many more leaves would not stay in the processor's nearest cache.
 const WARMED_AT_ONCE: usize = 32;
@@ -205,6 +202,11 @@ impl Forest {
         }
     }
 
+    /// Whether a leaf is surely here and as it was. For one that all threads ask about, that is cheaper than reading it.
+    pub fn is_unchanged(&self, leaf: Source) -> bool {
+        self.pages().try_keep(leaf.page, leaf.version).is_some()
+    }
+
     /// The page that probably holds the wanted leaf, by the cached nodes alone.
     pub fn guess(&self, want: Want) -> Option<PageId> {
         self.0.inner_cache.guess(want.tree, want.level, want.place())
@@ -222,7 +224,7 @@ impl Forest {
             let mut peeks = [None; WARMED_AT_ONCE];
             for (want, peek) in wants.iter_mut().zip(&mut peeks) {
                 *peek = self.peek(want);
-                peek.inspect(|it| it.look(|body| node::prefetch(&body[..WARMED_BYTES])));
+                peek.inspect(|it| it.look(|body| node::prefetch_slots(body)));
                 are_all_here &= peek.is_some();
             }
             for (want, peek) in wants.iter().zip(&peeks) {
@@ -243,7 +245,7 @@ impl Forest {
     }
 
     /// If the page that `want` is near is not here, it gets a better guess.
-    #[inline]
+    #[inline(always)]
     fn peek(&self, want: &mut Want) -> Option<Peek<'_>> {
         let peek = |want: &Want| self.pages().peek(want.near?, want.mode);
         peek(want).or_else(|| {

@@ -1,6 +1,6 @@
 //! Changing leaves: all at once, in one redo record, with whatever splits that takes.
 
-use conclave_pages::{CommitHeader, Lsn, Mode, PageId, Reservation, WriteLatch};
+use conclave_pages::{BiasedLatch, CommitHeader, Lsn, Mode, PageId, Reservation, WriteLatch};
 use smallvec::SmallVec;
 
 use crate::announce::{Boundary, News};
@@ -76,6 +76,8 @@ impl Supplies {
 /// The leaves of a list of wants, all held at once. It must not be kept across an `await`.
 pub struct Latched<'a> {
     forest: &'a Forest,
+    /// The first want's leaf, if it has no ordinary latch.
+    kept: Option<(Source, BiasedLatch<'a>)>,
     pub(crate) latches: Latches<'a>,
     /// For each want, the index of its latch.
     places: SmallVec<[u32; 16]>,
@@ -84,48 +86,50 @@ pub struct Latched<'a> {
 impl Forest {
     /// Latches all the wanted leaves, or none if any is not cached here in its mode.
     pub fn latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
-        self.latch_seen(|| wants.iter().map(|&want| (want, None)))
+        let latch_at = |locate: &dyn Fn(&Want) -> Option<PageId>| {
+            let unseen = wants.iter().map(|want| Some((Source::unseen(locate(want)?), want.mode)));
+            let unseen = unseen.collect::<Option<SmallVec<[_; 4]>>>()?;
+            self.latch_seen(&unseen, false, || wants.iter().copied())
+        };
+        latch_at(&|want| want.near.or_else(|| self.guess(*want)))
+            .or_else(|| latch_at(&|want| Some(self.find_cached(want)?.page())))
     }
 
-    /// The same for wants that may come with a state in which their leaf was seen to be the right one.
+    /// The same, given the state in which each leaf was `seen` to be the right one. The `wants` are looked at only
+    /// if one has changed since, and no other page is tried.
+    ///
+    /// With `keeps_first`, the first leaf must be unchanged, and is only kept so: it cannot be [shown](Latched::leaf).
     #[inline]
-    pub fn latch_seen<'w, Wants: Iterator<Item = (Want<'w>, Option<Source>)>>(
+    pub fn latch_seen<'w, Wants: Iterator<Item = Want<'w>>>(
         &self,
-        wants: impl Fn() -> Wants,
+        seen: &[(Source, Mode)],
+        keeps_first: bool,
+        wants: impl FnOnce() -> Wants,
     ) -> Option<Latched<'_>> {
-        for is_astray in [false, true] {
-            let (mut located, mut is_whole) = (SmallVec::<[Wanted; 16]>::new(), true);
-            wants().for_each(|(want, _)| {
-                match want.near.filter(|_| !is_astray).or_else(|| self.locate(want, is_astray)) {
-                    Some(page) => located.push(Wanted::new(page, want.mode)),
-                    None => is_whole = false,
-                }
-            });
-            let mut sorted = SmallVec::<[Wanted; 16]>::from_slice(&located);
-            let Some(latches) =
-                is_whole.then(|| Latches::take(self.pages(), &mut sorted)).flatten()
-            else {
-                continue;
-            };
-            let mut latched = Latched { forest: self, latches, places: SmallVec::new() };
-            let mut pages = located.iter().map(|it| it.page());
-            wants().for_each(|(want, seen)| {
-                let page = pages.next().expect("each want has a page");
-                let place = latched.latches.index_of(page);
-                let (body, version, _) = latched.latches.state_at(place);
-                is_whole &= seen == Some(Source { page, version }) || covers(body, want);
-                latched.places.push(place as u32);
-            });
-            if is_whole {
-                return Some(latched);
-            }
+        let (first, others) = seen.split_at(keeps_first.into());
+        let mut wanted = SmallVec::<[_; 16]>::from_elem(Wanted::default(), others.len());
+        for (wanted, &(source, mode)) in wanted.iter_mut().zip(others) {
+            *wanted = Wanted::new(source.page, mode);
         }
-        None
-    }
-
-    #[inline(never)]
-    fn locate(&self, want: Want, follows_links: bool) -> Option<PageId> {
-        if follows_links { Some(self.find_cached(&want)?.page()) } else { self.guess(want) }
+        let latches = Latches::take(self.pages(), &mut wanted)?;
+        let (mut places, mut has_changed) =
+            (SmallVec::<[u32; 16]>::from_elem(u32::MAX, seen.len()), false);
+        for (place, (source, _)) in places[first.len()..].iter_mut().zip(others) {
+            let index = latches.index_of(source.page);
+            has_changed |= latches.state_at(index).1 != source.version;
+            *place = index as u32;
+        }
+        let is_right = |(index, want): (usize, Want)| {
+            let (body, version, _) = latches.state_at(places[index] as usize);
+            version == seen[index].0.version || want.found_in(body).is_some()
+        };
+        (!has_changed || (0..seen.len()).zip(wants()).skip(first.len()).all(is_right))
+            .then_some(())?;
+        let kept = match *first {
+            [(source, _)] => Some((source, self.pages().try_keep(source.page, source.version)?)),
+            _ => None,
+        };
+        Some(Latched { forest: self, kept, latches, places })
     }
 
     /// Waits until `supplies` meet `needs`. That may take a while, so let go of claims first.
@@ -175,11 +179,6 @@ impl Forest {
     }
 }
 
-#[inline(never)]
-fn covers(body: &[u8], want: Want) -> bool {
-    want.found_in(body).is_some()
-}
-
 /// What a record does to the shape of trees, to be acted on once it is committed.
 #[derive(Default)]
 struct Effects {
@@ -199,8 +198,20 @@ impl<'a> Latched<'a> {
     /// The state of that leaf.
     #[inline]
     pub fn source(&self, want: usize) -> Source {
-        let place = self.places[want] as usize;
-        Source { page: self.latches.page_at(place), version: self.latches.state_at(place).1 }
+        match (&self.kept, self.places[want] as usize) {
+            (Some((source, _)), _) if want == 0 => *source,
+            (_, at) => {
+                Source { page: self.latches.page_at(at), version: self.latches.state_at(at).1 }
+            }
+        }
+    }
+
+    /// See [`Leaf::logged_at`].
+    pub fn logged_at(&self, want: usize) -> Lsn {
+        match &self.kept {
+            Some((_, latch)) if want == 0 => latch.logged_at(),
+            _ => self.latches.state_at(self.places[want] as usize).2,
+        }
     }
 
     /// Makes `writes` and logs them as the rows of one commit. They may come in any order; of two with
@@ -257,7 +268,8 @@ impl<'a> Latched<'a> {
             let cut = self.cut_for_contention(places[edits[0].want] as usize, node, edits);
             let edit = || changes.add(page, |output| edit_in_place(node, edits, rows, output));
             match cut.is_none().then(edit).flatten() {
-                Some(size) => effects.note_size(node, size),
+                Some(size) if size < node.size() => effects.note_shrinking(node, size),
+                Some(_) => {}
                 None => {
                     let split = Split::new(node, edits, rows, cut);
                     let pushes_down =
@@ -293,7 +305,10 @@ impl<'a> Latched<'a> {
         }
         let position = self.latches.commit(reservation, &changes, commit, logged);
         supplies.spares.spend(spare_pages);
-        effects.publish(forest);
+        self.kept = None;
+        if !effects.news.is_empty() || !effects.underfull.is_empty() {
+            effects.publish(forest);
+        }
         Ok(position)
     }
 
@@ -367,8 +382,8 @@ impl Splitting<'_> {
 }
 
 impl Effects {
-    fn note_size(&mut self, node: Node, size: usize) {
-        let emptied = size < node.size() && size == node.shape().size(std::iter::empty());
+    fn note_shrinking(&mut self, node: Node, size: usize) {
+        let emptied = size == node.shape().size(std::iter::empty());
         if emptied || (size < UNDERFULL_SIZE && node.size() >= UNDERFULL_SIZE) {
             self.underfull.extend(Boundary::around(node.shape()));
         }

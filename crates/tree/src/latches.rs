@@ -18,7 +18,7 @@ enum Latch<'a> {
 }
 
 /// A page and a mode in one number, which sorts by the page and then has the stronger mode first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Wanted(u64);
 
 impl Wanted {
@@ -46,7 +46,7 @@ pub(crate) struct Latches<'a> {
 
 impl<'a> Latches<'a> {
     /// Latches each page once, in the strongest mode that is wanted for it.
-    #[inline]
+    #[inline(always)]
     pub fn take(pages: &'a Pages, wanted: &mut [Wanted]) -> Option<Self> {
         wanted.sort_unstable();
         let (mut held, mut last) = (SmallVec::new(), None);
@@ -88,7 +88,7 @@ impl<'a> Latches<'a> {
         self.held[index].0
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn state_at(&self, index: usize) -> (&Body, Version, Lsn) {
         match &self.held[index].1 {
             Latch::Read(latch) => (latch.body(), latch.version(), latch.logged_at()),
@@ -140,7 +140,7 @@ impl<'a> Latches<'a> {
     }
 
     /// It holds until the next [`Self::extend`].
-    #[inline]
+    #[inline(always)]
     pub fn index_of(&self, page: PageId) -> usize {
         let found = match self.held.spilled() {
             true => self.held.binary_search_by_key(&page, |(page, _)| *page).ok(),

@@ -27,6 +27,11 @@ pub struct Source {
 }
 
 impl Source {
+    /// For a page that has not been looked at. No leaf is ever in this state.
+    pub fn unseen(page: PageId) -> Self {
+        Self { page, version: Version(u64::MAX) }
+    }
+
     #[inline]
     pub fn of(leaf: &Leaf) -> Self {
         Self { page: leaf.page, version: leaf.version }

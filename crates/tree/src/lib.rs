@@ -252,6 +252,7 @@ impl Forest {
             chores: upkeep::Chores::new(settings.upkeep_backlog),
             settings,
         }));
+        forest.pages().set_prefetch(change::PREFETCH);
         forest.listen_for_news();
         forest.serve_pursuits();
         loop {

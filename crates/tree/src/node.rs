@@ -33,6 +33,7 @@ pub(crate) const HEADER_SIZE: usize = 48;
 pub(crate) const SLOT_SIZE: usize = 4;
 
 const CACHE_LINE_BYTES: usize = 64;
+const PREFETCHED_LINES: usize = 9;
 /// Where more keys than this begin alike, a search touches too few of them.
 const PREFETCHED_CELLS_MAX: usize = 8;
 
@@ -155,7 +156,7 @@ impl<'a> Node<'a> {
         Self::any(body).unwrap_or_else(|| panic!("a page of kind {} was taken for a node", body[0]))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn any(body: &'a [u8]) -> Option<Self> {
         let body = Some(body).filter(|body| Kind::Node.is(body))?;
         let slots = body.get(slots_start(body)..)?.get(..get(body, COUNT) * SLOT_SIZE)?;
@@ -236,7 +237,7 @@ impl<'a> Node<'a> {
         place.reaches(self.low()) && !self.high().is_some_and(|high| place.reaches(high))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn cell(self, index: usize) -> Cell<'a> {
         Cell::parse(&self.body[self.offset(index)..])
     }
@@ -255,7 +256,7 @@ impl<'a> Node<'a> {
         get(&self.slots[index], 0)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn entry(self, index: usize) -> (Key<'a>, &'a [u8]) {
         let (prefix, cell) = (self.prefix(), self.cell(index));
         let is_low = index == 0 && self.level() > 0;
@@ -278,6 +279,7 @@ impl<'a> Node<'a> {
         let mut start = self.slots.partition_point(|slot| head_in(slot) < wanted);
         let is_alike = |index| self.slots.get(index).is_some_and(|slot| head_in(slot) == wanted);
         let mut end = match is_alike(start + 1) {
+            true if is_alike(self.count() - 1) => self.count(),
             true => self.slots.partition_point(|slot| head_in(slot) <= wanted),
             false => start + usize::from(is_alike(start)),
         };
@@ -304,6 +306,16 @@ impl<'a> Node<'a> {
             let alike = below.iter().rev().take_while(|slot| head_in(slot) == last);
             alike.take(PREFETCHED_CELLS_MAX).for_each(|it| prefetch_index(self.body, get(it, 0)));
         }
+        self.prefetch_room();
+    }
+
+    #[inline]
+    pub fn prefetch_cell(self, index: usize) {
+        self.slots.get(index).inspect(|slot| prefetch_index(self.body, get(*slot, 0)));
+    }
+
+    #[inline]
+    pub fn prefetch_room(self) {
         prefetch_index(self.body, get(self.body, CELLS_START).saturating_sub(CACHE_LINE_BYTES / 2));
     }
 
@@ -410,10 +422,10 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// Has the processor begin to load `bytes`.
+/// Has the processor load a typical leaf's header, fences and slots.
 #[inline]
-pub(crate) fn prefetch(bytes: &[u8]) {
-    (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
+pub(crate) fn prefetch_slots(body: &[u8]) {
+    (0..PREFETCHED_LINES).for_each(|line| prefetch_index(body, line * CACHE_LINE_BYTES));
 }
 
 /// The room that an entry takes in a node, with its slot.

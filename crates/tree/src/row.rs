@@ -38,6 +38,26 @@ pub(crate) enum Effect {
     Remove(usize),
 }
 
+impl Effect {
+    /// That of the step at the start of `input`, if it is a row.
+    #[inline]
+    pub fn of_step(mut input: &[u8]) -> Option<Self> {
+        let tag = *input.split_off_first().filter(|tag| TAGS.contains(tag))?;
+        TreeId::take_from(&mut input)?;
+        Self::take(tag, &mut input)
+    }
+
+    #[inline(always)]
+    fn take(tag: u8, input: &mut &[u8]) -> Option<Self> {
+        Some(match tag & 3 {
+            0 => Self::None,
+            1 => Self::Insert(take_length(input)?),
+            2 => Self::Replace(take_length(input)?),
+            _ => Self::Remove(take_length(input)?),
+        })
+    }
+}
+
 /// One change of one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -122,17 +142,12 @@ impl<'a> Row<'a> {
     }
 
     /// Takes what follows `tag`, which is one of [`TAGS`].
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(tag: u8, input: &mut &'a [u8]) -> Option<(Self, Effect)> {
         use Operation::{Delete, Insert, Put, Update};
         let operation = [Insert, Update, Delete, Put][usize::from(tag >> 2 & 3)];
         let tree = TreeId::take_from(input)?;
-        let effect = match tag & 3 {
-            0 => Effect::None,
-            1 => Effect::Insert(take_length(input)?),
-            2 => Effect::Replace(take_length(input)?),
-            _ => Effect::Remove(take_length(input)?),
-        };
+        let effect = Effect::take(tag, input)?;
         let (key, value) = (take_bytes(input)?, take_bytes(input)?);
         let old = if tag & HAS_OLD_VALUE != 0 { Some(take_bytes(input)?) } else { None };
         Some((Self { operation, tree, key, value, old }, effect))

@@ -82,6 +82,7 @@ pub(crate) struct Split<'a> {
     entries: Vec<(&'a [u8], &'a [u8])>,
     /// The size of the first so many entries.
     sums: Vec<usize>,
+    longest_suffix: usize,
     /// The index at which each piece begins, and its low fence.
     pieces: Vec<(usize, Vec<u8>)>,
 }
@@ -101,8 +102,16 @@ impl<'a> Split<'a> {
             sum
         };
         let sums = Vec::from_iter([0].into_iter().chain(entries.iter().map(add)));
-        let mut split =
-            Self { node, edits, rows, entries, sums, pieces: vec![(0, node.low().to_vec())] };
+        let longest_suffix = entries.iter().map(|(suffix, _)| suffix.len()).max().unwrap_or(0);
+        let mut split = Self {
+            node,
+            edits,
+            rows,
+            entries,
+            sums,
+            longest_suffix,
+            pieces: vec![(0, node.low().to_vec())],
+        };
         let (mut start, mut first_cut) =
             (0, first_cut.filter(|&cut| split.size(0, cut) <= BODY_SIZE));
         while first_cut.is_some() || split.size(start, split.entries.len()) > BODY_SIZE {
@@ -208,7 +217,11 @@ impl<'a> Split<'a> {
 
     /// Where a piece ends that begins at `start` and is filled up to `size`.
     fn fill(&self, start: usize, size: usize) -> usize {
-        let mut end = start + self.fewest_entries();
+        // No fence is longer than a key, so up to there it fits whatever its high fence is.
+        let fences = 2 * (self.node.prefix().len() + self.longest_suffix) + self.node.low().len();
+        let sure = (self.sums[start] + size).saturating_sub(HEADER_SIZE + fences);
+        let sure = self.sums[1..self.entries.len()].partition_point(|&sum| sum <= sure);
+        let mut end = sure.max(start + self.fewest_entries());
         while end + 1 < self.entries.len() && self.size(start, end + 1) <= size {
             end += 1;
         }

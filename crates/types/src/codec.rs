@@ -26,7 +26,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 }
 
 /// Appends the encoding of a number, which is LEB128, more cheaply than [`encode_into`].
-#[inline]
+#[inline(always)]
 pub fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         buffer.push(number as u8 | 0x80);
@@ -36,7 +36,7 @@ pub fn append_number(buffer: &mut Vec<u8>, mut number: u64) {
 }
 
 /// Decodes a number from the start of `rest`, and moves past it.
-#[inline]
+#[inline(always)]
 pub fn try_take_number(rest: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {

@@ -55,6 +55,8 @@ pub(crate) struct Frame {
     changes_unsaved: AtomicU16,
     /// Rises when a writer has to wait for the latch, and falls when one does not.
     contention: AtomicU8,
+    /// See `bias`. Set under the shared latch, and cleared under the exclusive one.
+    pub(super) has_biases: AtomicBool,
     /// The earliest round in which a change was made that no write has picked up. Changes only
     /// under the exclusive latch.
     dirty_since: AtomicU64,
@@ -62,6 +64,8 @@ pub(crate) struct Frame {
     writing_since: AtomicU64,
     pub contents: RwLock<Contents>,
 }
+
+const _: () = assert!(size_of::<Frame>() == 64);
 
 /// What a frame's latch protects.
 #[derive(Default)]
@@ -94,6 +98,7 @@ impl Frame {
             credit: AtomicU8::new(UNSEEN),
             changes_unsaved: AtomicU16::new(0),
             contention: AtomicU8::new(0),
+            has_biases: AtomicBool::new(false),
             dirty_since: AtomicU64::new(NEVER),
             writing_since: AtomicU64::new(NEVER),
             contents: RwLock::default(),

@@ -112,14 +112,16 @@ impl BufferCache {
     #[inline]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         let frame = self.find(page)?;
-        let contents = frame.write(page)?;
+        let mut contents = frame.write(page)?;
+        self.revoke_biases(frame, &mut contents);
         frame.touch();
         Some(WriteLatch { page, frame, contents, unlogged: false })
     }
 
     pub fn try_write(&self, page: PageId) -> Option<WriteLatch<'_>> {
         let frame = self.find(page)?;
-        let contents = frame.try_write(page)?;
+        let mut contents = frame.try_write(page)?;
+        self.revoke_biases(frame, &mut contents);
         frame.touch();
         Some(WriteLatch { page, frame, contents, unlogged: false })
     }

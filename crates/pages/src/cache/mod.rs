@@ -3,6 +3,7 @@
 //! It knows of no other instance and of no disk. The global locks give a page its frame and say what
 //! latches may do with it; the evictor is told when frames run short.
 
+pub(crate) mod bias;
 pub(crate) mod entry;
 mod frames;
 pub(crate) mod hold;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use conclave_redo::{Lsn, Redo};
 use conclave_types::{Epoch, number_type};
 
+use self::bias::Biases;
 pub(crate) use self::frames::{Contents, Frame, FrameId, Frames};
 use self::hold::Holds;
 pub(crate) use self::shortage::Shortage;
@@ -44,6 +46,7 @@ impl Round {
 pub(crate) struct BufferCache {
     context: Context,
     frames: Frames,
+    biases: Biases,
     shortage: Shortage,
     redo: Redo,
     holds: Arc<Holds>,
@@ -61,11 +64,12 @@ struct Arrivals(AtomicU64);
 
 impl BufferCache {
     pub fn new(context: &Context, frames: Frames, redo: &Redo, apply: Apply) -> Arc<Self> {
-        let (shortage, holds, round, arrivals, lent_frames) = Default::default();
+        let (biases, shortage, holds, round, arrivals, lent_frames) = Default::default();
         let (context, redo) = (context.clone(), redo.clone());
         Arc::new(Self {
             context,
             frames,
+            biases,
             shortage,
             redo,
             holds,

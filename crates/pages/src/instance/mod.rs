@@ -23,6 +23,7 @@ use conclave_types::Member;
 
 use self::dispatch::Gate;
 use crate::age::Age;
+use crate::cache::bias::BiasedLatch;
 use crate::cache::entry::CommitHeader;
 use crate::cache::hold::Hold;
 use crate::cache::latch::{Peek, ReadLatch, WriteLatch};
@@ -35,7 +36,7 @@ use crate::disk::{Evictor, Loader, PageWriter};
 use crate::error::Error;
 use crate::file::DataFile;
 use crate::locks::{Claim, Locks, Offer};
-use crate::page::{Apply, Mode, PageCopy, PageId};
+use crate::page::{Apply, Mode, PageCopy, PageId, Prefetch, Version};
 use crate::peers::message::Post;
 use crate::peers::roster::Roster;
 use crate::recovery::Recovery;
@@ -264,6 +265,11 @@ impl Pages {
         self.0.cache.read(page)
     }
 
+    /// A shared latch on `page` if it has this `version`, which threads do not contend for. It never waits.
+    pub fn try_keep(&self, page: PageId, version: Version) -> Option<BiasedLatch<'_>> {
+        self.0.cache.try_keep(page, version)
+    }
+
     /// Latches `page` for writing, if it is cached here under the exclusive global lock.
     #[inline]
     pub fn write(&self, page: PageId) -> Option<WriteLatch<'_>> {
@@ -409,6 +415,11 @@ impl Pages {
     /// The same, but leaving a recovery to another standby if one is ready.
     pub fn stand_second_for(&self, primary: Member) -> bool {
         self.0.standby.stand_by_for(Some(primary), true)
+    }
+
+    /// Tells a standby how to have the processor load what changes will need, some time before it applies them.
+    pub fn set_prefetch(&self, prefetch: Prefetch) {
+        self.0.standby.prefetch.get_or_init(|| prefetch);
     }
 
     /// Asks this member's standby, if it has one, to get ready as fast as it can.

@@ -20,8 +20,8 @@
 mod follow;
 mod legacy;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use conclave_redo::{LogSpan, Lsn, Redo};
 use conclave_runtime::{Instant, Watched};
@@ -32,7 +32,7 @@ use self::legacy::Legacy;
 use crate::cache::BufferCache;
 use crate::context::Context;
 use crate::locks::UnlockedCopies;
-use crate::page::{Apply, PageId};
+use crate::page::{Apply, PageId, Prefetch};
 use crate::peers::message::{Holding, Post, Selection};
 use crate::peers::report::Cover;
 use crate::peers::roster::{Partition, Roster};
@@ -75,6 +75,7 @@ pub(crate) struct Standby {
     redo: Redo,
     post: Arc<Post>,
     apply: Apply,
+    pub prefetch: OnceLock<Prefetch>,
     replica: Watched<Option<Arc<Replica>>>,
     legacy: Mutex<Option<Legacy>>,
     is_leaving: AtomicBool,
@@ -97,6 +98,7 @@ impl Standby {
             redo: redo.clone(),
             post: post.clone(),
             apply,
+            prefetch: OnceLock::new(),
             replica,
             legacy,
             is_leaving,

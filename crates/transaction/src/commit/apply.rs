@@ -36,7 +36,8 @@ impl Committer<'_> {
         let growth = self.measure_growth(proposal, latched, timestamp);
         let (mut edits, is_hasty) =
             (SmallVec::<[Edit; 8]>::new(), shared.runtime.planted(Bug::SlotOutlivesVersion));
-        proposal.placed_writes().for_each(|(want, write)| {
+        proposal.writes.for_each(|write| {
+            let want = proposal.reads.len() + edits.len();
             let tombstone =
                 || self.needs_tombstone(proposal, &write, &latched.leaf(want)).then_some(TOMBSTONE);
             let spot = write.spot.filter(|spot| spot.source == latched.source(want) || is_hasty);

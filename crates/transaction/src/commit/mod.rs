@@ -104,7 +104,7 @@ impl<'a> Committer<'a> {
         supplies: &mut Supplies,
     ) -> Result<Validated, Obstacle> {
         let (shared, reads) = (self.shared(), &proposal.reads);
-        let mut latched = shared.forest.latch_seen(|| proposal.seen_wants());
+        let mut latched = proposal.latch(&shared.forest);
         let latched = latched.as_mut().ok_or(Obstacle::MissingLeaves)?;
         match reads.check(self.0, latched) {
             Verdict::Stand => {}

@@ -2,7 +2,7 @@
 
 use conclave_pages::{Age, Mode, PageId};
 use conclave_runtime::Instant;
-use conclave_tree::{Side, Source, Supplies, TreeId, Want};
+use conclave_tree::{Forest, Latched, Source, Supplies, TreeId, Want};
 use conclave_types::Member;
 use smallvec::SmallVec;
 
@@ -103,22 +103,35 @@ impl Proposal {
 
     /// The leaves of the reads, and after them those of the writes.
     pub fn wants(&self) -> Vec<Want<'_>> {
-        self.seen_wants().map(|(want, _)| want).collect()
+        let mut wants = Vec::from_iter(self.reads.wants());
+        if self.goal == Goal::Apply {
+            wants.extend(self.writes.iter().map(|write| write.want()));
+        }
+        wants.iter_mut().zip(&self.located).for_each(|(want, &page)| want.near = page);
+        wants
     }
 
-    /// The same, each with the state in which its leaf was seen to be the right one.
+    /// Latches those leaves. They are nearly always where they were read.
     #[inline]
-    pub fn seen_wants<'a>(&'a self) -> impl Iterator<Item = (Want<'a>, Option<Source>)> {
-        let written = self.writes.iter().filter(|_| self.goal == Goal::Apply).map(|write| {
-            let source = write.spot.map(|spot| spot.source);
-            let want = Want::new(write.tree, write.key, Side::At, Mode::Exclusive);
-            (want.near(source.map(|it| it.page)), source)
-        });
-        let mut located = self.located.iter().copied();
-        let relocate = move |(want, source): (Want<'a>, _)| {
-            (want.near(located.next().unwrap_or(want.near)), source)
+    pub fn latch<'a>(&self, forest: &'a Forest) -> Option<Latched<'a>> {
+        let (mut seen, mut is_whole) = (SmallVec::<[_; 16]>::new(), self.located.is_empty());
+        let mut add = |source: Option<Source>, mode| match source {
+            Some(source) => seen.push((source, mode)),
+            None => is_whole = false,
         };
-        self.reads.seen_wants().chain(written).map(relocate)
+        self.reads.sources().for_each(|source| add(source, Mode::Shared));
+        if self.goal == Goal::Apply && self.located.is_empty() {
+            self.writes.for_each(|write| {
+                let guess = || forest.guess(write.want()).map(Source::unseen);
+                add(write.spot.map(|spot| spot.source).or_else(guess), Mode::Exclusive);
+            });
+        }
+        let keeps_first = self.reads.begins_in_root_tree() && !self.writes.touches(TreeId::ROOT);
+        let wants = || self.reads.wants().chain(self.writes.iter().map(|write| write.want()));
+        if is_whole && let latched @ Some(_) = forest.latch_seen(&seen, keeps_first, wants) {
+            return latched;
+        }
+        forest.latch(&self.wants())
     }
 
     /// Each write, after the index of its leaf among [`Self::wants`].

@@ -90,11 +90,21 @@ pub(crate) struct Attempt {
     /// Trees whose writers it has no right to hold up.
     spared: Vec<TreeId>,
     landmarks: Landmarks,
+    /// It outlasts [`Self::clear`], since it is used only while its leaf is unchanged.
+    first_read: Option<FirstRead>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
     piece_counts: PieceCounts,
     /// Holds a value that `get` returns, if nothing else does.
     value: Vec<u8>,
+}
+
+/// The row of the root tree with which an earlier attempt began. Every transaction begins with the same, and
+/// would contend for the latch of its leaf.
+struct FirstRead {
+    key: KeyBuffer,
+    value: Option<KeyBuffer>,
+    spot: Spot,
 }
 
 impl Attempt {
@@ -113,6 +123,7 @@ impl Attempt {
             changed_tree,
             spared,
             landmarks,
+            first_read: _,
             leaves_scanned,
             is_outgrown,
             piece_counts,
@@ -256,6 +267,14 @@ impl Transaction {
     fn look_up_here(&mut self, tree: TreeId, key: &[u8], near: Option<PageId>) -> Option<Lead> {
         self.attempt.unconfirmed = true;
         let (forest, reads) = (&self.database.0.forest, &mut self.attempt.proposal.reads);
+        let (is_first, first_read) =
+            (tree == TreeId::ROOT && reads.len() == 0, &mut self.attempt.first_read);
+        if let Some(known) = first_read.as_ref().filter(|it| is_first && *it.key == *key)
+            && forest.is_unchanged(known.spot.source)
+        {
+            reads.add_point((tree, key), (Generation::NONE, known.value.as_deref()), known.spot);
+            return Some(Lead::Read);
+        }
         let near = near.or_else(|| self.attempt.landmarks.near(tree, key));
         let near = near.or_else(|| reads.page_of_run(tree));
         let want = Want::new(tree, key, Side::At, Mode::Shared).near(near);
@@ -265,6 +284,11 @@ impl Transaction {
                 Entry::InRuns(trimmed) => Lead::InRuns(trimmed, spot),
                 Entry::Decided(value) => {
                     reads.add_point((tree, key), (Generation::NONE, value), spot);
+                    if is_first {
+                        let value = value.map(KeyBuffer::from_slice);
+                        *first_read =
+                            Some(FirstRead { key: KeyBuffer::from_slice(key), value, spot });
+                    }
                     Lead::Read
                 }
             }
@@ -405,7 +429,7 @@ impl Transaction {
         Ok(Found::Read)
     }
 
-    #[inline]
+    #[inline(always)]
     fn stored(&self, found: Found, tree: TreeId, key: &[u8]) -> Option<&[u8]> {
         let aged = match found {
             Found::Written(as_of) => self.attempt.proposal.writes.get(tree, key, as_of).flatten(),
@@ -454,6 +478,7 @@ impl Transaction {
     }
 
     /// A draft's forks see rows that the draft then changes.
+    #[inline(always)]
     fn with_piece_counts<R>(&mut self, visit: impl FnOnce(&mut PieceCounts) -> R) -> R {
         match &self.attempt.draft {
             Some(draft) => visit(&mut draft.piece_counts.lock()),
@@ -505,7 +530,7 @@ impl Transaction {
         self.attempt.proposal.memory_bytes()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn account_for_memory(&mut self) -> Result<()> {
         let used = self.memory_bytes();
         self.database.0.memory.cover(&mut self.memory, used).map_err(|error| self.outgrow(error))

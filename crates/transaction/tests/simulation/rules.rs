@@ -131,3 +131,48 @@ fn a_long_value_that_has_lost_a_piece_is_damage_and_no_conflict() {
         }
     });
 }
+
+/// One transaction is renewed again and again, and so remembers the row of the root tree with which it begins.
+async fn the_first_row_changes(world: World) {
+    let cluster = start(&world, 2).await;
+    let members = [cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
+    let (here, writer) = (&members[0], &members[world.seed() as usize % 2]);
+    let mut reader = here.begin();
+    for count in 1..=4_u32 {
+        store(writer, TreeId::ROOT, b"count", &count.to_le_bytes()).await;
+        for _ in 0..2 {
+            reader.renew(None, here.forest().pages().age_now());
+            let seen = committed!(reader, { count_in(&mut reader, TreeId::ROOT).await? });
+            assert_eq!(seen, Ok(count), "an old row was confirmed");
+        }
+    }
+}
+
+#[test]
+fn a_remembered_row_is_forgotten_when_its_leaf_changes_or_leaves() {
+    simulate(0..4, the_first_row_changes);
+    for writer in 0..2 {
+        let seeds = writer..writer + 1;
+        catch_bug_by(Bug::BiasIsNotRevoked, &["an old row"], seeds, the_first_row_changes);
+    }
+}
+
+async fn a_neighbour_comes_between_read_and_commit(world: World) {
+    let database = start(&world, 1).await.next_life(1).await.layers;
+    let (tree, mut slow) = (create_tree(&database).await, database.begin());
+    store(&database, tree, b"count", &[0; 4]).await;
+    count_in(&mut slow, tree).await.unwrap();
+    slow.put(tree, b"count", &[1; 4]).unwrap();
+    store(&database, tree, b"a", b"neighbour").await;
+    slow.confirm().await.unwrap();
+    slow.commit().await.unwrap();
+    let rows = [(b"a".to_vec(), b"neighbour".to_vec()), (b"count".to_vec(), vec![1; 4])];
+    assert_eq!(read_all(&database, tree).await.unwrap(), rows, "a write went astray");
+}
+
+#[test]
+fn a_write_finds_its_slot_again_if_the_leaf_has_changed() {
+    let run = a_neighbour_comes_between_read_and_commit;
+    simulate(0..4, run);
+    catch_bug_by(Bug::SlotOutlivesVersion, &["went astray"], 0..4, run);
+}

@@ -39,6 +39,7 @@ impl<'a> Visit<'a> {
             access <= self.held.lock,
             "pages invariant 1: page {page} is opened beyond its lock"
         );
+        self.locks.cache.revoke_biases(self.frame(), contents);
         self.frame().set_access(contents, access);
         self.locks.context.observe(|| Event::Access { page, access, version });
     }
