@@ -69,3 +69,11 @@ A cure would have to bound the work of each stage by what existed when the check
 
 Of 30 seeds of `a_pursuit_misses_no_row…`, 27 passed. Seeds 3, 18 and 25 were stopped for their length. In 18 eleven reports had ended by then, all with the right answer, but the
 table grows between them, and the last took 26 s.
+
+## Growth in the middle of a gap
+
+A change elsewhere gave seed 3 of `a_check_that_is_slower_than_the_writer…` another history, and it ran out of time. So did 3 of 40 seeds before that change.
+The table grew before other keys, and the split just after that place had never been posted. So the gap's last key lay beyond the growth, and bounded nothing.
+
+My first guess was that the last key is noted too late. Noting it before the parent's children left 2 of 100 seeds failing, and was not kept. The walk now notes one more
+leaf from the gap's end with each batch, and skips what has since been added after any of them. 200 of 200 seeds pass.

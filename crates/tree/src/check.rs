@@ -278,8 +278,16 @@ type Met = Vec<(Vec<u8>, PageId)>;
 struct Gap {
     /// The next key that the parent has, as an entry or as its high fence.
     end: Option<Vec<u8>>,
-    /// At one instant of the walk, no leaf in the gap began or had an entry above this.
-    last_key: Option<Vec<u8>>,
+    /// Its last few leaves, from its end backwards.
+    last_leaves: Vec<Extent>,
+}
+
+/// One leaf at one instant of the walk. All between its `last_key` and its `end` is newer.
+struct Extent {
+    low: Vec<u8>,
+    /// Or else its low fence.
+    last_key: Vec<u8>,
+    end: Option<Vec<u8>>,
 }
 
 /// The check of one tree, depth first. Each parent of leaves gets a task of its own.
@@ -321,7 +329,8 @@ impl Walk {
     }
 
     /// Where a walk that has come to `from` goes on, if anywhere. If two batches end in one gap it may be
-    /// growing, so the walk notes its last key, and leaves it once it is beyond that.
+    /// growing, at its end or at that of a leaf whose split was never posted. So with each batch the walk notes one
+    /// more leaf from the end, and skips whatever has since been added after one of those.
     async fn pass_growth(
         &self,
         parent: Option<Node<'_>>,
@@ -335,29 +344,30 @@ impl Walk {
         });
         let is_inside = end.as_ref().is_none_or(|end| from < *end);
         let Some(known) = gap.as_mut().filter(|gap| is_inside && gap.end == end) else {
-            *gap = Some(Gap { end, last_key: None });
+            *gap = Some(Gap { end, last_leaves: Vec::new() });
             return Ok(Some(from));
         };
-        let last_key = match &known.last_key {
-            Some(key) => key,
-            None => known.last_key.insert(self.last_key_below(end.as_deref()).await?),
-        };
-        if from <= *last_key {
-            return Ok(Some(from));
+        let unnoted = known.last_leaves.last().map_or(end, |leaf| Some(leaf.low.clone()));
+        if unnoted.as_ref().is_none_or(|end| from < *end) {
+            known.last_leaves.push(self.leaf_below(unnoted).await?);
         }
+        let is_passed = |leaf: &&Extent| {
+            leaf.last_key < from && leaf.end.as_ref().is_none_or(|end| from < *end)
+        };
+        let Some(passed) = known.last_leaves.iter().find(is_passed) else { return Ok(Some(from)) };
         self.forest.0.runtime.probe("tree: a check left out nodes that are newer than it");
-        Ok(end)
+        Ok(passed.end.clone())
     }
 
-    /// The greatest key or low fence of a leaf that is below `end` now.
-    async fn last_key_below(&self, end: Option<&[u8]>) -> Result<Vec<u8>> {
-        let (key, side) = end.map_or((&[][..], Side::Last), |end| (end, Side::Below));
+    async fn leaf_below(&self, end: Option<Vec<u8>>) -> Result<Extent> {
+        let (key, side) = end.as_deref().map_or((&[][..], Side::Last), |end| (end, Side::Below));
         let copy = self.forest.borrow_node(Want::new(self.tree, key, side, Mode::Shared)).await?;
         let (leaf, page, tree) = (Node::new(copy.body()), copy.page(), self.tree);
         leaf.verify().map_err(|it| Error::Damaged(format!("page {page} of tree {tree}: {it}")))?;
         let keys = leaf.entries().map(|(key, _)| key);
-        let below = keys.take_while(|key| end.is_none_or(|end| key.compare(end).is_lt()));
-        Ok(below.last().map_or_else(|| leaf.low().to_vec(), |key| key.to_vec()))
+        let below = keys.take_while(|key| end.as_ref().is_none_or(|end| key.compare(end).is_lt()));
+        let last_key = below.last().map_or_else(|| leaf.low().to_vec(), |key| key.to_vec());
+        Ok(Extent { low: leaf.low().to_vec(), last_key, end })
     }
 
     async fn check_nodes(&mut self, level: u8, copies: &Arc<Vec<PageCopy>>) -> Result<()> {
