@@ -2,8 +2,8 @@
 
 Each list is its author's. The verdicts of the second readers are in the reviews of [the vote disks](review-of-the-vote-disks.md), of
 [locks and sequences](review-of-locks-and-sequences.md), and of [upgrades and commits](review-of-upgrades-and-commits.md). For most deleted tests of the
-logs and disks, the reader compared only the names. The diff of the lower layers' seeds was read, and found as strict. Of the whole stack's seeds and of the audit,
-only these lists were read.
+logs and disks, the reader compared only the names. The diffs of the lower layers' seeds, and of the whole stack's in `disks`, `drains` and `lanes`, were read and
+found as strict. Of its other seeds and of the audit, only these lists were read.
 
 ## The logs
 

@@ -11,7 +11,7 @@ use crate::clients::{Client, any_of};
 use crate::errands::{Due, Trade};
 use crate::record::Form;
 
-const DIFFERENCES: &str = "SELECT count(*) FROM audit_aged a FULL JOIN audit_twin t USING (id)
+const DIFFERENCES: &str = "count(*) FROM audit_aged a FULL JOIN audit_twin t USING (id)
     WHERE (a.token, a.day, a.note) IS DISTINCT FROM (t.token, t.day, t.note)";
 
 pub const RETIREMENTS: Charter = Charter {
@@ -54,6 +54,12 @@ async fn retire(mut client: Client) {
     while client.rest(Duration::from_secs(2)).await {
         client.run(errand("retire a day"), request(Form::Message, &[RETIRE])).await;
         client.move_on();
-        client.expect(errand("compare"), request(Form::Message, &[DIFFERENCES]), 0).await;
+        client
+            .expect(
+                errand("compare"),
+                request(Form::Message, &[&format!("SELECT {DIFFERENCES}")]),
+                0,
+            )
+            .await;
     }
 }
