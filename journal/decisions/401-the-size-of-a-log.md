@@ -23,6 +23,8 @@ A larger ring only makes the first lap longer, in which every block is written t
 
 A checkpoint that is late may now have 16 batches in flight, not 4, since neighbouring pages share one pair of disks. One that is on time writes 82 pages at once, not 32. Neither was measured by itself.
 
+A recovery no longer reads living logs, so the target of 1 GiB is now for each log, and 3 GiB for all. With eight busy homes, rounds are 2.6 times as rare.
+
 ## What is written
 
 At 110,000 payments a second on ten million accounts, the device took 2.9 KB for each during a first lap with one checkpoint. By arithmetic, five logs are 1.0 of that and their fillers 1.0.

@@ -12,6 +12,8 @@ const FRAME_COUNT_MIN: u64 = 16;
 
 /// About a second of reading; see journal/decisions/47-recovery.md.
 const REDO_TARGET_BYTES: u64 = 1024 * MIB;
+/// As a rule only a cold start reads all logs.
+const ALL_REDO_TARGET_BYTES: u64 = 3 * REDO_TARGET_BYTES;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -30,7 +32,7 @@ pub struct Settings {
     pub blocked_limit: Duration,
 
     /// The most redo that the cluster aims to keep, and so that a recovery has to read. Without
-    /// it: 1 GiB, or what the survivors of one failure can recover in one pass if that is less.
+    /// it: 1 GiB in a log and 3 GiB in all, or what the survivors of one failure can recover in one pass if that is less.
     pub redo_target_bytes: Option<u64>,
     /// A round also begins once logs that have stopped growing hold this much.
     pub leftover_redo_bytes: Option<u64>,
@@ -104,11 +106,14 @@ impl Settings {
         pages * BYTES_PER_FRAME
     }
 
-    pub(crate) fn redo_target(&self, member_count: usize) -> u64 {
-        self.redo_target_bytes.unwrap_or(match member_count as u64 - 1 {
+    /// For any one log, and for all together.
+    pub(crate) fn redo_targets(&self, member_count: usize) -> [u64; 2] {
+        let most = match member_count as u64 - 1 {
             0 => REDO_TARGET_BYTES,
-            survivors => REDO_TARGET_BYTES.min(survivors * self.recovery_bytes),
-        })
+            survivors => survivors * self.recovery_bytes,
+        };
+        [REDO_TARGET_BYTES, ALL_REDO_TARGET_BYTES]
+            .map(|it| self.redo_target_bytes.unwrap_or(it.min(most)))
     }
 
     pub(crate) fn frame_count(&self) -> u32 {

@@ -17,6 +17,8 @@ use crate::settings::Settings;
 /// When rounds begin, and how fast they go. Every round writes every dirty page, so they should be
 /// rare; but they bound the redo that a recovery reads, and must end before a log is full.
 struct Policy {
+    /// For any one log, and for all together.
+    log_target_bytes: f64,
     target_bytes: f64,
     interval: Duration,
     duration: Duration,
@@ -65,8 +67,11 @@ impl Policy {
     /// Dead logs have no standby, and one failure is often followed by more. So they halve the time.
     fn new(settings: &Settings, member_count: usize, dead_logs: &[LogSpan]) -> Self {
         let dead_bytes: u64 = dead_logs.iter().map(LogSpan::bytes).sum();
+        let [log_target_bytes, target_bytes] =
+            settings.redo_targets(member_count).map(|it| it as f64);
         Self {
-            target_bytes: settings.redo_target(member_count) as f64,
+            log_target_bytes,
+            target_bytes,
             interval: settings.checkpoint_interval,
             duration: settings.checkpoint_duration / if dead_bytes > 0 { 2 } else { 1 },
             dead_bytes: dead_bytes as f64,
@@ -80,7 +85,8 @@ impl Policy {
 
     fn is_due(&self, logs: &[Usage], waited: Duration) -> bool {
         let is_pressing = |log: &Usage| {
-            let is_filling = log.used as f64 >= Self::BEGIN_AT * log.capacity as f64;
+            let is_filling =
+                log.used as f64 >= Self::BEGIN_AT * self.log_target_bytes.min(log.capacity as f64);
             log.is_urgent || log.has_news && (is_filling || waited >= self.interval)
         };
         let is_large = total(logs) >= Self::BEGIN_AT * self.target_bytes;
@@ -90,15 +96,18 @@ impl Policy {
     fn progress(&self, at_start: &[Usage], logs: &[Usage], elapsed: Duration) -> Progress {
         let of_log = |(before, log): (&Usage, &Usage)| {
             let room = Self::END_AT * before.capacity.saturating_sub(before.used) as f64;
+            let room = room.min((1.0 - Self::BEGIN_AT) * self.log_target_bytes);
             let growth = log.used.saturating_sub(before.used) as f64;
             if log.is_urgent { 1.0 } else { growth / room.max(1.0) }
         };
         let room = (1.0 - Self::BEGIN_AT) * self.target_bytes;
+        let longest = logs.iter().map(|log| log.used as f64).fold(0.0, f64::max);
         let fractions = [
             elapsed.div_duration_f64(self.duration),
             (total(logs) - total(at_start)) / room,
             // Rounds that changes of membership keep cancelling must hurry in the end.
             (total(logs) + self.dead_bytes - self.target_bytes) / room,
+            ((longest + self.dead_bytes) / self.log_target_bytes - 1.0) / (1.0 - Self::BEGIN_AT),
         ];
         Progress::of(at_start.iter().zip(logs).map(of_log).chain(fractions).fold(0.0, f64::max))
     }
@@ -193,6 +202,7 @@ mod tests {
 
     fn policy() -> Policy {
         Policy {
+            log_target_bytes: 1000.0,
             target_bytes: 1000.0,
             interval: 100 * SECOND,
             duration: 10 * SECOND,
@@ -211,6 +221,16 @@ mod tests {
         assert!(policy().is_due(&[log(0, 100), log(61, 100)], SECOND));
         assert!(policy().is_due(&[log(1, 9000)], 100 * SECOND));
         assert!(!policy().is_due(&[log(0, 9000)], 100 * SECOND));
+    }
+
+    #[test]
+    fn several_busy_logs_may_keep_more_than_one() {
+        let policy = Policy { target_bytes: 3000.0, ..policy() };
+        assert!(!policy.is_due(&[log(590, 9000); 3], SECOND));
+        assert!(policy.is_due(&[log(460, 9000); 4], SECOND));
+        assert!(policy.is_due(&[log(610, 9000)], SECOND));
+        let progress = policy.progress(&[log(600, 9000)], &[log(1000, 9000)], Duration::ZERO);
+        assert_eq!(progress, Progress::ALL);
     }
 
     #[test]
